@@ -140,6 +140,8 @@ class PeerConfig(Struct, frozen=True):
     exempt_tables: tuple[str, ...] = ()
     function_tables: dict[str, tuple[str, ...]] = {}
     """The tables that a PostgreSQL function reads or writes, where its text does not show them."""
+    http_workers: int = 0
+    """The number of child processes that serve the HTTP port. With 0, the peer process serves it."""
     http_address: str = "127.0.0.1:7480"
     """The client ports and their certificate apply to `peer run`. `cluster up` chooses its own."""
     sql_address: str | None = None

@@ -13,6 +13,7 @@ SQLITE_PREFIX = "sqlite:///"
 MANAGED_POSTGRESQL = "postgresql"
 """The `database` value that asks `cluster up` for a local server."""
 NO_MIRROR = "none"
+MAX_HTTP_WORKERS = 16
 
 _SQL_KEYS = ("view", "on_insert", "on_update", "on_delete")
 
@@ -47,6 +48,9 @@ def load_peer(directory: Path, alliance: Alliance, name: str) -> PeerConfig:
     document.check_keys([field for field in PeerConfig.__struct_fields__ if field not in implied])
     for key in ("http_address", "sql_address"):
         document.get_address(key)
+    if not 0 <= (worker_count := document.get_value("http_workers", int, 0)) <= MAX_HTTP_WORKERS:
+        fix = f"set it to an integer from 0 to {MAX_HTTP_WORKERS}"
+        raise document.create_error("http_workers", f"{worker_count} is out of range", fix)
     return document.convert_to(
         PeerConfig,
         shares=_load_shares(document, alliance, name),
