@@ -1,5 +1,6 @@
 """The generated alliance and the mix of operations have the documented shape."""
 
+import tomllib
 from collections import Counter, defaultdict
 
 import pytest
@@ -7,7 +8,7 @@ import pytest
 from dejima.bench.benchmarks import create_workload, generate_directory
 from dejima.bench.gimlet.assignments import is_zone_barred
 from dejima.bench.gimlet.templates import TAKEN_MESSAGE
-from dejima.bench.parameters import GimletParameters
+from dejima.bench.parameters import ChainParameters, GimletParameters
 from dejima.bench.workload import Shard
 from dejima.config.alliance import load_alliance
 
@@ -75,3 +76,21 @@ def test_rejection_of_an_uncontested_booking_is_unwarranted():
     while (operation := workload.create_operation(0, now=0.0)).kind != "book":
         workload.handle_commit(operation, now=0.0)
     assert not workload.handle_refusal(operation, TAKEN_MESSAGE, now=0.0)
+
+
+@pytest.mark.parametrize(
+    ("parameters", "expected_peers"),
+    [
+        (
+            GimletParameters(scale=0.01, http_worker_count=2),
+            [*(f"app_{number}" for number in range(1, 9)), "fleet_1", "fleet_2", "fleet_3"],
+        ),
+        (ChainParameters(http_worker_count=2), ["origin_1", "origin_2"]),
+        (ChainParameters(), []),
+    ],
+)
+def test_only_busy_origins_get_http_workers(tmp_path, parameters, expected_peers):
+    generate_directory(parameters, tmp_path)
+    peers = {file.parent.name: tomllib.loads(file.read_text()) for file in tmp_path.glob("peers/*/peer.toml")}
+    worker_counts = {name: peer["http_workers"] for name, peer in peers.items() if "http_workers" in peer}
+    assert worker_counts == dict.fromkeys(expected_peers, 2)

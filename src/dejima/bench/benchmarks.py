@@ -1,9 +1,11 @@
 """Selects a benchmark's alliance, workload and checks by the type of its parameters."""
 
+from collections import Counter
 from pathlib import Path
 from random import Random
 
 from dejima.bench import chain
+from dejima.bench.directory import add_peer_keys
 from dejima.bench.gimlet import alliance as gimlet_alliance
 from dejima.bench.gimlet import checks as gimlet_checks
 from dejima.bench.gimlet import counters as gimlet_counters
@@ -16,11 +18,14 @@ from dejima.bench.parameters import (
     read_parameters,
     write_parameters,
 )
-from dejima.bench.regions import list_region_peers
+from dejima.bench.regions import count_regions, list_region_peers
 from dejima.bench.serial_order import create_version_increment
 from dejima.bench.verification import ClusterReader, check_outcome
-from dejima.bench.workload import LatencyClass, Route, Shard, Workload
+from dejima.bench.workload import LatencyClass, Route, Shard, Workload, sample_operations
 from dejima.history.records import CounterColumns, Increment
+
+MIN_BUSY_REQUEST_FRACTION = 0.035
+SAMPLE_REQUEST_COUNT = 20_000
 
 
 def generate_directory(parameters: Parameters, directory: Path) -> None:
@@ -31,7 +36,23 @@ def generate_directory(parameters: Parameters, directory: Path) -> None:
         gimlet_alliance.write_alliance(parameters, directory)
     else:
         chain.write_alliance(parameters, directory)
+    if parameters.http_worker_count:
+        for peer in list_busy_origins(parameters):
+            add_peer_keys(directory, peer, {"http_workers": parameters.http_worker_count})
     write_parameters(directory, parameters)
+
+
+def list_busy_origins(parameters: Parameters) -> list[str]:
+    """Return the peers that get at least `MIN_BUSY_REQUEST_FRACTION` of one region's client requests."""
+    region_count = count_regions(parameters)
+    workloads = (create_workload(parameters, Shard(index, region_count), 0) for index in range(region_count))
+    request_counts = Counter(
+        operation.route[0]
+        for workload in workloads
+        for operation in sample_operations(workload, SAMPLE_REQUEST_COUNT)
+    )
+    min_count = MIN_BUSY_REQUEST_FRACTION * SAMPLE_REQUEST_COUNT
+    return sorted(peer for peer, count in request_counts.items() if count >= min_count)
 
 
 def create_workload(parameters: Parameters, shard: Shard, seed: int) -> Workload:

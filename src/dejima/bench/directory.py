@@ -78,4 +78,10 @@ def add_mirror_processes(directory: Path) -> None:
     """Give every second peer a mirror process on this machine in place of a mirror directory."""
     files = sorted(directory.glob("peers/*/peer.toml"))[::2]
     for file, port in zip(files, allocate_ports(len(files)), strict=True):
-        file.write_text(tomli_w.dumps({"mirror": f"{LOOPBACK}:{port}"}) + file.read_text())
+        add_peer_keys(directory, file.parent.name, {"mirror": f"{LOOPBACK}:{port}"})
+
+
+def add_peer_keys(directory: Path, peer: str, keys: Document) -> None:
+    """Add top-level `keys` to the peer.toml of `peer`."""
+    file = directory / "peers" / peer / "peer.toml"
+    file.write_text(tomli_w.dumps(keys) + file.read_text())

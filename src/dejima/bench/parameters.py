@@ -50,6 +50,7 @@ class GimletParameters(Struct, frozen=True, tag_field="name", tag="gimlet"):
     settings: SettingValues = {}
     tariff_origin_count: int | None = None
     """How many of the apps change tariffs; by default all."""
+    http_worker_count: int = 0
 
 
 class ChainParameters(Struct, frozen=True, tag_field="name", tag="chain"):
@@ -61,6 +62,7 @@ class ChainParameters(Struct, frozen=True, tag_field="name", tag="chain"):
     delegation: bool = False
     database: DatabaseKind = DatabaseKind.SQLITE
     settings: SettingValues = {}
+    http_worker_count: int = 0
 
 
 Parameters = GimletParameters | ChainParameters

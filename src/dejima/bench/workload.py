@@ -1,5 +1,6 @@
 """What the load generator requires of a workload."""
 
+from collections.abc import Iterator
 from enum import StrEnum
 from typing import Protocol, TypeVar
 
@@ -58,3 +59,11 @@ class Workload(Protocol):
 
     def create_cleanup_operation(self) -> Operation | None:
         """After the load, return a write that releases what the load still holds, if one is ready."""
+
+
+def sample_operations(workload: Workload, operation_count: int) -> Iterator[Operation]:
+    """Yield the operations that `workload` creates if each commits at once."""
+    for index in range(operation_count):
+        operation = workload.create_operation(index, now=index)
+        workload.handle_commit(operation, now=index)
+        yield operation

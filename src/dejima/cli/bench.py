@@ -41,6 +41,9 @@ SettingTexts = Annotated[
     list[str] | None,
     Option(metavar="NAME=VALUE", help="An entry of the alliance's settings table; repeatable."),
 ]
+HttpWorkers = Annotated[
+    int, Option(min=0, help="The `http_workers` of each peer that gets 3.5% or more of a region's requests.")
+]
 Processes = Annotated[int, Option(min=0, help="Load generator processes; 0 chooses by the rate.")]
 BucketMs = Annotated[int, Option(min=1, help="Width of the buckets of the report's timeline.")]
 JsonFile = Annotated[
@@ -94,6 +97,7 @@ def run_gimlet(
     delegation: Delegation = GIMLET.delegation,
     database: Database = GIMLET.database,
     setting: SettingTexts = None,
+    http_workers: HttpWorkers = 0,
     processes: Processes = 0,
     fault: FaultText = None,
     bucket_ms: BucketMs = 1000,
@@ -115,6 +119,7 @@ def run_gimlet(
         database,
         _parse_settings(setting),
         tariff_origins,
+        http_workers,
     )
     load = Load(rate, 0, duration, warmup, timeout, seed)
     _run_locally(parameters, load, directory, generate_only, processes, fault, bucket_ms, json_file)
@@ -142,6 +147,7 @@ def run_chain(
     delegation: Delegation = CHAIN.delegation,
     database: Database = CHAIN.database,
     setting: SettingTexts = None,
+    http_workers: HttpWorkers = 0,
     processes: Processes = 0,
     fault: FaultText = None,
     bucket_ms: BucketMs = 1000,
@@ -150,7 +156,15 @@ def run_chain(
 ) -> None:
     """Update single rows from both ends of a four-hop chain, and verify the result."""
     parameters = ChainParameters(
-        keys, rows, skew, origins, rejected_percent, delegation, database, _parse_settings(setting)
+        keys,
+        rows,
+        skew,
+        origins,
+        rejected_percent,
+        delegation,
+        database,
+        _parse_settings(setting),
+        http_workers,
     )
     load = Load(rate or 0.0, 0 if rate else clients, duration, warmup, timeout, seed)
     _run_locally(parameters, load, directory, generate_only, processes, fault, bucket_ms, json_file)

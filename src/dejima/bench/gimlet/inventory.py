@@ -7,7 +7,7 @@ from dejima.bench.directory import Document, list_witness_names
 from dejima.bench.gimlet.topology import create_region
 from dejima.bench.gimlet.workload import GimletWorkload
 from dejima.bench.parameters import BenchmarkError, GimletParameters
-from dejima.bench.workload import SHARED_CLASSES, Shard
+from dejima.bench.workload import SHARED_CLASSES, Shard, sample_operations
 
 SAMPLE_OPERATION_COUNT = 5000
 IDLE_COST = 25.0
@@ -47,9 +47,7 @@ def _estimate_costs(parameters: GimletParameters, region_index: int) -> dict[str
     region, witnesses = create_region(parameters, region_index), list_witness_names(region_index)
     workload = GimletWorkload(parameters, Shard(region_index, parameters.region_count), Random(0))
     costs: defaultdict[str, float] = defaultdict(lambda: IDLE_COST)
-    for index in range(SAMPLE_OPERATION_COUNT):
-        operation = workload.create_operation(index, now=index)
-        workload.handle_commit(operation, now=index)
+    for operation in sample_operations(workload, SAMPLE_OPERATION_COUNT):
         costs[operation.route[0]] += REQUEST_COST
         if operation.latency_class in SHARED_CLASSES:
             costs[operation.route[0]] += COORDINATOR_COST_PER_PEER * len(operation.route)
