@@ -9,6 +9,7 @@ import pytest
 from dejima.config.model import ColumnType, SharedTable
 from dejima.database import ranges
 from dejima.database.comparison import compare_scans
+from dejima.server.verification.responder import MAX_SESSION_COUNT
 from tests.support.alliances import create_item_alliance
 from tests.support.clusters import run_command, wait_until
 from tests.support.load import submit_continuously
@@ -104,3 +105,21 @@ def test_comparison_descends_until_the_samples_are_complete(monkeypatch):
     )
     assert list_differences([])[10:] == ["g_t: more rows differ"]
     assert list_differences(rows) == []
+
+
+def test_digests_equal_those_of_protocol_version_1():
+    table = SharedTable(("id",), {"id": ColumnType.INTEGER, "body": ColumnType.TEXT})
+    summary = ranges.summarize_rows([(1, "a"), (2, None), (2, "b")], table, ranges.KeyRanges())
+    assert summary == ranges.RangeSummary(3, {306: 16941183502131518013, 136: 8300659816304607763}, [])
+
+
+def test_member_of_more_groups_than_scanners_is_verified_from_all_sides_under_writes(start_alliance):
+    neighbors = "bcdefg"
+    cluster = start_alliance(create_item_alliance(*(f"a{name}" for name in neighbors)))
+    with submit_continuously(cluster, "ab", INCREMENT), ThreadPoolExecutor(7) as pool:
+        reports = list(pool.map(lambda peer: verify_at(cluster, peer), f"a{neighbors}" * 3))
+
+    assert [report for report in reports if not report["verified"]] == []
+    assert [table["table"] for table in reports[0]["tables"]] == [f"a{name}_item" for name in neighbors]
+    children = psutil.Process(cluster.manifest.peers["a"].pid).children()
+    assert 1 < len(children) <= MAX_SESSION_COUNT

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from hashlib import blake2b
+from itertools import chain, islice
 from zlib import crc32
 
 from msgspec import Struct, msgpack
@@ -34,24 +35,31 @@ class RangeSummary(Struct, array_like=True):
 
 def summarize_rows(rows: Iterable[Row], table: SharedTable, ranges: KeyRanges) -> RangeSummary:
     get_key, encode = build_getter(list(table.columns), table.key), msgpack.Encoder().encode
-    modulus, residues = ranges.modulus, ranges.residues
-    sample_row_count = MAX_SAMPLE_ROW_COUNT if modulus > 1 else 0
+    # Copying a hash object costs less than parsing the arguments of its constructor.
+    create_hash, read_integer = blake2b(digest_size=8).copy, int.from_bytes
+    modulus = ranges.modulus * SUBRANGE_COUNT
+    rows = _select_rows(rows, table, ranges)
+    sample_rows = list(islice(rows, MAX_SAMPLE_ROW_COUNT if ranges.modulus > 1 else 0))
     sums: dict[int, int] = defaultdict(int)
-    row_count, sample = 0, []
-    for row in rows:
-        key_hash = crc32(encode(get_key(row)))
-        if key_hash % modulus in residues:
-            row_hash = blake2b(encode(row), digest_size=8).digest()
-            sums[key_hash % (modulus * SUBRANGE_COUNT)] += int.from_bytes(row_hash)
-            row_count += 1
-            if row_count <= sample_row_count:
-                sample.append(tuple(map(_format_value, row)))
-    return RangeSummary(row_count, {residue: total % 2**64 for residue, total in sums.items()}, sample)
+    row_count = 0
+    for row in chain(sample_rows, rows):
+        row_hash = create_hash()
+        row_hash.update(encode(row))
+        sums[crc32(encode(get_key(row))) % modulus] += read_integer(row_hash.digest())
+        row_count += 1
+    digests = {residue: total % 2**64 for residue, total in sums.items()}
+    return RangeSummary(row_count, digests, [tuple(map(_format_value, row)) for row in sample_rows])
 
 
 def select_keys(rows: Iterable[Row], table: SharedTable, ranges: KeyRanges) -> Iterator[Row]:
-    keys, encode = map(build_getter(list(table.columns), table.key), rows), msgpack.Encoder().encode
-    return (key for key in keys if crc32(encode(key)) % ranges.modulus in ranges.residues)
+    return map(build_getter(list(table.columns), table.key), _select_rows(rows, table, ranges))
+
+
+def _select_rows(rows: Iterable[Row], table: SharedTable, ranges: KeyRanges) -> Iterator[Row]:
+    if ranges == KeyRanges():
+        return iter(rows)
+    get_key, encode = build_getter(list(table.columns), table.key), msgpack.Encoder().encode
+    return (row for row in rows if crc32(encode(get_key(row))) % ranges.modulus in ranges.residues)
 
 
 def list_different_residues(first: dict[int, int], *others: dict[int, int]) -> list[int]:

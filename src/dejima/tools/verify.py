@@ -1,6 +1,7 @@
 """Has running peers compare their shared tables with the other members of their groups."""
 
 from collections import defaultdict
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -9,13 +10,15 @@ import msgspec
 
 from dejima.config.model import Group
 from dejima.database.comparison import TableReport
+from dejima.server.verification.responder import MAX_SESSION_COUNT
 from dejima.tools.alliance_cache import load_cached_alliance
 from dejima.tools.endpoints import find_endpoints, is_deployment
 from dejima.tools.manifest import ClusterError, RunDirectory, read_manifest
 from dejima.tools.processes import get_running_pid
+from dejima.tools.progress import ProgressLog
 from dejima.tools.status import Endpoints, fetch_body
 
-CONCURRENT_VERIFICATION_COUNT = 8
+CONCURRENT_INITIATOR_COUNT = 8
 
 
 class Report(msgspec.Struct):
@@ -51,17 +54,27 @@ def verify_alliance(directory: Path, peers: set[str] | None = None) -> Report:
 
         report.tables += compare_offline_groups(directory, alliance, offline)
     online = {name: group for name, group in groups.items() if name not in offline}
-    # A verification holds some members while it waits for others. Groups that span witness sets are
-    # therefore verified separately, or each region would wait for the next one's whole verification.
-    regional = {
-        name: group for name, group in online.items() if len(set(map(alliance.peers.get, group.members))) == 1
-    }
-    spanning = {name: group for name, group in online.items() if name not in regional}
-    with ThreadPoolExecutor(CONCURRENT_VERIFICATION_COUNT) as pool:
-        for assignment in (_assign_groups(regional, endpoints), _assign_groups(spanning, endpoints)):
-            for peer_report in pool.map(partial(verify_peer, endpoints), assignment, assignment.values()):
-                report.tables += peer_report.tables
+    assignment = _assign_groups(online, endpoints)
+    with (
+        ProgressLog("Comparing copies", sum(map(len, assignment.values())), "groups") as progress,
+        ThreadPoolExecutor(CONCURRENT_INITIATOR_COUNT) as pool,
+    ):
+        verify_groups = partial(_verify_groups, endpoints, progress.count_item)
+        for tables in pool.map(verify_groups, assignment, assignment.values()):
+            report.tables += tables
     return report
+
+
+def _verify_groups(
+    endpoints: Endpoints, on_verified: Callable[[], None], peer: str, groups: list[str]
+) -> list[TableReport]:
+    def verify_group(group: str) -> Report:
+        report = verify_peer(endpoints, peer, [group])
+        on_verified()
+        return report
+
+    with ThreadPoolExecutor(MAX_SESSION_COUNT) as pool:
+        return [table for report in pool.map(verify_group, groups) for table in report.tables]
 
 
 def verify_peer(endpoints: Endpoints, peer: str, groups: list[str]) -> Report:
@@ -84,7 +97,7 @@ def _list_stopped_peers(directory: Path) -> list[str]:
 
 
 def _assign_groups(groups: dict[str, Group], endpoints: Endpoints) -> dict[str, list[str]]:
-    """Give each group to its member with the most groups, so that few snapshots are needed."""
+    """Give each group to its member with the most groups, which has the most to scan."""
     groups_by_peer: dict[str, list[str]] = defaultdict(list)
     for name, group in groups.items():
         for member in endpoints.keys() & group.members:

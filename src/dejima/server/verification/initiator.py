@@ -1,6 +1,7 @@
-"""One verification: has the members open snapshots at one timestamp, and compares their digests."""
+"""Verifies one group: has its members open snapshots at one timestamp, and compares their digests."""
 
 import asyncio
+import random
 import secrets
 from collections.abc import Callable, Iterable
 from contextlib import suppress
@@ -27,16 +28,18 @@ _FAILURE_DESCRIPTIONS = {
 class Verification:
     def __init__(
         self,
-        groups: dict[str, Group],
+        group_name: str,
+        group: Group,
         barrier: SnapshotBarrier,
         schedule_poll: Callable[[], None],
         is_proposed: bool,
     ) -> None:
-        self._groups = groups
+        self._group_name = group_name
+        self._group = group
         self._is_proposed = is_proposed
         self._barrier = barrier
         self._schedule_poll = schedule_poll
-        self._session = secrets.randbits(63)
+        self.session = secrets.randbits(63)
         self._requests: dict[str, VerifyRequest] = {}
         """The latest request to each member."""
         self._replies: dict[str, VerifyReply] = {}
@@ -48,20 +51,16 @@ class Verification:
     async def compare_tables(self) -> list[TableReport]:
         try:
             await self._open_snapshots()
-            return [
-                await self._compare_table(name, table)
-                for name, group in self._groups.items()
-                for table in group.tables
-            ]
+            return [await self._compare_table(table) for table in self._group.tables]
         finally:
             for member, request in self._requests.items():
                 self._send_request(
-                    member, VerifyRequest(request.group, self._session, request.sequence + 1, is_last=True)
+                    member, VerifyRequest(request.group, self.session, request.sequence + 1, is_last=True)
                 )
 
     def handle_reply(self, sender: str, reply: VerifyReply) -> None:
         request = self._requests.get(sender)
-        if request is None or (reply.session, reply.sequence) != (self._session, request.sequence):
+        if request is None or reply.sequence != request.sequence:
             return
         self._contact_times[sender] = monotonic()
         if reply.state in _FAILURE_DESCRIPTIONS:
@@ -71,10 +70,10 @@ class Verification:
             self._reply_event.set()
 
     async def _open_snapshots(self) -> None:
-        members = {member: name for name, group in self._groups.items() for member in group.members}
-        # A member serves one verification at a time. Acquiring them in name order prevents a deadlock.
+        members = self._group.members
+        # A member serves few verifications at a time. Acquiring them in name order prevents a deadlock.
         for member in sorted(members):
-            await self._call_members([member], members[member])
+            await self._call_members([member])
         for margin_seconds in TIMESTAMP_MARGINS_SECONDS:
             replies = await self._call_members(members)
             clock = max((reply.clock for reply in replies.values()), default=0)
@@ -82,15 +81,16 @@ class Verification:
             late_members = [member for member, reply in replies.items() if reply.state is VerifyState.LATE]
             if not late_members:
                 return
+            # Each try advances the members' clocks, which can make a concurrent verification late.
+            await asyncio.sleep(random.uniform(0, margin_seconds))
         self._errors.update({member: f"{member} is not ready, or is overloaded" for member in late_members})
 
-    async def _compare_table(self, group_name: str, table: str) -> TableReport:
-        group, fingerprint = self._groups[group_name], compute_fingerprint(self._groups[group_name])
-        comparison = TableComparison(f"{group_name}_{table}", group.tables[table])
+    async def _compare_table(self, table: str) -> TableReport:
+        group, fingerprint = self._group, compute_fingerprint(self._group)
+        comparison = TableComparison(f"{self._group_name}_{table}", group.tables[table])
         while ranges := comparison.ranges:
             replies = await self._call_members(
                 group.members,
-                group_name,
                 fingerprint=fingerprint,
                 table=table,
                 ranges=ranges,
@@ -105,14 +105,12 @@ class Verification:
         )
         return comparison.report
 
-    async def _call_members(
-        self, members: Iterable[str], group: str = "", **fields: Any
-    ) -> dict[str, VerifyReply]:
-        """Return the replies of the `members` that have not failed. `group` defaults to the previous one."""
+    async def _call_members(self, members: Iterable[str], **fields: Any) -> dict[str, VerifyReply]:
+        """Return the replies of the `members` that have not failed."""
         members = [member for member in members if member not in self._errors]
         for member in members:
-            previous = self._requests.get(member) or VerifyRequest(group, self._session, 0)
-            request = VerifyRequest(group or previous.group, self._session, previous.sequence + 1, **fields)
+            sequence = self._requests[member].sequence + 1 if member in self._requests else 1
+            request = VerifyRequest(self._group_name, self.session, sequence, **fields)
             self._requests[member], self._contact_times[member] = request, monotonic()
             self._replies.pop(member, None)
             self._send_request(member, request)
@@ -130,7 +128,7 @@ class Verification:
         if monotonic() >= self._resend_time:
             self._resend_time = monotonic() + RESEND_INTERVAL_SECONDS
             for member, request in self._requests.items():
-                keepalive = VerifyRequest(request.group, self._session, 0)
+                keepalive = VerifyRequest(request.group, self.session, 0)
                 self._send_request(member, keepalive if member in self._replies else request)
 
     def _send_request(self, member: str, request: VerifyRequest) -> None:

@@ -1,4 +1,4 @@
-"""A member's part in a verification: one snapshot, which it summarizes on request."""
+"""A member's part in verifications: one snapshot for each, which it summarizes on request."""
 
 import asyncio
 import logging
@@ -12,6 +12,8 @@ from dejima.protocol.barrier import SnapshotBarrier
 from dejima.protocol.messages import VerifyReply, VerifyRequest, VerifyState
 from dejima.server.verification.scanner import Scanner
 
+MAX_SESSION_COUNT = 4
+"""A peer serves this many verifications at a time, each with a scanner process, and initiates as many."""
 SILENCE_TIMEOUT_SECONDS = 10.0
 """Either side abandons a verification after this long without a message from the other."""
 MAX_HOLD_SECONDS = 0.25
@@ -30,13 +32,17 @@ class Responder:
         barrier: SnapshotBarrier,
         find_view: Callable[[str, VerifyRequest], str | None],
         schedule_poll: Callable[[], None],
+        barrier_lock: asyncio.Lock,
     ) -> None:
+        """All responders of a peer share `barrier_lock`, because `barrier` holds one timestamp."""
         self._launch = launch
         self._database = database
         self._barrier = barrier
+        self._barrier_lock = barrier_lock
         self._find_view = find_view
         self._schedule_poll = schedule_poll
-        self._session: tuple[str, int] | None = None
+        self.session: tuple[str, int] | None = None
+        """The initiator and its session number."""
         self._reply = VerifyReply("", 0, 0)
         self._requests: asyncio.Queue[tuple[str, VerifyRequest, VerifyReply] | None] = asyncio.Queue()
         """None only shows that the initiator is alive."""
@@ -46,16 +52,16 @@ class Responder:
 
     def handle_request(self, sender: str, request: VerifyRequest) -> None:
         reply = VerifyReply(request.group, request.session, request.sequence)
-        if self._session is None and request.sequence == 1:
-            self._session, self._reply = (sender, request.session), VerifyReply("", 0, 0)
-        if self._session != (sender, request.session):
+        if self.session is None and request.sequence == 1:
+            self.session, self._reply = (sender, request.session), VerifyReply("", 0, 0)
+        if self.session != (sender, request.session):
             reply.state = VerifyState.RUNNING if request.sequence == 1 else VerifyState.FAILED
         elif request.sequence > self._reply.sequence:
             self._reply = reply
             self._requests.put_nowait((sender, request, reply))
             self._task = self._task or asyncio.create_task(self._execute_requests())
             if request.is_last:
-                self._session = None
+                self.session = None
         else:
             reply = self._reply if request.sequence == self._reply.sequence else reply
             self._requests.put_nowait(None)
@@ -73,11 +79,11 @@ class Responder:
                         self._send_reply(sender, reply)
         except (ScanError, OSError) as error:
             logger.error("verification_failed", extra={"cause": str(error)})
-            if self._session is not None:
+            if self.session is not None:
                 self._reply.state = VerifyState.FAILED
-                self._send_reply(self._session[0], self._reply)
+                self._send_reply(self.session[0], self._reply)
         finally:
-            self._session, self._task, self._requests = None, None, asyncio.Queue()
+            self.session, self._task, self._requests = None, None, asyncio.Queue()
 
     async def _execute_request(
         self, scanner: Scanner, sender: str, request: VerifyRequest, reply: VerifyReply
@@ -85,13 +91,13 @@ class Responder:
         if request.is_last:
             await scanner.disconnect_database()
         elif request.timestamp:
-            return (
-                VerifyState.DONE
-                if await self._open_snapshot(scanner, request.timestamp)
-                else VerifyState.LATE
-            )
+            async with self._barrier_lock:
+                if not await self._open_snapshot(scanner, request.timestamp):
+                    return VerifyState.LATE
         elif request.ranges is None:
-            await scanner.connect_database(self._launch.database_url)
+            # The members are acquired one by one, so the first reply does not wait for the scanner to start.
+            if request.sequence > 1:
+                await scanner.connect_database(self._launch.database_url)
         elif (view := self._find_view(sender, request)) is None:
             return VerifyState.MISMATCHED
         else:
