@@ -9,7 +9,6 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 
 from rich.console import Console
-from rich.progress import Progress
 
 from dejima.bench.benchmarks import find_violations, generate_directory
 from dejima.bench.directory import add_mirror_processes
@@ -71,11 +70,8 @@ def create_cluster(
 
 
 def start_all_nodes(cluster: LocalCluster) -> None:
-    console, nodes = Console(stderr=True), cluster.manifest.nodes
-    with Progress(console=console, transient=True, disable=not console.is_terminal) as progress:
-        task = progress.add_task(f"Starting and loading {len(nodes)} nodes", total=len(nodes))
-        cluster.start_nodes(nodes)
-        wait_until_ready(cluster.directory, nodes, SETUP_TIMEOUT_SECONDS, lambda _: progress.advance(task))
+    cluster.start_nodes(cluster.manifest.nodes)
+    wait_until_ready(cluster.directory, cluster.manifest.nodes, SETUP_TIMEOUT_SECONDS)
 
 
 def list_shards(load: Load, process_count: int = 0) -> list[Shard]:

@@ -15,7 +15,10 @@ app = typer.Typer(no_args_is_help=True, help="Run every node of an alliance as a
 def start_cluster(
     directory: AllianceDirectory,
     host: Annotated[str | None, typer.Option(help="After `cluster place`: start this host's nodes.")] = None,
-    timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait for the nodes.")] = 120,
+    timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait while no peer loads data.")] = 120,
+    remote_timeout: Annotated[
+        float, typer.Option(min=0, help="Seconds to wait for the peers of other hosts to start and load.")
+    ] = 3600,
     wait: Annotated[bool, typer.Option(help="Wait until every node is ready.")] = True,
 ) -> None:
     """Start every node that is not running, and return when all are ready."""
@@ -25,7 +28,7 @@ def start_cluster(
     if not wait:
         typer.echo(f"Started {len(cluster.start_nodes(directory, host))} nodes.")
         return
-    manifest = cluster.start_cluster(directory, host, timeout)
+    manifest = cluster.start_cluster(directory, host, timeout, remote_timeout)
     report_changes(directory, [name for name, entry in manifest.peers.items() if entry.pid], timeout)
     width = max(map(len, manifest.peers))
     for name, entry in manifest.peers.items():

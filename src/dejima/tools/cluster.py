@@ -2,7 +2,7 @@
 
 import signal
 import sys
-from collections.abc import Callable, Collection
+from collections.abc import Collection
 from pathlib import Path
 
 from dejima.config.alliance import list_nodes
@@ -23,7 +23,7 @@ from dejima.tools.manifest import (
 )
 from dejima.tools.plan import LOCAL_HOST, Plan, create_local_plan, create_manifest, read_plan, write_plan
 from dejima.tools.processes import get_running_pid, start_process, stop_processes
-from dejima.tools.readiness import READY_TIMEOUT_SECONDS, wait_until_ready
+from dejima.tools.readiness import READY_TIMEOUT_SECONDS, REMOTE_TIMEOUT_SECONDS, wait_until_ready
 
 __all__ = [
     "prepare_cluster",
@@ -74,17 +74,24 @@ def start_cluster(
     directory: Path,
     host: str | None = None,
     timeout_seconds: float = READY_TIMEOUT_SECONDS,
-    *,
-    on_ready: Callable[[str], object] | None = None,
+    remote_timeout_seconds: float = REMOTE_TIMEOUT_SECONDS,
 ) -> Manifest:
-    """Start the nodes of `host` and wait until all are ready. On failure, stop those that were started."""
+    """Start the nodes of `host` and wait until all are ready.
+
+    On failure, stop those that were started, unless the cluster has an inventory: other hosts need them.
+    """
     started = start_nodes(directory, host)
     manifest = read_manifest(directory)
     try:
-        wait_until_ready(directory, _list_host_nodes(manifest, host), timeout_seconds, on_ready)
-    except BaseException:
-        _stop_nodes(directory, started, signal.SIGTERM)
-        stop_unused_postgresql(directory)
+        wait_until_ready(directory, _list_host_nodes(manifest, host), timeout_seconds, remote_timeout_seconds)
+    except BaseException as error:
+        if not read_plan(directory).has_inventory:
+            _stop_nodes(directory, started, signal.SIGTERM)
+            stop_unused_postgresql(directory)
+        elif isinstance(error, ClusterError):
+            raise ClusterError(
+                f"{error}\nThis host's nodes keep running until `dejima cluster down`."
+            ) from None
         raise
     return manifest
 

@@ -2,19 +2,26 @@
 
 import os
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
+from textwrap import shorten
 
 from dejima.protocol.interface import PeerStatus
+from dejima.tools.alliance_cache import load_cached_alliance
 from dejima.tools.manifest import ClusterError, Manifest, NodeEntry, RunDirectory, read_manifest
 from dejima.tools.processes import get_running_pid
+from dejima.tools.progress import ProgressLog
 
 READY_TIMEOUT_SECONDS = 120.0
+REMOTE_TIMEOUT_SECONDS = 3600.0
 POLL_INTERVAL_SECONDS = 0.1
+MAX_POLL_INTERVAL_SECONDS = 1.0
+POLL_BACKOFF_FACTOR = 1.03
 MIN_LOADING_CPU_FRACTION = 0.02
 """A peer that reports no status, and uses this much of a core, is loading or scanning its data."""
 NO_STATUS = "no status"
+MAX_DETAIL_LENGTH = 120
 LOG_TAIL_BYTES = 8192
 LOG_TAIL_LINE_COUNT = 8
 
@@ -23,41 +30,76 @@ def wait_until_ready(
     directory: Path,
     names: Iterable[str] | None = None,
     timeout_seconds: float = READY_TIMEOUT_SECONDS,
-    on_ready: Callable[[str], object] | None = None,
+    remote_timeout_seconds: float = 0.0,
 ) -> None:
     """Wait for `names`, by default the nodes of this host. A peer is ready once its groups take writes.
 
     Raises `ClusterError` when a node exits, when the copies of a group differ, or at the timeout.
-    The timeout starts again while a peer is loading.
+    The timeout starts again while a peer is loading. A member on another host that reports no status counts
+    as loading during the first `remote_timeout_seconds`.
     """
     manifest, run_directory = read_manifest(directory), RunDirectory(directory)
     if names is None:
         names = [name for name, entry in manifest.nodes.items() if entry.data_directory]
     waiting = dict.fromkeys(names, "")
-    deadline = time.monotonic() + timeout_seconds
+    deadline, remote_deadline = time.monotonic() + timeout_seconds, time.monotonic() + remote_timeout_seconds
     sample_time, sample_seconds = time.monotonic(), timeout_seconds / 4
     cpu_seconds: dict[str, float] = {}
-    while True:
-        for name, reason in _get_wait_reasons(run_directory, manifest, list(waiting)).items():
-            waiting[name] = reason
-            if not reason:
-                del waiting[name]
-                if on_ready is not None:
-                    on_ready(name)
-        if not waiting:
-            return
-        if time.monotonic() > sample_time + sample_seconds:
+    poll_interval = POLL_INTERVAL_SECONDS
+    with ProgressLog("Starting", len(waiting), "nodes ready") as progress:
+        while True:
+            for name, reason in _get_wait_reasons(run_directory, manifest, list(waiting)).items():
+                waiting[name] = reason
+                if not reason:
+                    del waiting[name]
+                    progress.count_item()
+            if not waiting:
+                return
             silent_peers = [name for name, reason in waiting.items() if reason.startswith(NO_STATUS)]
-            previous, cpu_seconds = cpu_seconds, _read_cpu_seconds(run_directory, silent_peers)
-            sample_time, min_seconds = time.monotonic(), MIN_LOADING_CPU_FRACTION * sample_seconds
-            if any(seconds - previous.get(name, 0.0) > min_seconds for name, seconds in cpu_seconds.items()):
-                deadline = sample_time + timeout_seconds
-        if time.monotonic() > deadline:
-            reasons = "".join(f"\n  {name}: {reason}" for name, reason in waiting.items())
-            raise ClusterError(
-                f"not ready after {timeout_seconds:g} s; see {run_directory.path / 'logs'}{reasons}"
-            )
-        time.sleep(POLL_INTERVAL_SECONDS)
+            progress.detail = _describe_wait(waiting, silent_peers)
+            if time.monotonic() > min(sample_time + sample_seconds, deadline):
+                previous, cpu_seconds = cpu_seconds, _read_cpu_seconds(run_directory, silent_peers)
+                sample_time, min_seconds = time.monotonic(), MIN_LOADING_CPU_FRACTION * sample_seconds
+                is_loading = any(
+                    cpu_seconds[name] - previous.get(name, 0) > min_seconds for name in silent_peers
+                )
+                if is_loading or (
+                    sample_time < remote_deadline and _find_silent_neighbors(directory, waiting)
+                ):
+                    deadline = time.monotonic() + timeout_seconds
+                elif sample_time > deadline:
+                    waiting |= _find_silent_neighbors(directory, waiting)
+                    reasons = "".join(f"\n  {name}: {reason}" for name, reason in waiting.items())
+                    raise ClusterError(
+                        f"not ready after {timeout_seconds:g} s; see {run_directory.path / 'logs'}{reasons}"
+                    )
+            time.sleep(poll_interval)
+            poll_interval = min(poll_interval * POLL_BACKOFF_FACTOR, MAX_POLL_INTERVAL_SECONDS)
+
+
+def _describe_wait(reasons: dict[str, str], silent_peers: list[str]) -> str:
+    name = next(iter(reasons))
+    text = f"no status yet from {', '.join(silent_peers)}" if silent_peers else f"{name}: {reasons[name]}"
+    return shorten(text, MAX_DETAIL_LENGTH)
+
+
+def _find_silent_neighbors(directory: Path, names: Iterable[str]) -> dict[str, str]:
+    """Describe each peer of another host that shares a group with one of `names` and reports no status."""
+    from dejima.tools.status import fetch_statuses, get_cluster_endpoints
+
+    manifest = read_manifest(directory)
+    remote_peers = {name for name, entry in manifest.peers.items() if not entry.data_directory}
+    groups = load_cached_alliance(directory).groups.values() if remote_peers else ()
+    members = {
+        member for group in groups if not set(group.members).isdisjoint(names) for member in group.members
+    }
+    endpoints = get_cluster_endpoints(manifest)
+    statuses = fetch_statuses({name: endpoints[name] for name in sorted(members & remote_peers)})
+    return {
+        name: f"{NO_STATUS} from host {manifest.peers[name].host}: {status}"
+        for name, status in statuses.items()
+        if isinstance(status, str)
+    }
 
 
 def check_running(run_directory: RunDirectory, names: Iterable[str]) -> dict[str, int | None]:
