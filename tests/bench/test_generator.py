@@ -3,16 +3,18 @@
 import asyncio
 import re
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from contextlib import closing, suppress
+from types import SimpleNamespace
 
+import pytest
 import uvloop
 
 from dejima.bench.benchmarks import create_workload
 from dejima.bench.connections import ConnectionPool
 from dejima.bench.generator import record_shard
 from dejima.bench.history import read_history
-from dejima.bench.parameters import ChainParameters, Load
+from dejima.bench.parameters import ChainParameters, GimletParameters, Load
 from dejima.bench.workload import Shard
 from dejima.transactions import Status
 
@@ -71,3 +73,24 @@ def test_arrivals_do_not_wait_for_responses(tmp_path):
         return COMMITTED
 
     assert {sample.status for sample in run_load(tmp_path, create_response)} == {Status.COMMITTED}
+
+
+def test_arrivals_without_a_free_vehicle_keep_their_stream_and_their_scheduled_time(tmp_path):
+    load, shard = Load(rate=9000, duration_seconds=0.5, warmup_seconds=0), Shard(0, 1)
+    workload = create_workload(GimletParameters(scale=0.001), shard, seed=1)
+
+    def post_request(path, headers, body, reply):
+        asyncio.get_running_loop().call_soon(reply, COMMITTED)
+
+    endpoints = dict.fromkeys(workload.origins, SimpleNamespace(post_request=post_request))
+    # Every arrival is due before the first response.
+    uvloop.run(record_shard(tmp_path, workload, endpoints, load, shard, time.time() - 1))
+
+    history = read_history(tmp_path)
+    samples = [sample for sample in history.read_samples() if sample.scheduled_time < 0.5]
+    counts = Counter(sample.kind for sample in samples)
+    ride_count = sum(counts[kind] for kind in ("book", "accept", "pick_up", "complete", "cancel"))
+    assert ride_count == pytest.approx(1.5 * 2250, rel=0.06)
+    assert counts["off_duty"] + counts["on_duty"] == pytest.approx(1.5 * 250, rel=0.15)
+    assert counts["book"] / ride_count == pytest.approx(1 / 3.8, abs=0.03)
+    assert history.summaries[0].blocked_arrival_count > 3000

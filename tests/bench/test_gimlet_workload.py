@@ -9,7 +9,7 @@ from dejima.bench.benchmarks import create_workload, generate_directory
 from dejima.bench.gimlet.assignments import is_zone_barred
 from dejima.bench.gimlet.templates import TAKEN_MESSAGE
 from dejima.bench.parameters import ChainParameters, GimletParameters
-from dejima.bench.workload import Shard
+from dejima.bench.workload import Shard, sample_operations
 from dejima.config.alliance import load_alliance
 
 
@@ -64,7 +64,7 @@ def test_shards_divide_the_vehicles_of_all_regions():
     parameters = GimletParameters(scale=0.0001, fleet_count=4, region_count=3)
     vehicle_ids = []
     for index in range(4):
-        operations = commit_operations(create_workload(parameters, Shard(index, 4), seed=1), 2000)
+        operations = sample_operations(create_workload(parameters, Shard(index, 4), seed=1), 2000)
         vehicle_ids += {
             operation.parameters["vehicle"] for operation in operations if operation.kind == "book"
         }

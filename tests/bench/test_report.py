@@ -6,9 +6,11 @@ import msgspec
 import pytest
 
 from dejima.bench.fault_impact import summarize_impact
-from dejima.bench.history import Sample, ShardSummary, get_samples_path, read_history, write_summary
+from dejima.bench.history import Sample, ShardSummary, open_sample_writer, read_history, write_summary
 from dejima.bench.parameters import BenchmarkError, Load
 from dejima.bench.report import compute_percentiles, summarize_history
+from dejima.bench.resource_report import add_usage
+from dejima.bench.resources import HostUsage, ProcessUsage
 from dejima.bench.sweep import draw_plot, sweep_rates
 from dejima.bench.workload import LatencyClass, Shard
 from dejima.transactions import Status
@@ -28,7 +30,9 @@ def write_shard(directory, shard, samples):
     write_summary(
         directory, ShardSummary(shard, Load(duration_seconds=2, timeout_seconds=5), 0.0, ROUTES, 0.0)
     )
-    get_samples_path(directory, shard.index).write_bytes(msgspec.json.Encoder().encode_lines(samples))
+    with open_sample_writer(directory, shard.index) as write_sample:
+        for sample in samples:
+            write_sample(sample)
 
 
 def test_percentiles_are_nearest_rank():
@@ -105,3 +109,31 @@ def test_fault_impact_separates_phases_and_counts_a_write_that_was_in_flight(tmp
         5,
     ]
     assert (impact["longest_stall_ms"], impact["first_service_seconds"]) == (200, 0.5)
+
+
+def test_trend_shows_rising_latency_and_the_peer_whose_memory_grows(tmp_path):
+    write_shard(
+        tmp_path, Shard(0, 1), [create_sample(0.1 + 0.2 * index, 0.01 * index) for index in range(10)]
+    )
+    recordings = [
+        [
+            HostUsage(name, index / 10 - 0.99, 2, 0.15 * index, 0.02 * index, {name: create_usage(index)})
+            for index in range(40)
+        ]
+        for name, create_usage in (
+            ("app_1", lambda index: ProcessUsage(7, 0.05 * index, 50_000_000, 8_000_000)),
+            ("fleet_1", lambda index: ProcessUsage(7, 0.0, index // 2 * 1_000_000, 8_000_000)),
+        )
+    ]
+
+    report = summarize_history(read_history(tmp_path))
+    report["start_time"] = 0.0
+    add_usage(report, recordings)
+
+    trend = report["trend"]
+    assert trend["p99_ms"]["standard"] == list(range(0, 100, 10))
+    assert trend["resident_mb"] == {"app_1": [50] * 10, "fleet_1": list(range(5, 15))}
+    assert trend["max_growth"]["resident_mb"] == {"process": "fleet_1", "mb": 5}
+    assert trend["max_growth"]["log_mb"]["mb"] == 0
+    assert report["roles"]["app"]["cpu_seconds"] == 1
+    assert report["machine"] == {"core_count": 4, "cpu_percent": 25, "steal_percent": 10}

@@ -1,8 +1,10 @@
 """Selects a benchmark's alliance, workload and checks by the type of its parameters."""
 
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
+from sys import intern
 
 from dejima.bench import chain
 from dejima.bench.directory import add_peer_keys
@@ -23,6 +25,7 @@ from dejima.bench.serial_order import create_version_increment
 from dejima.bench.verification import ClusterReader, check_outcome
 from dejima.bench.workload import LatencyClass, Route, Shard, Workload, sample_operations
 from dejima.history.records import CounterColumns, Increment
+from dejima.tools.progress import ProgressLog
 
 MIN_BUSY_REQUEST_FRACTION = 0.035
 SAMPLE_REQUEST_COUNT = 20_000
@@ -79,19 +82,35 @@ def find_violations(directory: Path, histories: list[History], region_index: int
     from dejima.tools.verify import verify_alliance
 
     parameters = read_parameters(directory)
+    with ThreadPoolExecutor() as executor:
+        comparison = executor.submit(verify_alliance, directory, list_region_peers(parameters, region_index))
+        writes, violations = _read_writes(histories)
+        reader = ClusterReader(directory)
+        if isinstance(parameters, GimletParameters):
+            violations += gimlet_checks.check_writes(parameters, reader, writes, region_index)
+        else:
+            violations += chain.check_writes(parameters, reader, writes)
+        return violations + comparison.result().differences
+
+
+def _read_writes(histories: list[History]) -> tuple[list[Sample], list[str]]:
+    """Return the writes without their transaction ids, and the violations that single samples show."""
+    writes: list[Sample] = []
     violations: list[str] = []
-    writes = []
     shard_offset = 0
-    for history in histories:
-        for sample in history.read_samples():
-            violations += check_outcome(sample)
-            if sample.latency_class is not LatencyClass.READ:
-                sample.shard_index += shard_offset  # The checks compare times only within one shard.
-                writes.append(sample)
-        shard_offset += len(history.summaries)
-    reader = ClusterReader(directory)
-    if isinstance(parameters, GimletParameters):
-        violations += gimlet_checks.check_writes(parameters, reader, writes, region_index)
-    else:
-        violations += chain.check_writes(parameters, reader, writes)
-    return violations + verify_alliance(directory, list_region_peers(parameters, region_index)).differences
+    sample_count = sum(summary.sample_count for history in histories for summary in history.summaries)
+    with ProgressLog("Reading the history", sample_count, "operations") as progress:
+        for history in histories:
+            for sample in history.read_samples():
+                progress.count_item()
+                violations += check_outcome(sample)
+                if sample.latency_class is not LatencyClass.READ:
+                    sample.shard_index += shard_offset  # The checks compare times only within one shard.
+                    sample.kind, sample.origin, sample.transaction_id = (
+                        intern(sample.kind),
+                        intern(sample.origin),
+                        "",
+                    )
+                    writes.append(sample)
+            shard_offset += len(history.summaries)
+    return writes, violations

@@ -1,5 +1,6 @@
 """Prints a report for a person and saves it for a program."""
 
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
@@ -8,6 +9,9 @@ from rich.table import Column, Table
 
 from dejima.bench.parameters import BenchmarkError
 from dejima.bench.report import PERCENTILES, Report
+from dejima.bench.workload import SHARED_CLASSES
+
+MIN_PRINTED_TREND_INTERVAL_SECONDS = 6.0
 
 
 def publish_report(report: Report, json_file: Path | None) -> None:
@@ -28,8 +32,16 @@ def publish_report(report: Report, json_file: Path | None) -> None:
         f"load generator x{generator['process_count']}: {generator['cpu_seconds']} CPU s, "
         f"scheduling lag p99 {generator['scheduling_lag']['p99_ms']} ms"
     )
+    if blocked_count := generator["blocked_arrival_count"]:
+        console.print(
+            f"{blocked_count} arrivals waited for a free vehicle, which counts as latency; raise --scale"
+        )
+    if machine := report.get("machine"):
+        console.print("{core_count} cores: {cpu_percent}% busy, {steal_percent}% steal".format_map(machine))
+    if "trend" in report and report["trend"]["interval_seconds"] >= MIN_PRINTED_TREND_INTERVAL_SECONDS:
+        console.print("\n".join(_describe_trend(report["trend"])))
     if "setup_seconds" in report:
-        console.print(f"setup: {report['setup_seconds']} s")
+        console.print(f"setup: {report['setup_seconds']} s, verification: {report['report_seconds']} s")
     console.print(f"committed shared writes: {report['committed_per_second']}/s")
     require_verified(report)
     console.print("verified", style="green")
@@ -61,6 +73,13 @@ def require_verified(report: Report) -> None:
         raise BenchmarkError(
             f"verification failed, violation_count={report['violation_count']}:\n  {violations}"
         )
+
+
+def _describe_trend(trend: Report) -> Iterator[str]:
+    for name in SHARED_CLASSES:
+        yield f"{name} p99_ms per {trend['interval_seconds']:g} s: {trend['p99_ms'][name]}"
+    for measure, growth in trend.get("max_growth", {}).items():
+        yield f"{measure} grew most at {growth['process']}: {trend[measure].get(growth['process'])}"
 
 
 def _create_latency_table(report: Report) -> Table:

@@ -1,8 +1,10 @@
 """One shard of the load: schedules operations, follows each to its final outcome and records it."""
 
 import asyncio
+import math
 import secrets
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from functools import partial
@@ -13,9 +15,9 @@ from typing import Any, Protocol
 import msgspec
 from msgspec import Struct
 
-from dejima.bench.history import Sample, ShardSummary, get_samples_path, write_summary
+from dejima.bench.history import Sample, ShardSummary, open_sample_writer, write_summary
 from dejima.bench.parameters import BenchmarkError, Load
-from dejima.bench.workload import LatencyClass, Operation, Route, Shard, Workload
+from dejima.bench.workload import LatencyClass, Operation, Route, Shard, Stream, StreamBlockedError, Workload
 from dejima.transactions import Statement, Status
 
 DRAIN_TIMEOUT_SECONDS = 60.0
@@ -79,19 +81,10 @@ async def record_shard(
 
     The measured interval ends early if `controller` returns.
     """
-    with get_samples_path(directory, shard.index).open("wb", buffering=1 << 18) as file:
-        generator = LoadGenerator(
-            workload,
-            endpoints,
-            load,
-            shard,
-            lambda sample: file.write(_encode_json(sample) + b"\n"),
-            write_listener,
-        )
-        load = await generator.run_load(start_time, controller)
-    write_summary(
-        directory, ShardSummary(shard, load, start_time, list(generator.route_indexes), generator.cpu_seconds)
-    )
+    with open_sample_writer(directory, shard.index) as write_sample:
+        generator = LoadGenerator(workload, endpoints, load, shard, write_sample, write_listener)
+        summary = await generator.run_load(start_time, controller)
+    write_summary(directory, summary)
 
 
 class LoadGenerator:
@@ -109,8 +102,7 @@ class LoadGenerator:
         record_sample: Callable[[Sample], object],
         write_listener: WriteListener | None,
     ) -> None:
-        self.route_indexes: dict[Route, int] = {}
-        self.cpu_seconds = 0.0
+        self._route_indexes: dict[Route, int] = {}
         self._workload = workload
         self._endpoints = endpoints
         self._load = load
@@ -126,27 +118,46 @@ class LoadGenerator:
         self._last_refusal = (0, "")
         """The request count at the last unwarranted refusal, and its error."""
         self._epoch = 0.0
+        self._arrival_time = math.inf
+        """Of the next arrival."""
+        self._blocked_arrivals: dict[Stream, deque[tuple[float, int]]] = {}
+        """The scheduled time and the client index of each arrival that waits for its stream."""
+        self._blocked_arrival_count = 0
 
-    async def run_load(self, start_time: float, controller: Controller | None) -> Load:
-        """Begin the warm-up at the Unix time `start_time`, record every sample and return the actual load."""
+    async def run_load(self, start_time: float, controller: Controller | None) -> ShardSummary:
+        """Begin the warm-up at the Unix time `start_time`, and record every sample."""
         self._epoch = time.monotonic() + start_time - time.time() + self._load.warmup_seconds
         await self._sleep_until(-self._load.warmup_seconds)
-        for client_index in range(self._shard.index, self._load.client_count, self._shard.count):
+        for client_index in self._list_clients():
             self._start_next_operation(client_index, self._get_time())
         if not self._load.client_count:
-            self._start_due_arrivals(self._random.expovariate(self._arrival_rate) - self._load.warmup_seconds)
+            self._arrival_time = self._random.expovariate(self._arrival_rate) - self._load.warmup_seconds
+            self._handle_timer()
         await self._sleep_until(0.0)
         initial_cpu_seconds = time.process_time()
         with suppress(TimeoutError):
             control = controller(self) if controller else asyncio.Future()
             await asyncio.wait_for(control, self._load.duration_seconds - self._get_time())
             self._load = msgspec.structs.replace(self._load, duration_seconds=self._get_time())
-        self.cpu_seconds = time.process_time() - initial_cpu_seconds
+        cpu_seconds = time.process_time() - initial_cpu_seconds
         await self._drain_requests()
+        if unsent_count := sum(map(len, self._blocked_arrivals.values())):
+            raise BenchmarkError(
+                f"{unsent_count} arrivals had no free vehicle {DRAIN_TIMEOUT_SECONDS:g} s after the load; "
+                "raise --scale or lower --rate"
+            )
         for request in self._open_requests.values():
             request.sample.finished_time = self._get_time()
             self._record_sample(request.sample)
-        return self._load
+        return ShardSummary(
+            self._shard,
+            self._load,
+            start_time,
+            list(self._route_indexes),
+            cpu_seconds,
+            self._request_count,
+            self._blocked_arrival_count,
+        )
 
     async def wait_for_progress(self) -> None:
         """Wait until all open requests end, and then a series of later ones without unwarranted refusals."""
@@ -161,6 +172,14 @@ class LoadGenerator:
                     f"last_refusal={self._last_refusal[1]!r}, {oldest_open=}"
                 )
             await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    def _list_clients(self) -> range:
+        """Return consecutive client indexes, so that this shard writes to all origins on one clock."""
+        quotient, remainder = divmod(self._load.client_count, self._shard.count)
+        start, stop = (
+            index * quotient + min(index, remainder) for index in (self._shard.index, self._shard.index + 1)
+        )
+        return range(start, stop)
 
     def _get_time(self) -> float:
         return time.monotonic() - self._epoch
@@ -179,19 +198,37 @@ class LoadGenerator:
             if not self._open_requests:
                 return
 
-    def _start_due_arrivals(self, arrival_time: float) -> None:
+    def _handle_timer(self) -> None:
+        self._start_due_arrivals(self._get_time())
+        if self._arrival_time < self._load.duration_seconds:
+            delay = max(self._arrival_time - self._get_time(), TIMER_RESOLUTION_SECONDS)
+            asyncio.get_running_loop().call_later(delay, self._handle_timer)
+
+    def _start_due_arrivals(self, now: float) -> None:
         """Start every arrival that is due. A late one keeps its scheduled time, so lag counts as latency."""
-        limit = min(self._get_time(), self._load.duration_seconds)
-        while arrival_time < limit:
+        limit = min(now, self._load.duration_seconds)
+        while (arrival_time := self._arrival_time) < limit:
+            self._arrival_time += self._random.expovariate(self._arrival_rate)
             self._start_next_operation(self._request_count, arrival_time)
-            arrival_time += self._random.expovariate(self._arrival_rate)
-        if arrival_time < self._load.duration_seconds:
-            delay = max(arrival_time - self._get_time(), TIMER_RESOLUTION_SECONDS)
-            asyncio.get_running_loop().call_later(delay, self._start_due_arrivals, arrival_time)
 
     def _start_next_operation(self, client_index: int, scheduled_time: float) -> None:
-        operation = self._workload.create_operation(client_index, scheduled_time)
-        self._start_operation(operation, client_index, scheduled_time)
+        try:
+            operation = self._workload.create_operation(client_index, scheduled_time)
+        except StreamBlockedError as error:
+            self._blocked_arrivals.setdefault(error.stream, deque()).append((scheduled_time, client_index))
+            self._blocked_arrival_count += 1
+        else:
+            self._start_operation(operation, client_index, scheduled_time)
+
+    def _start_blocked_arrivals(self, now: float) -> None:
+        """Serve the stream with the oldest arrival first. The wait counts as latency."""
+        for stream, arrivals in sorted(self._blocked_arrivals.items(), key=lambda item: item[1][0]):
+            with suppress(StreamBlockedError):
+                while arrivals:
+                    operation = stream(now)
+                    scheduled_time, client_index = arrivals.popleft()
+                    self._start_operation(operation, client_index, scheduled_time)
+                del self._blocked_arrivals[stream]
 
     def _start_operation(self, operation: Operation, client_index: int, scheduled_time: float) -> None:
         sample = Sample(
@@ -199,7 +236,7 @@ class LoadGenerator:
             operation.latency_class,
             operation.route[0],
             self._shard.index,
-            self.route_indexes.setdefault(operation.route, len(self.route_indexes)),
+            self._route_indexes.setdefault(operation.route, len(self._route_indexes)),
             operation.parameters,
             scheduled_time,
             self._get_time(),
@@ -246,5 +283,9 @@ class LoadGenerator:
         del self._open_requests[request.sequence]
         if self._write_listener is not None and sample.latency_class is not LatencyClass.READ:
             self._write_listener(request.operation.route, self._get_time)
-        if self._load.client_count and now < self._load.duration_seconds:
+        if self._blocked_arrivals:
+            self._start_blocked_arrivals(now)
+        if self._arrival_time < now:  # Under load, responses wake this process more often than its timer can.
+            self._start_due_arrivals(now)
+        elif self._load.client_count and now < self._load.duration_seconds:
             self._start_next_operation(request.client_index, now)

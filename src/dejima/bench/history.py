@@ -1,6 +1,8 @@
 """The record of a load: for each shard, a file of samples and a summary."""
 
-from collections.abc import Iterator
+import gzip
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -10,6 +12,10 @@ from msgspec import Struct
 from dejima.bench.parameters import BenchmarkError, Load
 from dejima.bench.workload import LatencyClass, Route, Shard
 from dejima.transactions import Status
+
+WRITE_BATCH_SIZE = 64
+"""Compressing this many samples delays the generator by less than its timer's resolution."""
+READ_CHUNK_BYTES = 1 << 16
 
 
 class Sample(Struct, array_like=True, gc=False):
@@ -42,6 +48,8 @@ class ShardSummary(Struct):
     routes: list[Route]
     cpu_seconds: float
     """Of the generator process, during the measured interval."""
+    sample_count: int = 0
+    blocked_arrival_count: int = 0
 
 
 def format_clock_name(start_time: float, shard: Shard) -> str:
@@ -49,7 +57,24 @@ def format_clock_name(start_time: float, shard: Shard) -> str:
 
 
 def get_samples_path(directory: Path, shard_index: int) -> Path:
-    return directory / f"shard-{shard_index}.samples.jsonl"
+    return directory / f"shard-{shard_index}.samples.jsonl.gz"
+
+
+@contextmanager
+def open_sample_writer(directory: Path, shard_index: int) -> Iterator[Callable[[Sample], None]]:
+    """Yield a function that records a sample, which must not change afterwards."""
+    encode_lines = msgspec.json.Encoder().encode_lines
+    batch: list[Sample] = []
+
+    def write_sample(sample: Sample) -> None:
+        batch.append(sample)
+        if len(batch) == WRITE_BATCH_SIZE:
+            file.write(encode_lines(batch))
+            batch.clear()
+
+    with gzip.open(get_samples_path(directory, shard_index), "wb", compresslevel=1) as file:
+        yield write_sample
+        file.write(encode_lines(batch))
 
 
 def write_summary(directory: Path, summary: ShardSummary) -> None:
@@ -70,8 +95,9 @@ class History:
     def read_samples(self) -> Iterator[Sample]:
         decoder = msgspec.json.Decoder(Sample)
         for path in self.sample_paths:
-            with path.open("rb") as lines:
-                yield from map(decoder.decode, lines)
+            with gzip.open(path) as file:
+                while lines := file.read(READ_CHUNK_BYTES) + file.readline():
+                    yield from decoder.decode_lines(lines)
 
 
 def read_history(directory: Path, region: Shard | None = None) -> History:

@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import multiprocessing
+import os
 import ssl
 import time
 from collections.abc import Iterator, Sequence
@@ -21,6 +22,7 @@ from dejima.bench.generator import LoadGenerator, record_shard
 from dejima.bench.history import format_clock_name, get_samples_path
 from dejima.bench.parameters import BenchmarkError, Load, read_parameters
 from dejima.bench.regions import count_regions
+from dejima.bench.resources import record_usage
 from dejima.bench.workload import Shard
 from dejima.history.faults.proxy import raise_file_limit
 from dejima.history.files import open_recorder
@@ -80,7 +82,11 @@ def run_shards(
         start_time = start_time or time.time() + START_DELAY_SECONDS
         for pipe in pipes:
             pipe.send(start_time)
-        with _record_shard_feeds(directory, history_directory, shards) if load.is_audited else nullcontext():
+        pids = {shard.index: process.pid or 0 for shard, process in zip(shards, processes, strict=True)}
+        with (
+            record_usage(directory, history_directory, pids, start_time + load.warmup_seconds),
+            _record_shard_feeds(directory, history_directory, shards) if load.is_audited else nullcontext(),
+        ):
             yield RunningLoad(start_time, pipes)
             _wait_for_shards(pipes)
     finally:
@@ -112,14 +118,13 @@ def _run_process(
     directory: Path, history_directory: Path, load: Load, shard: Shard, pipe: Connection
 ) -> None:
     raise_file_limit()
-    if not load.is_audited:
-        gc.disable()  # A collection would delay arrivals, and requests create no reference cycles.
+    os.setsid()  # Linux can divide CPU time by session, and each node has its own.
     try:
         uvloop.run(_run_shard(directory, history_directory, load, shard, pipe))
     except BenchmarkError as error:
         pipe.send(str(error))
-    except KeyboardInterrupt:
-        return
+    except EOFError:
+        return  # The parent process was killed.
     else:
         pipe.send("")
 
@@ -137,6 +142,8 @@ async def _run_shard(
         }
         for name in workload.origins:
             await _connect_to_peer(name, manifest.peers[name].http_url, pools[name])
+        gc.collect()
+        gc.freeze()  # A collection that visits every vehicle would delay arrivals.
         pipe.send("")
         start_time = await asyncio.to_thread(pipe.recv)
         listener = None

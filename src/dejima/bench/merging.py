@@ -42,6 +42,7 @@ def merge_reports(reports: list[Report]) -> Report:
         "generator": {
             "process_count": sum(generator["process_count"] for generator in generators),
             "cpu_seconds": round(sum(generator["cpu_seconds"] for generator in generators), 2),
+            "blocked_arrival_count": sum(generator["blocked_arrival_count"] for generator in generators),
             "scheduling_lag": compute_histogram_percentiles(
                 _sum_counts(generator["lag_histogram"] for generator in generators)
             ),

@@ -18,6 +18,7 @@ Report = dict[str, Any]
 PERCENTILES = {"p50_ms": 500, "p99_ms": 990, "p999_ms": 999, "max_ms": 1000}
 """In thousandths."""
 MAX_REPORTED_VIOLATIONS = 20
+TREND_INTERVAL_COUNT = 10
 
 
 def compute_percentiles(latencies_seconds: Iterable[float]) -> dict[str, float | None]:
@@ -55,13 +56,20 @@ class Statistics:
 
     def add_sample(self, sample: Sample, route: Route, timeout_seconds: float) -> None:
         latency = sample.finished_time - sample.scheduled_time
-        self.outcomes[sample.status.value] += 1
+        self.outcomes[sample.status] += 1
         if sample.status is Status.COMMITTED:
             self.participant_total += len(route)
         if sample.error and not sample.is_expected:
             self.refusal_latencies.append(latency)
             self.errors[sample.error] += 1
         self.latencies.append(latency if sample.is_expected and latency <= timeout_seconds else math.inf)
+
+    def add_statistics(self, other: "Statistics") -> None:
+        self.latencies += other.latencies
+        self.refusal_latencies += other.refusal_latencies
+        self.outcomes.update(other.outcomes)
+        self.errors.update(other.errors)
+        self.participant_total += other.participant_total
 
     def create_report(self) -> Report:
         report: Report = {"count": len(self.latencies), **compute_percentiles(self.latencies)}
@@ -75,6 +83,9 @@ class Statistics:
             errors = dict(self.errors.most_common(5))
             report["unwarranted_refusals"] = {**compute_percentiles(self.refusal_latencies), "errors": errors}
         return report
+
+
+_Cells = defaultdict[tuple[Any, ...], Statistics]
 
 
 def summarize_violations(violations: list[str]) -> Report:
@@ -98,24 +109,28 @@ def summarize_history(
     `has_histograms` adds what merging the report with others requires.
     """
     load = history.summaries[0].load
-    statistics: defaultdict[tuple[Any, ...], Statistics] = defaultdict(Statistics)
-    statistics.update({("classes", name.value): Statistics() for name in LatencyClass})
-    bucket_count = math.ceil(load.duration_seconds / bucket_seconds)
-    commit_counts = [0] * bucket_count
+    duration_seconds, timeout_seconds = load.duration_seconds, load.timeout_seconds
+    interval_seconds = duration_seconds / TREND_INTERVAL_COUNT
+    # Each sample enters one cell of each table. Every reported set is a union of cells.
+    type_cells: _Cells = defaultdict(Statistics)
+    time_cells: _Cells = defaultdict(Statistics)
+    commit_counts = [0] * math.ceil(duration_seconds / bucket_seconds)
     lags = array("d")
     for sample in history.read_samples():
-        is_shared = sample.latency_class in SHARED_CLASSES
+        class_name, scheduled_time = sample.latency_class, sample.scheduled_time
         if (
-            is_shared
+            class_name in SHARED_CLASSES
             and sample.status is Status.COMMITTED
-            and 0 <= sample.finished_time < load.duration_seconds
+            and 0 <= sample.finished_time < duration_seconds
         ):
             commit_counts[int(sample.finished_time / bucket_seconds)] += 1
-        if 0 <= sample.scheduled_time < load.duration_seconds:
-            lags.append(sample.sent_time - sample.scheduled_time)
+        if 0 <= scheduled_time < duration_seconds:
+            lags.append(sample.sent_time - scheduled_time)
             route = history.get_route(sample)
-            for path in _list_paths(sample, route, int(sample.scheduled_time / bucket_seconds), split_peer):
-                statistics[path].add_sample(sample, route, load.timeout_seconds)
+            relation = split_peer and get_relation(sample, route, split_peer)
+            bucket, interval = int(scheduled_time / bucket_seconds), int(scheduled_time / interval_seconds)
+            type_cells[class_name, sample.kind, sample.origin].add_sample(sample, route, timeout_seconds)
+            time_cells[class_name, bucket, interval, relation].add_sample(sample, route, timeout_seconds)
     report: Report = {
         "load": load,
         "committed_per_second": round(sum(commit_counts) / load.duration_seconds, 1),
@@ -126,15 +141,17 @@ def summarize_history(
             "process_count": len(history.summaries),
             "cpu_seconds": round(sum(summary.cpu_seconds for summary in history.summaries), 2),
             "scheduling_lag": compute_percentiles(lags),
+            "blocked_arrival_count": sum(summary.blocked_arrival_count for summary in history.summaries),
         },
         "start_time": history.summaries[0].start_time + load.warmup_seconds,
         "timeline": [
             {"start_seconds": round(index * bucket_seconds, 6), "committed": count}
             for index, count in enumerate(commit_counts)
         ],
+        "trend": {"interval_seconds": interval_seconds, "p99_ms": _compute_p99_trend(time_cells)},
     }
-    for (section, *bucket, name), entry in sorted(statistics.items()):
-        (report[section][bucket[0]] if bucket else report[section])[name] = entry.create_report()
+    for (section, *indexes, name), entry in sorted(_merge_cells(type_cells, time_cells).items()):
+        (report[section][indexes[0]] if indexes else report[section])[name] = entry.create_report()
         if has_histograms and section in ("classes", "types"):
             report[section][name]["histogram"] = create_histogram(entry.latencies)
     if has_histograms:
@@ -142,17 +159,32 @@ def summarize_history(
     return report
 
 
-def _list_paths(
-    sample: Sample, route: Route, bucket_index: int, split_peer: str | None
-) -> list[tuple[Any, ...]]:
-    """Return the keys, within the report, of each set of statistics that includes `sample`."""
-    class_name = sample.latency_class.value
-    paths = [("classes", class_name), ("types", sample.kind), ("timeline", bucket_index, class_name)]
-    if sample.latency_class in SHARED_CLASSES:
-        paths.append(("origins", sample.origin))
-    if split_peer is not None:
-        paths.append(("timeline", bucket_index, get_relation(sample, route, split_peer)))
-    return paths
+def _merge_cells(type_cells: _Cells, time_cells: _Cells) -> _Cells:
+    """Return each set of statistics by its keys within the report."""
+    statistics: _Cells = defaultdict(
+        Statistics, {("classes", name.value): Statistics() for name in LatencyClass}
+    )
+    for (class_name, kind, origin), cell in type_cells.items():
+        statistics["classes", class_name.value].add_statistics(cell)
+        statistics["types", kind].add_statistics(cell)
+        if class_name in SHARED_CLASSES:
+            statistics["origins", origin].add_statistics(cell)
+    for (class_name, bucket, _, relation), cell in time_cells.items():
+        for name in filter(None, (class_name.value, relation)):
+            statistics["timeline", bucket, name].add_statistics(cell)
+    return statistics
+
+
+def _compute_p99_trend(time_cells: _Cells) -> Report:
+    latencies: defaultdict[tuple[LatencyClass, int], array[float]] = defaultdict(lambda: array("d"))
+    for (class_name, _, interval, _), cell in time_cells.items():
+        latencies[class_name, interval] += cell.latencies
+    return {
+        name.value: [
+            compute_percentiles(latencies[name, index])["p99_ms"] for index in range(TREND_INTERVAL_COUNT)
+        ]
+        for name in LatencyClass
+    }
 
 
 def get_relation(sample: Sample, route: Route, peer: str) -> str:

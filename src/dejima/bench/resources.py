@@ -1,59 +1,133 @@
-"""Measures the CPU time and memory of the nodes on this machine."""
+"""Records the CPU time, memory and log size of the processes on this machine, beside a history."""
 
-import math
-import re
+import secrets
+import socket
+import time
 from collections import defaultdict
-from contextlib import suppress
+from collections.abc import Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from threading import Event
 
+import msgspec
 import psutil
+from msgspec import Struct
 
-from dejima.bench.faults import sleep_until
-from dejima.bench.report import Report
-from dejima.tools.manifest import read_manifest
+from dejima.tools.manifest import NodeEntry, PeerEntry, RunDirectory, read_manifest
+from dejima.tools.processes import get_running_pid
+
+GENERATOR_ROLE = "generator"
 
 
-def measure_resources(directory: Path, start_time: float, duration_seconds: float) -> Report:
-    """Sample each node once a second from the Unix time `start_time`, and report the usage of each role.
+class ProcessUsage(Struct, array_like=True, gc=False):
+    """Of a node or a load generator, with all its descendants."""
 
-    A node's role is its name without the number. A killed process loses at most one second of CPU time.
-    """
-    sleep_until(start_time)
-    psutil.cpu_percent()
-    initial = _sample_processes(directory)
-    latest = dict(initial)
-    peak_bytes: defaultdict[str, int] = defaultdict(int)
-    for second in range(1, math.ceil(duration_seconds) + 1):
-        sleep_until(start_time + min(second, duration_seconds))
-        latest |= _sample_processes(directory)
-        for (name, _), (_, resident_bytes) in latest.items():
-            peak_bytes[name] = max(peak_bytes[name], resident_bytes)
-    cpu_seconds: defaultdict[str, float] = defaultdict(float)
-    for (name, pid), (seconds, _) in latest.items():
-        cpu_seconds[name] += seconds - initial.get((name, pid), (0.0, 0))[0]
-    role_members = defaultdict(list)
-    for name in cpu_seconds:
-        role_members[re.sub(r"_\d+$", "", name)].append(name)
-    roles = {
-        role: {
-            "node_count": len(names),
-            "cpu_seconds": round(sum(cpu_seconds[name] for name in names), 2),
-            "max_cpu_seconds": round(max(cpu_seconds[name] for name in names), 2),
-            "max_resident_mb": round(max(peak_bytes[name] for name in names) / 1e6),
+    pid: int
+    cpu_seconds: float = 0.0
+    resident_bytes: int = 0
+    log_bytes: int = 0
+    """Of its log and its mirror directory's, with their spare segments."""
+    wal_bytes: int = 0
+    """Of the SQLite write-ahead logs in its data directory."""
+
+
+class HostUsage(Struct, array_like=True, gc=False):
+    """The seconds are totals since the boot, over the cores that the recorder may use."""
+
+    host: str
+    unix_time: float
+    core_count: int
+    idle_seconds: float
+    steal_seconds: float
+    processes: dict[str, ProcessUsage]
+
+
+@contextmanager
+def record_usage(
+    directory: Path, history_directory: Path, generator_pids: Mapping[int, int], reference_time: float = 0.0
+) -> Iterator[None]:
+    """Sample this host's nodes, and the generators by shard index, at whole seconds from `reference_time`."""
+    sampler, stop_event = _UsageSampler(directory, generator_pids), Event()
+
+    def write_samples() -> None:
+        while not stop_event.is_set():
+            file.write(msgspec.json.encode(sampler.sample_host()) + b"\n")
+            stop_event.wait((reference_time - time.time()) % 1)
+
+    history_directory.mkdir(parents=True, exist_ok=True)
+    path = history_directory / f"usage-{secrets.token_hex(6)}.jsonl"
+    with path.open("xb", buffering=0) as file, ThreadPoolExecutor() as executor:
+        writing = executor.submit(write_samples)
+        try:
+            yield
+        finally:
+            stop_event.set()
+        writing.result()
+
+
+def read_usage(history_directory: Path) -> Iterator[list[HostUsage]]:
+    """Yield the samples of each recorder. A file that was copied during a write lacks its last sample."""
+    decoder = msgspec.json.Decoder(HostUsage)
+    for path in sorted(history_directory.rglob("usage-*.jsonl")):
+        if samples := decoder.decode_lines(path.read_bytes().rpartition(b"\n")[0]):
+            yield samples
+
+
+class _UsageSampler:
+    def __init__(self, directory: Path, generator_pids: Mapping[int, int]) -> None:
+        self._run_directory = RunDirectory(directory)
+        self._nodes = {
+            name: node for name, node in read_manifest(directory).nodes.items() if node.data_directory
         }
-        for role, names in role_members.items()
-    }
-    machine = {"core_count": len(psutil.Process().cpu_affinity()), "cpu_percent": psutil.cpu_percent()}
-    return {"machine": machine, "roles": roles}
+        self._generator_pids = {f"{GENERATOR_ROLE}_{index}": pid for index, pid in generator_pids.items()}
+        self._processes: dict[int, tuple[psutil.Process, int]] = {}
+        """Every process with its parent's pid. `Process.children` would read them all again for each node."""
 
+    def sample_host(self) -> HostUsage:
+        unix_time, core_times = time.time(), psutil.cpu_times(percpu=True)
+        cores = [core_times[index] for index in psutil.Process().cpu_affinity()]
+        children = self._map_children()
+        usages = {name: self._measure_tree(pid, children) for name, pid in self._generator_pids.items()}
+        for name, node in self._nodes.items():
+            if pid := get_running_pid(self._run_directory.get_pid_file(name)):
+                usages[name] = usage = self._measure_tree(pid, children)
+                usage.log_bytes = _sum_file_sizes(_list_log_files(node))
+                usage.wal_bytes = _sum_file_sizes(Path(node.data_directory).glob("*-wal"))
+        idle_seconds = sum(core.idle + core.iowait for core in cores)
+        steal_seconds = sum(core.steal for core in cores)
+        return HostUsage(socket.gethostname(), unix_time, len(cores), idle_seconds, steal_seconds, usages)
 
-def _sample_processes(directory: Path) -> dict[tuple[str, int], tuple[float, int]]:
-    """Return (CPU seconds, resident bytes) by (node name, process id)."""
-    samples = {}
-    for name, node in read_manifest(directory).nodes.items():
-        if node.pid is not None:
-            with suppress(psutil.NoSuchProcess):
-                process = psutil.Process(node.pid)
+    def _map_children(self) -> dict[int, list[int]]:
+        known, self._processes = self._processes, {}
+        children = defaultdict(list)
+        for pid in psutil.pids():
+            with suppress(psutil.Error):
+                self._processes[pid] = known.get(pid) or (process := psutil.Process(pid), process.ppid())
+                children[self._processes[pid][1]].append(pid)
+        return children
+
+    def _measure_tree(self, root_pid: int, children: dict[int, list[int]]) -> ProcessUsage:
+        usage, pids = ProcessUsage(root_pid), [root_pid]
+        for pid in pids:
+            pids += children[pid]
+            with suppress(KeyError, psutil.NoSuchProcess):
+                process = self._processes[pid][0]
                 times = process.cpu_times()
-                samples[name, node.pid] = (times.user + times.system, process.memory_info().rss)
-    return samples
+                usage.cpu_seconds += times.user + times.system + times.children_user + times.children_system
+                usage.resident_bytes += process.memory_info().rss
+        return usage
+
+
+def _list_log_files(node: NodeEntry) -> Iterator[Path]:
+    yield from Path(node.data_directory).glob("log/*")
+    if isinstance(node, PeerEntry) and Path(node.mirror).is_absolute():
+        yield from Path(node.mirror).glob("log/*")
+
+
+def _sum_file_sizes(paths: Iterable[Path]) -> int:
+    byte_count = 0
+    for path in paths:
+        with suppress(FileNotFoundError):
+            byte_count += path.stat().st_size
+    return byte_count

@@ -1,14 +1,14 @@
 """A whole benchmark run on this machine: generate, start, load, verify, stop."""
 
 import math
+import multiprocessing
+import sys
 import tempfile
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing, contextmanager
 from pathlib import Path
-
-from rich.console import Console
 
 from dejima.bench.benchmarks import find_violations, generate_directory
 from dejima.bench.directory import add_mirror_processes
@@ -19,7 +19,8 @@ from dejima.bench.load import run_shards
 from dejima.bench.parameters import BenchmarkError, Fault, Load, Parameters, read_parameters
 from dejima.bench.regions import list_region_peers, read_histories
 from dejima.bench.report import Report, summarize_history, summarize_violations
-from dejima.bench.resources import measure_resources
+from dejima.bench.resource_report import add_usage
+from dejima.bench.resources import read_usage
 from dejima.bench.verification import ClusterReader
 from dejima.bench.workload import Shard
 from dejima.history.faults.cluster import LocalCluster
@@ -28,6 +29,7 @@ from dejima.history.faults.kinds import PARTITION_KINDS
 from dejima.tools.cluster import wait_until_ready
 
 RATE_PER_PROCESS = 3000
+CLIENTS_PER_PROCESS = 256
 SETUP_TIMEOUT_SECONDS = 3600
 
 
@@ -41,18 +43,17 @@ def run_benchmark(
     bucket_seconds: float = 1.0,
 ) -> Report:
     """Run on a new cluster in `directory`, by default a temporary one. `process_count=0` follows the rate."""
-    console = Console(stderr=True)
     setup_time = time.monotonic()
     with create_cluster(parameters, directory) as cluster:
         if fault is not None:
             _prepare_fault(cluster, fault)
         start_all_nodes(cluster)
         measurements: Report = {"setup_seconds": round(time.monotonic() - setup_time, 1)}
-        with console.status(f"Running for {load.warmup_seconds:g} + {load.duration_seconds:g} s"):
-            measurements |= _apply_load(cluster, load, process_count, fault)
-        with console.status("Verifying"):
-            histories, split_peer = [cluster.directory / "history"], fault.node if fault else None
-            return create_report(cluster.directory, histories, bucket_seconds, split_peer) | measurements
+        print(f"Running for {load.warmup_seconds:g} + {load.duration_seconds:g} s", file=sys.stderr)
+        measurements |= _apply_load(cluster, load, process_count, fault)
+        print("Verifying", file=sys.stderr)
+        histories, split_peer = [cluster.directory / "history"], fault.node if fault else None
+        return create_report(cluster.directory, histories, bucket_seconds, split_peer) | measurements
 
 
 @contextmanager
@@ -75,7 +76,9 @@ def start_all_nodes(cluster: LocalCluster) -> None:
 
 
 def list_shards(load: Load, process_count: int = 0) -> list[Shard]:
-    process_count = process_count or max(1, math.ceil(load.rate / RATE_PER_PROCESS))
+    process_count = process_count or math.ceil(
+        load.rate / RATE_PER_PROCESS + load.client_count / CLIENTS_PER_PROCESS
+    )
     return [Shard(index, process_count) for index in range(process_count)]
 
 
@@ -87,18 +90,25 @@ def create_report(
     region_index: int | None = None,
 ) -> Report:
     """Verify the running cluster in `directory` against the history of every load, and report the last."""
-    parameters = read_parameters(directory)
+    parameters, start_time = read_parameters(directory), time.monotonic()
     histories = read_histories(parameters, history_directories, region_index)
-    violations = find_violations(directory, histories, region_index)
-    return {
-        "benchmark": parameters,
-        "region_index": region_index,
-        **summarize_violations(violations),
-        "counters": ClusterReader(directory).sum_counters(list_region_peers(parameters, region_index)),
-        **summarize_history(
-            histories[-1], bucket_seconds, split_peer, has_histograms=region_index is not None
-        ),
-    }
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
+        summary = executor.submit(
+            summarize_history,
+            histories[-1],
+            bucket_seconds,
+            split_peer,
+            has_histograms=region_index is not None,
+        )
+        report = {
+            "benchmark": parameters,
+            "region_index": region_index,
+            "counters": ClusterReader(directory).sum_counters(list_region_peers(parameters, region_index)),
+            **summarize_violations(find_violations(directory, histories, region_index)),
+            **summary.result(),
+        }
+    add_usage(report, read_usage(history_directories[-1]))
+    return report | {"report_seconds": round(time.monotonic() - start_time, 1)}
 
 
 def _prepare_fault(cluster: LocalCluster, fault: Fault) -> None:
@@ -115,15 +125,9 @@ def _prepare_fault(cluster: LocalCluster, fault: Fault) -> None:
 def _apply_load(cluster: LocalCluster, load: Load, process_count: int, fault: Fault | None) -> Report:
     shards = list_shards(load, process_count)
     directory = cluster.directory
-    with (
-        ThreadPoolExecutor() as executor,
-        run_shards(directory, directory / "history", load, shards) as running_load,
-    ):
-        start_time = running_load.start_time + load.warmup_seconds
-        injection = executor.submit(inject_fault, cluster, fault, start_time) if fault else None
-        report = measure_resources(directory, start_time, load.duration_seconds)
-    if injection is not None:
-        report["fault"] = entry = injection.result()
-        times = entry["at_seconds"], entry["at_seconds"] + entry["duration_seconds"]
-        entry |= summarize_impact(read_history(directory / "history"), entry["node"], *times)
-    return report
+    with run_shards(directory, directory / "history", load, shards) as running_load:
+        if fault is None:
+            return {}
+        entry = inject_fault(cluster, fault, running_load.start_time + load.warmup_seconds)
+    times = entry["at_seconds"], entry["at_seconds"] + entry["duration_seconds"]
+    return {"fault": entry | summarize_impact(read_history(directory / "history"), entry["node"], *times)}

@@ -1,6 +1,7 @@
 """What the load generator requires of a workload."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 from enum import StrEnum
 from typing import Protocol, TypeVar
 
@@ -43,6 +44,17 @@ class Operation(Struct, gc=False):
     parameters: dict[str, int]
 
 
+Stream = Callable[[float], Operation]
+"""Returns the operation of an arrival at the given time."""
+
+
+class StreamBlockedError(Exception):
+    """`stream` has no valid operation until an open one ends."""
+
+    def __init__(self, stream: Stream) -> None:
+        self.stream = stream
+
+
 class Workload(Protocol):
     """One shard's source of operations."""
 
@@ -50,7 +62,10 @@ class Workload(Protocol):
     operations_per_shared_write: float
 
     def create_operation(self, client_index: int, now: float) -> Operation:
-        """Return the next operation. In an open loop, each arrival has a new `client_index`."""
+        """Return the next operation, or raise `StreamBlockedError`.
+
+        In an open loop, each arrival has a new `client_index`.
+        """
 
     def handle_commit(self, operation: Operation, now: float) -> None: ...
 
@@ -64,6 +79,7 @@ class Workload(Protocol):
 def sample_operations(workload: Workload, operation_count: int) -> Iterator[Operation]:
     """Yield the operations that `workload` creates if each commits at once."""
     for index in range(operation_count):
-        operation = workload.create_operation(index, now=index)
-        workload.handle_commit(operation, now=index)
-        yield operation
+        with suppress(StreamBlockedError):
+            operation = workload.create_operation(index, now=index)
+            workload.handle_commit(operation, now=index)
+            yield operation

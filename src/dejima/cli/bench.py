@@ -1,5 +1,6 @@
 """`dejima bench`: whole runs on one machine, and their phases for several machines."""
 
+import time
 from pathlib import Path
 from typing import Annotated
 
@@ -44,7 +45,9 @@ SettingTexts = Annotated[
 HttpWorkers = Annotated[
     int, Option(min=0, help="The `http_workers` of each peer that gets 3.5% or more of a region's requests.")
 ]
-Processes = Annotated[int, Option(min=0, help="Load generator processes; 0 chooses by the rate.")]
+Processes = Annotated[
+    int, Option(min=0, help="Load generator processes; 0 chooses by the rate or the clients.")
+]
 BucketMs = Annotated[int, Option(min=1, help="Width of the buckets of the report's timeline.")]
 JsonFile = Annotated[
     Path | None, Option("--json", dir_okay=False, help="Write the full report to this file.")
@@ -220,6 +223,19 @@ def run_load(
         print(
             f"measuring from Unix time {running_load.start_time + warmup:.3f} for {duration:g} s", flush=True
         )
+
+
+@app.command("monitor")
+def monitor_host(
+    directory: GeneratedDirectory,
+    history_directory: Annotated[Path, Argument(help="Receives a new file of samples.")],
+    duration: Annotated[float, Option(min=0, help="Seconds to record; cover the whole load.")],
+) -> None:
+    """Record the CPU time, memory and log size of this host's nodes, for `report`."""
+    from dejima.bench.resources import record_usage
+
+    with record_usage(directory, history_directory, {}):
+        time.sleep(duration)
 
 
 @app.command("report")

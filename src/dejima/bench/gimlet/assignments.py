@@ -9,7 +9,7 @@ from random import Random
 from dejima.bench.distributions import compute_zipf_weights, create_sampler
 from dejima.bench.gimlet.templates import TAKEN_MESSAGE, ZONE_MESSAGE, get_statements
 from dejima.bench.gimlet.topology import RIDERS_PER_APP, ZONE_COUNT, Fleet, Member, Region, create_route
-from dejima.bench.workload import LatencyClass, Operation
+from dejima.bench.workload import LatencyClass, Operation, Stream, StreamBlockedError
 
 COMPLETED_RIDE = ("book", "accept", "pick_up", "complete")
 CANCELLED_RIDE = ("book", "cancel")
@@ -65,10 +65,10 @@ class AssignmentTracker:
         self._random = random
         self._ride_ids = ride_ids
         self._choose_zone = create_sampler(random, range(ZONE_COUNT), compute_zipf_weights(ZONE_COUNT, skew))
-        self._vehicles = [_Vehicle(fleet, vehicle_id) for fleet, vehicle_id in vehicles]
-        random.shuffle(self._vehicles)
-        self._free_vehicles = deque(self._vehicles)
-        self._last_claimed = self._vehicles[0]
+        shuffled = [_Vehicle(fleet, vehicle_id) for fleet, vehicle_id in vehicles]
+        random.shuffle(shuffled)
+        self._free_vehicles = deque(shuffled)
+        self._last_claimed = shuffled[0]
         self._assignments: dict[int, _Assignment] = {}
         self._waiting_rides: deque[tuple[float, _Assignment]] = deque()
         self._waiting_breaks: deque[tuple[float, _Assignment]] = deque()
@@ -77,9 +77,7 @@ class AssignmentTracker:
         return self._resume_assignment(self._waiting_rides, now) or self._start_ride()
 
     def create_status_operation(self, now: float) -> Operation:
-        return self._resume_assignment(self._waiting_breaks, now) or self._start_assignment(
-            _Assignment(self._choose_vehicle(), DRIVER_BREAK, {})
-        )
+        return self._resume_assignment(self._waiting_breaks, now) or self._start_break()
 
     def create_cleanup_operation(self) -> Operation | None:
         return self._resume_assignment(self._waiting_rides or self._waiting_breaks, math.inf)
@@ -105,10 +103,15 @@ class AssignmentTracker:
             return is_zone_barred(assignment.parameters)
         return assignment.is_contested and message == TAKEN_MESSAGE
 
+    def _start_break(self) -> Operation:
+        self._require_free_vehicle(self.create_status_operation)
+        return self._start_assignment(_Assignment(self._free_vehicles.popleft(), DRIVER_BREAK, {}))
+
     def _start_ride(self) -> Operation:
+        self._require_free_vehicle(self.create_ride_operation)
         random = self._random
         is_racing = random.random() < RACING_FRACTION and self._last_claimed.assignments
-        vehicle = self._last_claimed if is_racing else self._choose_vehicle()
+        vehicle = self._last_claimed if is_racing else self._free_vehicles.popleft()
         fleet, parity = vehicle.fleet, vehicle.vehicle_id % 2
         dispatcher = fleet.dispatchers[parity]
         contractor = fleet.partners[parity] if random.random() < PARTNER_FRACTION else fleet
@@ -127,8 +130,9 @@ class AssignmentTracker:
             _Assignment(vehicle, steps, parameters, (app, dispatcher, contractor, fleet))
         )
 
-    def _choose_vehicle(self) -> _Vehicle:
-        return self._free_vehicles.popleft() if self._free_vehicles else self._random.choice(self._vehicles)
+    def _require_free_vehicle(self, stream: Stream) -> None:
+        if not self._free_vehicles:
+            raise StreamBlockedError(stream)
 
     def _start_assignment(self, assignment: _Assignment) -> Operation:
         self._last_claimed = vehicle = assignment.vehicle

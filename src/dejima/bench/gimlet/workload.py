@@ -3,7 +3,7 @@
 import itertools
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from random import Random
 
 from dejima.bench.distributions import create_sampler
@@ -19,7 +19,7 @@ from dejima.bench.gimlet.topology import (
     create_route,
 )
 from dejima.bench.parameters import BenchmarkError, GimletParameters
-from dejima.bench.workload import LatencyClass, Operation, Shard
+from dejima.bench.workload import LatencyClass, Operation, Shard, Stream
 
 SHARED_WRITE_RATES = {"ride": 2250, "vehicle_status": 250, "hot": 500, "tariff": 1}
 STREAM_RATES = SHARED_WRITE_RATES | {"read": 3000, "local": 1000}
@@ -118,7 +118,7 @@ class _RegionWorkload:
             *((1 - HOTTEST_ROW_FRACTION) / other_row_count for _ in range(other_row_count)),
         ]
         self._choose_hot_row = create_sampler(random, range(parameters.hot_row_count), row_weights)
-        self.streams: dict[str, Callable[[float], Operation]] = {
+        self.streams: dict[str, Stream] = {
             "ride": self.tracker.create_ride_operation,
             "vehicle_status": self.tracker.create_status_operation,
             "hot": self._create_hot_write,
