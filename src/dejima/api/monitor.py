@@ -1,8 +1,11 @@
 """Statistics of the transactions that this peer's clients submitted."""
 
 import time
-from bisect import bisect_left
+from bisect import bisect_right
 from collections import deque
+from collections.abc import Iterable
+from itertools import pairwise
+from operator import sub
 
 from msgspec import Struct
 
@@ -13,6 +16,7 @@ PHASES = ("queue", "decide", "apply", "confirm")
 """The intervals between the times of `Outcome.timeline`."""
 RECENT_TRANSACTION_COUNT = 256
 RECENT_REFUSAL_COUNT = 20
+MAX_UNCOUNTED_RECORD_COUNT = 128
 
 
 class Histogram:
@@ -22,9 +26,14 @@ class Histogram:
         self.bucket_counts = [0] * (len(BUCKET_BOUNDS_SECONDS) + 1)
         self.sum_seconds = 0.0
 
-    def add_sample(self, seconds: float) -> None:
-        self.bucket_counts[bisect_left(BUCKET_BOUNDS_SECONDS, seconds)] += 1
-        self.sum_seconds += seconds
+    def add_samples(self, durations: Iterable[float]) -> None:
+        samples, start = sorted(durations), 0
+        self.sum_seconds += sum(samples)
+        for index, bound in enumerate(BUCKET_BOUNDS_SECONDS):
+            end = bisect_right(samples, bound, start)
+            self.bucket_counts[index] += end - start
+            start = end
+        self.bucket_counts[-1] += len(samples) - start
 
 
 class TransactionRecord(Struct, gc=False):
@@ -36,21 +45,35 @@ class TransactionRecord(Struct, gc=False):
 
 
 class TransactionMonitor:
+    """Counts outcomes in batches, which is cheaper. Call `count_records` before reading an attribute."""
+
     def __init__(self) -> None:
         self.latencies = {status: Histogram() for status in Status}
         self.phases = {phase: Histogram() for phase in PHASES}
         self.recent_transactions: deque[TransactionRecord] = deque(maxlen=RECENT_TRANSACTION_COUNT)
         self.recent_refusals: deque[tuple[float, Refusal]] = deque(maxlen=RECENT_REFUSAL_COUNT)
+        self._uncounted_records: list[TransactionRecord] = []
 
     def record_outcome(self, outcome: Outcome, start_time: float) -> None:
         """Record a transaction that was submitted at the monotonic time `start_time`."""
-        now, seconds, timeline = time.time(), time.monotonic() - start_time, outcome.timeline
-        self.latencies[outcome.status].add_sample(seconds)
-        self.recent_transactions.append(
-            TransactionRecord(now, outcome.transaction_id, outcome.status, seconds, timeline)
+        now, seconds, records = time.time(), time.monotonic() - start_time, self._uncounted_records
+        records.append(
+            TransactionRecord(now, outcome.transaction_id, outcome.status, seconds, outcome.timeline)
         )
-        if timeline:
-            for index, histogram in enumerate(self.phases.values()):
-                histogram.add_sample(timeline[index + 1] - timeline[index])
         if outcome.error is not None:
             self.recent_refusals.append((now, outcome.error))
+        if len(records) >= MAX_UNCOUNTED_RECORD_COUNT:
+            self.count_records()
+
+    def count_records(self) -> None:
+        records, self._uncounted_records = self._uncounted_records, []
+        self.recent_transactions += records
+        for status in {record.status for record in records}:
+            self.latencies[status].add_samples(
+                [record.seconds for record in records if record.status is status]
+            )
+        phase_bounds = pairwise(
+            zip(*[record.timeline for record in records if record.timeline], strict=False)
+        )
+        for histogram, (start_times, end_times) in zip(self.phases.values(), phase_bounds, strict=False):
+            histogram.add_samples(map(sub, end_times, start_times))

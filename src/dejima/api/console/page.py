@@ -26,6 +26,7 @@ def send_page(connection: HttpConnection, request: Request) -> None:
 
 def encode_overview(context: ApiContext) -> bytes:
     service, monitor = context.service, context.monitor
+    monitor.count_records()
     overview = {
         "time": time.monotonic(),
         "alliance": service.alliance.name,

@@ -34,6 +34,7 @@ class PeerCollector(Collector):
 
     def _collect_client_metrics(self) -> Iterator[Metric]:
         monitor, queries = self._context.monitor, self._context.queries
+        monitor.count_records()
         latencies = {status.value: histogram for status, histogram in monitor.latencies.items()}
         counts = {status: sum(histogram.bucket_counts) for status, histogram in latencies.items()}
         yield _create_family(
