@@ -114,7 +114,9 @@ class StubPeer:
         return socket.create_connection(("127.0.0.1", port), WAIT_SECONDS)
 
     def reload_credentials(self, **launch_fields):
-        self.call_on_loop(self.apis.reload_credentials, msgspec.structs.replace(self.launch, **launch_fields))
+        self.call_on_loop(
+            self.apis.context.reload_credentials, msgspec.structs.replace(self.launch, **launch_fields)
+        )
 
     def drop_connections(self):
         for connection in self.call_on_loop(list, self.apis.listeners[0].connections):

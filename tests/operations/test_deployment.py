@@ -18,9 +18,11 @@ INCREMENT = "UPDATE item SET value = value + 1 WHERE id = 1"
 SELECT_VALUE = "SELECT value FROM item WHERE id = 1"
 
 
-@pytest.fixture(scope="module")
-def module_cluster(start_module_alliance):
+@pytest.fixture(scope="module", params=[0, 2], ids="http_workers={}".format)
+def module_cluster(start_module_alliance, request):
     alliance = create_item_alliance("ab", "bc")
+    for peer in alliance.peers.values():
+        peer["http_workers"] = request.param
     alliance.peers["b"]["client_certificate_file"] = "node.pem"
     return start_module_alliance(alliance, deployed=True)
 

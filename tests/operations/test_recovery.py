@@ -46,7 +46,11 @@ def test_online_backup_and_the_log_restore_every_acknowledged_write(start_allian
     assert cluster.send_request("a", "GET", "/v1/transactions/k").json() == outcome
 
 
-@pytest.mark.parametrize("peer_keys", [{}, {"mirror": "none"}], ids=["lost mirror", "no mirror"])
+@pytest.mark.parametrize(
+    "peer_keys",
+    [{}, {"mirror": "none"}, {"http_workers": 1}],
+    ids=["lost mirror", "no mirror", "HTTP worker"],
+)
 def test_peer_with_only_a_backup_resynchronizes_its_shared_tables(start_alliance, tmp_path, peer_keys):
     cluster = start_alliance(create_note_alliance("ab", "ac", "bc", **peer_keys))
     cluster.commit_transaction("a", INCREMENT, "INSERT INTO note (body) VALUES ('kept')")

@@ -19,9 +19,12 @@ SELECT_VALUE = "SELECT value FROM item WHERE id = 1"
 WITNESSES = ("witness_1", "witness_2", "witness_3")
 
 
-@pytest.fixture(scope="module")
-def module_cluster(start_module_alliance):
-    return start_module_alliance(create_item_alliance("ab", "bc"))
+@pytest.fixture(scope="module", params=[0, 1], ids="http_workers={}".format)
+def module_cluster(start_module_alliance, request):
+    alliance = create_item_alliance("ab", "bc")
+    for name in "ab":
+        alliance.peers[name]["http_workers"] = request.param
+    return start_module_alliance(alliance)
 
 
 @pytest.fixture

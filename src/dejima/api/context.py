@@ -1,13 +1,14 @@
 """The state that all client connections of a peer share."""
 
 from dejima.api import limits
+from dejima.api.certificate import ClientCertificate
 from dejima.api.monitor import TransactionMonitor
-from dejima.api.queries import QueryExecutor
+from dejima.api.queries import QueryCounts, QueryExecutor
 from dejima.api.tokens import TokenSet
 from dejima.config.launch import PeerLaunch
 from dejima.database.connect import get_dialect
 from dejima.errors import DejimaError
-from dejima.runtime.service import PeerService
+from dejima.runtime.service import DataService, PeerService
 from dejima.transactions import Refusal
 
 
@@ -19,13 +20,30 @@ class InvalidRequestError(DejimaError):
         self.code = code
 
 
-class ApiContext:
-    def __init__(self, service: PeerService, launch: PeerLaunch) -> None:
+class DataContext:
+    """What transactions and queries need. Each HTTP worker process has its own."""
+
+    def __init__(self, service: DataService, launch: PeerLaunch) -> None:
         self.service = service
         self.dialect = get_dialect(launch.database_url)
+        self.certificate = ClientCertificate(launch)
         self.tokens = TokenSet(launch.write_tokens, launch.read_tokens)
         self.queries = QueryExecutor(service, is_embedded=self.dialect == "sqlite")
+
+    def reload_credentials(self, launch: PeerLaunch) -> None:
+        """Switch to the tokens and the certificate of `launch`. A removed token stops working at once."""
+        self.certificate.reload_files(launch)
+        self.tokens = TokenSet(launch.write_tokens, launch.read_tokens)
+
+
+class ApiContext(DataContext):
+    service: PeerService
+
+    def __init__(self, service: PeerService, launch: PeerLaunch) -> None:
+        super().__init__(service, launch)
         self.monitor = TransactionMonitor()
+        self.query_counts: dict[object, QueryCounts] = {self.queries: self.queries.counts}
+        """One entry for this process, and one for each present or former HTTP worker."""
 
     def get_witnesses(self) -> tuple[str, ...]:
         alliance = self.service.alliance

@@ -1,6 +1,7 @@
 """A client port: the connection limit, idle timeouts and draining, for either client protocol."""
 
 import asyncio
+import socket
 import ssl
 from collections.abc import Callable
 from typing import Self, cast
@@ -10,6 +11,16 @@ from dejima.runtime.tls_stream import TlsTransport
 
 SWEEP_INTERVAL_SECONDS = 5
 DRAIN_POLL_INTERVAL_SECONDS = 0.02
+
+
+async def open_listening_sockets(host: str, port: int) -> list[socket.socket]:
+    """Listen at each address of `host`. Connections wait in the backlog until a `Listener` starts."""
+    server = await asyncio.get_running_loop().create_server(asyncio.Protocol, host, port, start_serving=False)
+    sockets = [bound_socket.dup() for bound_socket in server.sockets]
+    server.close()
+    for bound_socket in sockets:
+        bound_socket.listen(limits.MAX_CONNECTION_COUNT)
+    return sockets
 
 
 class ClientConnection(asyncio.Protocol):
@@ -43,7 +54,7 @@ class ClientConnection(asyncio.Protocol):
 
 
 class Listener:
-    _server: asyncio.Server
+    _servers: list[asyncio.Server]
     _sweep_timer: asyncio.TimerHandle
 
     def __init__(self) -> None:
@@ -53,25 +64,29 @@ class Listener:
     async def start(
         self,
         create_connection: Callable[["Listener"], ClientConnection],
-        address: tuple[str, int],
+        sockets: list[socket.socket],
         tls_context: ssl.SSLContext | None = None,
     ) -> Self:
         def create_protocol() -> asyncio.Protocol:
             connection = create_connection(self)
             return TlsTransport(connection, tls_context) if tls_context else connection
 
-        self._server = await self.loop.create_server(
-            create_protocol, *address, backlog=limits.MAX_CONNECTION_COUNT
-        )
+        self._servers = [
+            await self.loop.create_server(
+                create_protocol, sock=listening_socket, backlog=limits.MAX_CONNECTION_COUNT
+            )
+            for listening_socket in sockets
+        ]
         self._close_expired_connections()
         return self
 
     def get_port(self) -> int:
-        return int(self._server.sockets[0].getsockname()[1])
+        return int(self._servers[0].sockets[0].getsockname()[1])
 
     async def close(self) -> None:
         """Stop accepting, let running requests finish within the drain timeout, and close connections."""
-        self._server.close()
+        for server in self._servers:
+            server.close()
         self._sweep_timer.cancel()
         deadline = self.loop.time() + limits.DRAIN_TIMEOUT_SECONDS
         while self._close_idle_connections() and self.loop.time() < deadline:

@@ -14,9 +14,11 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import TypeVar
 
+from msgspec import Struct
+
 from dejima.api import limits
 from dejima.database.interface import Reader
-from dejima.runtime.service import PeerService
+from dejima.runtime.service import DataService
 from dejima.transactions import Refusal, RefusalError, Statement, StatementResult, Status
 
 INLINE_TIMEOUT_SECONDS = 0.001
@@ -26,6 +28,12 @@ MAX_SLOW_SQL_COUNT = 1024
 
 T = TypeVar("T")
 logger = logging.getLogger(__name__)
+
+
+class QueryCounts(Struct):
+    inline_count: int = 0
+    thread_count: int = 0
+    queued_count: int = 0
 
 
 class WorkerQuery:
@@ -60,7 +68,7 @@ class WorkerQuery:
 class QueryExecutor:
     """Every `reply` is called exactly once on the event loop, possibly before the call returns."""
 
-    def __init__(self, service: PeerService, *, is_embedded: bool) -> None:
+    def __init__(self, service: DataService, *, is_embedded: bool) -> None:
         """Without `is_embedded`, a query waits on a database server and so never runs on the event loop."""
         self._service = service
         self._is_embedded = is_embedded
@@ -72,9 +80,7 @@ class QueryExecutor:
         self._worker_queries: set[WorkerQuery] = set()
         self._is_closed = False
         self.not_ready = Refusal(Status.UNAVAILABLE, "not_ready", "the peer is not ready", service.name)
-        self.queued_count = 0
-        self.inline_query_count = 0
-        self.worker_query_count = 0
+        self.counts = QueryCounts()
 
     def execute_query(
         self, statement: Statement, timeout_seconds: float, reply: Callable[[StatementResult | Refusal], None]
@@ -85,7 +91,7 @@ class QueryExecutor:
             return None
         query = WorkerQuery(statement, timeout_seconds)
         self._worker_queries.add(query)
-        self.worker_query_count += 1
+        self.counts.thread_count += 1
         self.submit_read(query.execute, partial(self._finish_query, query, reply))
         return query.cancel
 
@@ -93,13 +99,12 @@ class QueryExecutor:
         """Run `read` on a worker thread."""
         if self._is_closed or not self._service.is_ready():
             return reply(self.not_ready)
-        if self.queued_count >= limits.MAX_QUEUED_QUERY_COUNT:
+        if self.counts.queued_count >= limits.MAX_QUEUED_QUERY_COUNT:
             message = f"the query queue is full: max_queued_query_count={limits.MAX_QUEUED_QUERY_COUNT}"
             return reply(Refusal(Status.OVERLOADED, "too_many_queries", message, self._service.name))
-        self.queued_count += 1
-        self._workers.submit(
-            lambda: self._loop.call_soon_threadsafe(self._finish_read, reply, self._call_reader(read))
-        )
+        self.counts.queued_count += 1
+        finish = partial(self._finish_read, read, reply, self._service.rules_version)
+        self._workers.submit(lambda: self._loop.call_soon_threadsafe(finish, self._call_reader(read)))
 
     def close(self) -> None:
         """Discard queued reads and cancel running queries."""
@@ -110,8 +115,16 @@ class QueryExecutor:
         while reader := self._pop_idle_reader():
             reader.close()
 
-    def _finish_read(self, reply: Callable[[T | Refusal], None], result: T | Refusal) -> None:
-        self.queued_count -= 1
+    def _finish_read(
+        self,
+        read: Callable[[Reader], T],
+        reply: Callable[[T | Refusal], None],
+        rules_version: int,
+        result: T | Refusal,
+    ) -> None:
+        self.counts.queued_count -= 1
+        if rules_version != self._service.rules_version:
+            return self.submit_read(read, reply)  # It may have used outdated views on a migrated database.
         reply(result if self._service.is_ready() else self.not_ready)
 
     def _execute_inline(self, statement: Statement) -> StatementResult | Refusal | None:
@@ -127,7 +140,7 @@ class QueryExecutor:
                 self._slow_sql.clear()
             self._slow_sql.add(sql)
             return None
-        self.inline_query_count += 1
+        self.counts.inline_count += 1
         return result
 
     def _finish_query(self, query: WorkerQuery, reply: Callable[[T], None], result: T) -> None:

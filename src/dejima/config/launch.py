@@ -38,5 +38,9 @@ class PeerLaunch(NodeLaunch, frozen=True, kw_only=True):
     """With `client_private_key_file`, turns on TLS for the client ports."""
     client_private_key_file: str | None = None
 
+    @property
+    def http_workers(self) -> int:
+        return self.peer.http_workers
+
 
 Launch = PeerLaunch | WitnessLaunch | MirrorLaunch

@@ -10,13 +10,23 @@ from dejima.protocol.interface import PeerStatus, ReplyCallback
 from dejima.transactions import Outcome, Statement, TransactionRequest
 
 
-class PeerService(Protocol):
+class DataService(Protocol):
+    """The part that an HTTP worker process implements too."""
+
     name: str
-    alliance: Alliance
     rules_version: int
     """Changes when open readers may have outdated views."""
 
     def submit(self, request: TransactionRequest, reply: ReplyCallback) -> None: ...
+
+    def open_reader(self) -> Reader: ...
+
+    def is_ready(self) -> bool:
+        """Whether this process may answer reads."""
+
+
+class PeerService(DataService, Protocol):
+    alliance: Alliance
 
     def get_outcome(self, idempotency_key: str) -> Outcome | None: ...
 
@@ -33,15 +43,10 @@ class PeerService(Protocol):
 
     def close_session(self, session_id: int) -> None: ...
 
-    def open_reader(self) -> Reader: ...
-
     async def verify_groups(self, groups: dict[str, Group]) -> list[TableReport]:
         """Compare the members' copies of `groups` at one position of the global order."""
 
     def add_commit_listener(self, listener: Callable[[], None]) -> None:
         """Call `listener` whenever the applied position has advanced."""
-
-    def is_ready(self) -> bool:
-        """Whether the peer may answer reads."""
 
     def get_status(self) -> PeerStatus: ...

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections.abc import Callable, Sequence
 from contextlib import closing
 from functools import partial
 from pathlib import Path
@@ -10,6 +11,7 @@ from random import Random
 
 from dejima.api.server import start_client_apis
 from dejima.config.launch import Launch, PeerLaunch
+from dejima.config.model import Alliance, PeerConfig
 from dejima.database.connect import get_sqlite_path, open_database
 from dejima.database.interface import Database
 from dejima.database.managed import ManagedDatabase
@@ -24,6 +26,7 @@ from dejima.server.node import read_current_records, start_driver
 from dejima.server.process import NodeProcess, get_directory_owner
 from dejima.server.scans import ChildScanRunner
 from dejima.server.service import RunningPeer
+from dejima.server.workers.pool import WorkerPool
 from dejima.storage.directory import LogDirectory
 from dejima.storage.interface import Mirror, MirrorUnavailableError
 from dejima.storage.log import Log, list_segments
@@ -44,7 +47,8 @@ async def start_peer(process: NodeProcess, launch: PeerLaunch) -> None:
     mirror = open_mirror(launch, process.identity)
     if mirror is not None:
         resources.callback(mirror.close)
-    managed_database = create_managed_database(launch)
+    open_listeners: list[Callable[[], None]] = []
+    managed_database = create_managed_database(launch, open_listeners)
     database = resources.enter_context(
         closing(await _recover_with_retries(launch, local, mirror, managed_database))
     )
@@ -63,14 +67,22 @@ async def start_peer(process: NodeProcess, launch: PeerLaunch) -> None:
     resources.callback(asyncio.create_task(_watch_database(database, driver)).cancel)
     service = RunningPeer(launch, peer, database, driver)
     apis = await start_client_apis(service, launch)
+    workers = WorkerPool(launch, apis, driver, local.lock_descriptor) if launch.http_workers else None
+    if workers is not None:
+        resources.push_async_callback(workers.close)
+        open_listeners.append(workers.revoke_readiness)
 
     async def drain() -> None:
+        if workers is not None:
+            workers.revoke_readiness()
         await service.drain_writes()
-        await apis.close()
+        await asyncio.gather(apis.close(), *([workers.drain_requests()] if workers else []))
 
     def reload_files(new_launch: Launch) -> None:
         assert isinstance(new_launch, PeerLaunch)
-        apis.reload_credentials(new_launch)
+        apis.context.reload_credentials(new_launch)
+        if workers is not None:
+            workers.reload_credentials(new_launch)
         service.reload_files(new_launch)
 
     process.get_fence_reason = lambda: service.get_status().fence_reason
@@ -78,10 +90,17 @@ async def start_peer(process: NodeProcess, launch: PeerLaunch) -> None:
     process.reload_hooks.append(reload_files)
 
 
-def create_managed_database(launch: PeerLaunch) -> ManagedDatabase:
-    return ManagedDatabase(
-        partial(open_database, database_url=launch.database_url), launch.alliance, launch.peer
-    )
+def create_managed_database(
+    launch: PeerLaunch, open_listeners: Sequence[Callable[[], None]] = ()
+) -> ManagedDatabase:
+    """`open_listeners` run before each change of the views. A migration begins by removing all views."""
+
+    def open_adapter(alliance: Alliance, config: PeerConfig) -> Database:
+        for listener in open_listeners:
+            listener()
+        return open_database(alliance, config, launch.database_url)
+
+    return ManagedDatabase(open_adapter, launch.alliance, launch.peer)
 
 
 async def _watch_database(database: Database, driver: Driver) -> None:

@@ -13,7 +13,7 @@ from dejima.errors import DejimaError
 from dejima.runtime.tls import TlsIdentity
 
 READY_CHECK_SECONDS = 0.02
-_FIXED_KEYS = ("name", "witness_sets", "settings", "listen_address", "database_url", "mirror")
+_FIXED_KEYS = ("name", "witness_sets", "settings", "listen_address", "database_url", "mirror", "http_workers")
 
 logger = logging.getLogger(__name__)
 

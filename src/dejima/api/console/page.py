@@ -9,12 +9,12 @@ from string import Template
 
 from dejima.api.context import ApiContext
 from dejima.api.http.bodies import encode_json
-from dejima.api.http.connection import HttpConnection, Request
+from dejima.api.http.exchange import Request, Responder
 from dejima.api.http.responses import AUTHENTICATE_HEADER, describe_refusal, format_head
 from dejima.api.monitor import BUCKET_BOUNDS_SECONDS, PHASES
 
 
-def send_page(connection: HttpConnection, request: Request) -> None:
+def send_page(connection: Responder, request: Request) -> None:
     """A browser cannot send a bearer token when it navigates, so the 401 response has the sign-in form."""
     page, policy_header = _load_page()
     status_code = 200 if request.access else 401

@@ -11,7 +11,7 @@ from urllib.parse import parse_qsl
 
 from dejima.api.context import ApiContext, InvalidRequestError
 from dejima.api.http.bodies import ChangeBody, CommitBody, encode_json, encode_value
-from dejima.api.http.connection import HttpConnection, Request
+from dejima.api.http.exchange import Request, Responder
 from dejima.api.http.responses import encode_refusal, format_head
 from dejima.database.interface import Reader
 from dejima.transactions import Refusal, Status
@@ -43,7 +43,7 @@ class ChangeFeed:
         self.streams: set[ChangeStream] = set()
         context.service.add_commit_listener(self._resume_streams)
 
-    def open_stream(self, connection: HttpConnection, request: Request) -> None:
+    def open_stream(self, connection: Responder, request: Request) -> None:
         service = self.context.service
         if not service.is_ready():
             return connection.send_refusal(self.context.queries.not_ready)
@@ -58,7 +58,7 @@ class ChangeFeed:
 
 
 class ChangeStream:
-    def __init__(self, feed: ChangeFeed, connection: HttpConnection, token: bytes, cursor: Cursor) -> None:
+    def __init__(self, feed: ChangeFeed, connection: Responder, token: bytes, cursor: Cursor) -> None:
         self._feed = feed
         self._connection = connection
         self._token = token
@@ -82,7 +82,7 @@ class ChangeStream:
             self._heartbeat_timer.cancel()
 
     def _is_open(self) -> bool:
-        return self._connection.stream is self and not self._connection.transport.is_closing()
+        return self._connection.stream is self
 
     def _read_page(self, reader: Reader) -> tuple[Cursor, bytes]:
         """Return the next cursor and the encoded events up to it."""
@@ -109,7 +109,7 @@ class ChangeStream:
         if isinstance(page, Refusal):
             return self._send_error(page)
         if self._heartbeat_timer is None:
-            self._connection.transport.write(STREAM_HEAD + b"\r\n")
+            self._connection.write_stream(STREAM_HEAD + b"\r\n")
             self._send_heartbeat()
         self._cursor, events = page
         if events:
@@ -122,8 +122,7 @@ class ChangeStream:
         if self._heartbeat_timer is not None:
             self._send_chunk(b"event: error\ndata: %b\n\n" % encode_refusal(refusal))
             self._send_chunk(b"")
-            self._connection.is_busy = False
-            self._connection.transport.close()
+            self._connection.close()
         elif refusal.code == "cursor_expired":
             self._connection.send_response(format_head(410), encode_refusal(refusal))
         else:
@@ -133,11 +132,11 @@ class ChangeStream:
         """Send the cursor without data, so that a consumer can resume before its first commit too."""
         if self._connection.is_writable and self._is_open():
             self._send_chunk(f"id: {self._cursor}\n\n".encode())
-        loop = self._connection.listener.loop
+        loop = asyncio.get_running_loop()
         self._heartbeat_timer = loop.call_later(HEARTBEAT_INTERVAL_SECONDS, self._send_heartbeat)
 
     def _send_chunk(self, data: bytes) -> None:
-        self._connection.transport.write(b"%x\r\n%b\r\n" % (len(data), data))
+        self._connection.write_stream(b"%x\r\n%b\r\n" % (len(data), data))
 
 
 def _parse_cursor(request: Request, position: int) -> Cursor:

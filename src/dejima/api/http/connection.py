@@ -1,56 +1,26 @@
 """One HTTP/1.1 connection. A request runs on callbacks alone: it creates no task, future or timer."""
 
-import logging
 from collections import deque
-from collections.abc import Callable
-from typing import Protocol
 
 from httptools import HttpParserError, HttpParserUpgrade, HttpRequestParser
-from msgspec import Struct
 
 from dejima.api import limits
-from dejima.api.context import ApiContext, InvalidRequestError
-from dejima.api.http.responses import STATUS_HEADS, encode_refusal
+from dejima.api.context import DataContext, InvalidRequestError
+from dejima.api.http.exchange import Request, RequestHandler, Responder, ResponseStream
 from dejima.api.listener import ClientConnection, Listener
 from dejima.transactions import Refusal, Status
 
 LINGER_SECONDS = 5
 """Closing with unread input resets the connection, which can discard the error response."""
 
-logger = logging.getLogger(__name__)
 
-
-class Request(Struct, gc=False):
-    method: bytes
-    target: bytes
-    headers: dict[bytes, bytes]
-    """By lower-case name."""
-    body: bytes
-    token: bytes
-    access: int
-    is_keep_alive: bool
-
-
-class ResponseStream(Protocol):
-    """The producer of a response that ends with the connection."""
-
-    def resume(self) -> None:
-        """The connection has become writable."""
-
-    def close(self) -> None: ...
-
-
-RequestHandler = Callable[["HttpConnection", Request], None]
-"""Sends exactly one response, now or later, or raises `InvalidRequestError` before it has any effect."""
-
-
-class HttpConnection(ClientConnection):
+class HttpConnection(ClientConnection, Responder):
     """Runs pipelined requests one at a time, and stops reading while any are queued."""
 
-    def __init__(self, context: ApiContext, handle_request: RequestHandler, listener: Listener) -> None:
+    def __init__(self, context: DataContext, handle_request: RequestHandler, listener: Listener) -> None:
         super().__init__(listener)
         self.is_writable = True
-        self.stream: ResponseStream | None = None
+        self.stream = None
         self._context = context
         self._handle_request = handle_request
         self._parser = HttpRequestParser(self)
@@ -68,7 +38,6 @@ class HttpConnection(ClientConnection):
         self._head_byte_count = 0
 
     def send_response(self, head: bytes, body: bytes) -> None:
-        """Complete the running request. `head` comes from `format_head`."""
         self.is_busy = False
         transport = self.transport
         if transport.is_closing():
@@ -86,15 +55,22 @@ class HttpConnection(ClientConnection):
             transport.write_eof()
         self.listener.loop.call_later(LINGER_SECONDS, transport.abort)
 
-    def send_refusal(self, refusal: Refusal) -> None:
-        self.send_response(STATUS_HEADS[refusal.status], encode_refusal(refusal))
-
     def start_stream(self, stream: ResponseStream) -> None:
-        """Let `stream` answer the running request, which is then the connection's last."""
+        if self.transport.is_closing():
+            return stream.close()
         self.stream = stream
         self._is_keep_alive = False
         self._requests.clear()
         stream.resume()
+
+    def write_stream(self, data: bytes) -> None:
+        if not self.transport.is_closing():
+            self.transport.write(data)
+
+    def close(self) -> None:
+        self.is_busy = False
+        self._requests.clear()
+        self.transport.close()
 
     def refuse_connection(self, message: str) -> None:
         self._fail_connection(Status.OVERLOADED, "too_many_connections", message)
@@ -217,7 +193,10 @@ class HttpConnection(ClientConnection):
         if requests and not self.is_busy and self.is_writable:
             request = requests.popleft()
             if isinstance(request, Request):
-                self._start_request(request)
+                self.is_busy = True
+                # The refusal of HEAD has a body.
+                self._is_keep_alive = request.is_keep_alive and request.method != b"HEAD"
+                self._handle_request(self, request)
             else:
                 self._is_keep_alive = False
                 self.send_refusal(request)
@@ -227,18 +206,6 @@ class HttpConnection(ClientConnection):
                 self.transport.pause_reading()
             else:
                 self.transport.resume_reading()
-
-    def _start_request(self, request: Request) -> None:
-        self.is_busy = True
-        self._is_keep_alive = request.is_keep_alive and request.method != b"HEAD"  # Its refusal has a body.
-        try:
-            self._handle_request(self, request)
-        except InvalidRequestError as error:
-            self.send_refusal(Refusal(Status.INVALID, error.code, str(error), self._context.service.name))
-        except Exception:
-            # A refusal would promise that nothing was applied. A lost connection promises nothing.
-            logger.exception("an HTTP request handler failed")
-            self.transport.abort()
 
 
 def _check_head_size(byte_count: int) -> None:

@@ -33,7 +33,7 @@ class PeerCollector(Collector):
         )
 
     def _collect_client_metrics(self) -> Iterator[Metric]:
-        monitor, queries = self._context.monitor, self._context.queries
+        monitor, queries = self._context.monitor, self._context.query_counts.values()
         monitor.count_records()
         latencies = {status.value: histogram for status, histogram in monitor.latencies.items()}
         counts = {status: sum(histogram.bucket_counts) for status, histogram in latencies.items()}
@@ -46,7 +46,10 @@ class PeerCollector(Collector):
         yield _create_histograms(
             "phase_seconds", "Time per phase of a shared write.", "phase", monitor.phases
         )
-        counts = {"event_loop": queries.inline_query_count, "worker": queries.worker_query_count}
+        counts = {
+            "event_loop": sum(entry.inline_count for entry in queries),
+            "worker": sum(entry.thread_count for entry in queries),
+        }
         yield _create_family(CounterMetricFamily, "queries", "Queries of clients.", "thread", counts)
 
     def _collect_gauges(self, status: PeerStatus) -> Iterator[Metric]:
@@ -62,7 +65,7 @@ class PeerCollector(Collector):
             (
                 "queued_queries",
                 "Reads on or waiting for a worker thread.",
-                self._context.queries.queued_count,
+                sum(entry.queued_count for entry in self._context.query_counts.values()),
             ),
         ):
             yield GaugeMetricFamily(f"dejima_{name}", description, value)

@@ -6,7 +6,7 @@ from urllib.parse import parse_qs
 from dejima.api import limits
 from dejima.api.context import ApiContext, InvalidRequestError
 from dejima.api.http.bodies import VerificationBody, encode_json
-from dejima.api.http.connection import HttpConnection, Request
+from dejima.api.http.exchange import Request, Responder
 from dejima.api.http.responses import OK_HEAD
 from dejima.config.model import Group
 from dejima.transactions import Refusal, Status
@@ -17,7 +17,7 @@ class VerifyEndpoint:
         self._context = context
         self._tasks: set[asyncio.Task[None]] = set()
 
-    def start_verification(self, connection: HttpConnection, request: Request) -> None:
+    def start_verification(self, connection: Responder, request: Request) -> None:
         service = self._context.service
         groups = service.alliance.get_groups(service.name)
         names = parse_qs(request.target.partition(b"?")[2].decode("latin-1")).get("group", list(groups))
@@ -36,7 +36,7 @@ class VerifyEndpoint:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
-    async def _send_reports(self, connection: HttpConnection, groups: dict[str, Group]) -> None:
+    async def _send_reports(self, connection: Responder, groups: dict[str, Group]) -> None:
         tables = await self._context.service.verify_groups(groups)
         is_verified = not any(table.differences or table.error for table in tables)
         connection.send_response(OK_HEAD, encode_json(VerificationBody(is_verified, tables)))

@@ -24,11 +24,15 @@ from dejima.transactions import RefusalError, Statement, StatementResult, Status
 
 _PROGRESS_INTERVAL_INSTRUCTIONS = 2000
 
+ReaderArguments = tuple[str, str, Catalog, SharedViews]
+
 
 class SqliteReader:
     """Implements `Reader`. Queries may name exempt tables."""
 
     def __init__(self, filename: str, peer: str, catalog: Catalog, shared_views: SharedViews) -> None:
+        self.arguments: ReaderArguments = (filename, peer, catalog, shared_views)
+        """With these, another process can open an equal reader."""
         self._peer = peer
         self._catalog = catalog
         self._undefined_views = dict(shared_views)

@@ -1,0 +1,98 @@
+"""Authorizes HTTP requests and serves the two routes that carry the load: transactions and queries."""
+
+import logging
+from functools import partial
+from time import monotonic
+
+from dejima.api import limits
+from dejima.api.context import DataContext, InvalidRequestError, decode_idempotency_key
+from dejima.api.http import bodies
+from dejima.api.http.exchange import Request, RequestHandler, Responder
+from dejima.api.http.responses import (
+    AUTHENTICATE_HEADER,
+    NOT_FOUND_HEAD,
+    OK_HEAD,
+    STATUS_HEADS,
+    encode_refusal,
+    format_head,
+)
+from dejima.api.monitor import TransactionMonitor
+from dejima.api.tokens import READ_ACCESS, WRITE_ACCESS
+from dejima.transactions import Outcome, Refusal, StatementResult, Status
+
+OUTCOME_PREFIX = b"/v1/transactions/"
+
+Route = tuple[bytes, int, RequestHandler]
+"""(method, required access, handler). The handler may raise `InvalidRequestError` before it has an effect."""
+
+logger = logging.getLogger(__name__)
+
+
+class Router:
+    def __init__(self, context: DataContext, monitor: TransactionMonitor | None) -> None:
+        self._service = context.service
+        self._queries = context.queries
+        self._monitor = monitor
+        self._routes: dict[bytes, Route] = {
+            b"/v1/transactions": (b"POST", WRITE_ACCESS, self._submit_transaction),
+            b"/v1/query": (b"POST", READ_ACCESS, self._execute_query),
+        }
+
+    def handle_request(self, connection: Responder, request: Request) -> None:
+        route = self._routes.get(request.target) or self._find_route(request.target)
+        if route is None or request.method != route[0] or request.access < route[1]:
+            return self._handle_unmatched_request(connection, request, route)
+        try:
+            route[2](connection, request)
+        except InvalidRequestError as error:
+            self._send_error(connection, STATUS_HEADS[Status.INVALID], error.code, str(error))
+        except Exception:
+            # A refusal would promise that nothing was applied. A lost connection promises nothing.
+            logger.exception("an HTTP request handler failed")
+            connection.close()
+
+    def _handle_unmatched_request(self, connection: Responder, request: Request, route: Route | None) -> None:
+        if not request.access:
+            message = "the Authorization header has no valid bearer token"
+            self._send_error(connection, format_head(401, AUTHENTICATE_HEADER), "unauthorized", message)
+        elif route is None:
+            self._send_error(connection, NOT_FOUND_HEAD, "not_found", "unknown path; see GET /openapi.json")
+        elif request.method != (method := route[0]):
+            head = format_head(405, f"Allow: {method.decode()}")
+            self._send_error(connection, head, "method_not_allowed", f"this path requires {method.decode()}")
+        else:
+            self._send_error(connection, format_head(403), "read_only_token", "the token is read-only")
+
+    def _find_route(self, target: bytes) -> Route | None:
+        path = target.partition(b"?")[0]
+        return self._routes.get(OUTCOME_PREFIX if path.startswith(OUTCOME_PREFIX) else path)
+
+    def _send_error(self, connection: Responder, head: bytes, code: str, message: str) -> None:
+        refusal = Refusal(Status.INVALID, code, message, self._service.name)
+        connection.send_response(head, encode_refusal(refusal))
+
+    def _submit_transaction(self, connection: Responder, request: Request) -> None:
+        header = request.headers.get(b"idempotency-key")
+        idempotency_key = None if header is None else decode_idempotency_key(header.strip())
+        self._service.submit(
+            bodies.decode_transaction(request.body, idempotency_key),
+            partial(self._send_outcome, connection, monotonic()),
+        )
+
+    def _send_outcome(self, connection: Responder, start_time: float, outcome: Outcome) -> None:
+        connection.send_response(STATUS_HEADS[outcome.status], bodies.encode_outcome(outcome))
+        if self._monitor is not None:
+            self._monitor.record_outcome(outcome, start_time)
+
+    def _execute_query(self, connection: Responder, request: Request) -> None:
+        statement, timeout_seconds = bodies.decode_query(request.body)
+        self._queries.execute_query(statement, timeout_seconds, partial(self._send_rows, connection, request))
+
+    def _send_rows(self, connection: Responder, request: Request, result: StatementResult | Refusal) -> None:
+        if isinstance(result, Refusal):
+            return connection.send_refusal(result)
+        body = bodies.encode_query_result(result)
+        if len(body) > limits.MAX_RESULT_BYTES:
+            message = f"result_bytes={len(body)} exceeds max_result_bytes={limits.MAX_RESULT_BYTES}"
+            return self._send_error(connection, STATUS_HEADS[Status.INVALID], "result_too_large", message)
+        connection.send_response(OK_HEAD, body)

@@ -1,0 +1,24 @@
+"""The entry point of an HTTP worker. Its arguments are the peer's pid and those of `run_worker`."""
+
+import ctypes
+import gc
+import os
+import signal
+import sys
+
+PR_SET_PDEATHSIG = 1
+
+if __name__ == "__main__":
+    peer_pid, *descriptors = map(int, sys.argv[1:])
+    # A terminal or a service manager signals every process of the peer, which then drains its workers.
+    for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        signal.signal(signal_number, signal.SIG_IGN)
+    if ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL)) or os.getppid() != peer_pid:
+        sys.exit(f"error: the HTTP worker cannot follow the lifetime of {peer_pid=}")
+
+    import uvloop
+
+    from dejima.server.workers.worker_side import run_worker
+
+    gc.freeze()
+    uvloop.run(run_worker(*descriptors))

@@ -1,0 +1,127 @@
+"""Starts, updates, replaces and stops the HTTP workers of a peer."""
+
+import asyncio
+import logging
+import os
+import socket
+import subprocess
+import sys
+from contextlib import closing
+
+from dejima.api import limits
+from dejima.api.server import ClientApis
+from dejima.config.launch import PeerLaunch
+from dejima.database.sqlite.reader import ReaderArguments, SqliteReader
+from dejima.errors import DejimaError
+from dejima.runtime.driver import Driver
+from dejima.server.workers.channel import VERSION_BYTES, map_shared_version
+from dejima.server.workers.messages import Credentials, Drain, MessageToWorker, PeerReady
+from dejima.server.workers.peer_side import ChannelToWorker
+
+logger = logging.getLogger(__name__)
+
+
+class WorkerPool:
+    def __init__(self, launch: PeerLaunch, apis: ClientApis, driver: Driver, lock_descriptor: int) -> None:
+        """Workers inherit the data directory's `lock_descriptor`, so a later peer waits for their exit."""
+        self._launch = launch
+        self._apis = apis
+        self._service = apis.context.service
+        self._driver = driver
+        self._lock_descriptor = lock_descriptor
+        self._version_descriptor = os.memfd_create("dejima-version")
+        os.ftruncate(self._version_descriptor, VERSION_BYTES)
+        self._shared_version = map_shared_version(self._version_descriptor)
+        self._readiness: PeerReady | None = None
+        self._rules_version = self._service.rules_version
+        self._is_draining = False
+        self._channels: set[ChannelToWorker] = set()
+        self._tasks = [asyncio.create_task(self._supervise_worker()) for _ in range(launch.http_workers)]
+        driver.poll_listeners.append(self._handle_poll)
+        driver.schedule_poll()
+
+    def revoke_readiness(self) -> None:
+        """Make the workers relay every request until the next poll that finds the peer ready."""
+        self._shared_version[0] += 1
+        self._readiness = None
+
+    def reload_credentials(self, launch: PeerLaunch) -> None:
+        self.revoke_readiness()
+        self._launch = launch
+        self._broadcast_message(Credentials(launch))
+        self._driver.schedule_poll()
+
+    async def drain_requests(self) -> None:
+        """Stop accepting requests and wait for the running ones. The peer must keep running meanwhile."""
+        self._is_draining = True
+        for listening_socket in self._apis.http_sockets:
+            listening_socket.close()
+        self._broadcast_message(Drain())
+        await asyncio.wait(self._tasks, timeout=limits.DRAIN_TIMEOUT_SECONDS)
+
+    async def close(self) -> None:
+        """Kill the workers. Their clients lose their connections, which promises no outcome."""
+        self.revoke_readiness()
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.wait(self._tasks)
+
+    def _handle_poll(self) -> None:
+        """Send the poll's outcomes before the driver blocks in a sync, and publish a changed state."""
+        for channel in self._channels:
+            channel.flush_messages()
+        if not self._service.is_ready():
+            self.revoke_readiness()
+        elif self._readiness is None or self._rules_version != self._service.rules_version:
+            self.revoke_readiness()
+            self._rules_version = self._service.rules_version
+            self._readiness = PeerReady(self._shared_version[0], self._get_reader_arguments())
+            self._broadcast_message(self._readiness)
+
+    def _get_reader_arguments(self) -> ReaderArguments | None:
+        with closing(self._service.open_reader()) as reader:
+            return reader.arguments if isinstance(reader, SqliteReader) else None
+
+    def _broadcast_message(self, message: MessageToWorker) -> None:
+        for channel in self._channels:
+            channel.send_message(message)
+            channel.flush_messages()
+
+    async def _supervise_worker(self) -> None:
+        try:
+            while not self._is_draining:
+                await self._run_worker()
+        except Exception as error:
+            self._driver.report_failure(error)
+
+    async def _run_worker(self) -> None:
+        peer_socket, worker_socket = socket.socketpair()
+        channel = ChannelToWorker(self._apis, peer_socket)
+        with worker_socket:
+            process = self._start_process(worker_socket)
+        try:
+            await asyncio.get_running_loop().create_unix_connection(lambda: channel, sock=peer_socket)
+            self._channels.add(channel)
+            channel.send_message(Credentials(self._launch))
+            if self._readiness is not None:
+                channel.send_message(self._readiness)
+            if not self._is_draining:
+                await channel.closed.wait()
+        finally:
+            self._channels.discard(channel)
+            process.kill()
+            exit_code = process.wait()
+        if self._is_draining:
+            return
+        if not channel.has_started:
+            raise DejimaError(f"an HTTP worker of {self._launch.name} failed to start: {exit_code=}")
+        logger.error("http_worker_exited", extra={"pid": process.pid, "exit_code": exit_code})
+
+    def _start_process(self, worker_socket: socket.socket) -> subprocess.Popen[bytes]:
+        sockets = [worker_socket, *self._apis.http_sockets]
+        descriptors = [self._version_descriptor, *map(socket.socket.fileno, sockets)]
+        return subprocess.Popen(
+            [sys.executable, "-P", "-m", "dejima.server.workers", *map(str, [os.getpid(), *descriptors])],
+            stdin=subprocess.DEVNULL,
+            pass_fds=[*descriptors, self._lock_descriptor],
+        )

@@ -1,0 +1,218 @@
+"""A peer whose HTTP port is served by a worker process."""
+
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from itertools import islice
+from pathlib import Path
+from threading import Event
+
+import httpx
+import psutil
+import pytest
+
+from dejima.client import Client
+from tests.support.alliances import create_note_alliance
+from tests.support.clusters import TIMEOUT_SECONDS, reset_items, wait_until
+from tests.support.deployments import invoke_command
+
+INCREMENT = "UPDATE item SET value = value + 1 WHERE id = 1"
+SELECT_VALUE = "SELECT value FROM ab_item WHERE id = 1"
+
+
+@pytest.fixture(scope="module")
+def module_cluster(start_module_alliance):
+    return start_module_alliance(create_note_alliance("ab", http_workers=1))
+
+
+@pytest.fixture
+def cluster(module_cluster):
+    return reset_items(module_cluster)
+
+
+def get_worker(cluster):
+    [worker] = psutil.Process(cluster.manifest.peers["a"].pid).children()
+    return worker
+
+
+def has_exited(process):
+    with suppress(psutil.NoSuchProcess):
+        return process.status() == psutil.STATUS_ZOMBIE
+    return True
+
+
+@contextmanager
+def pause_peer(cluster):
+    cluster.pause_node("a")
+    try:
+        wait_until(lambda: psutil.Process(cluster.manifest.peers["a"].pid).status() == psutil.STATUS_STOPPED)
+        yield
+    finally:
+        cluster.resume_node("a")
+
+
+def open_client(cluster):
+    entry = cluster.manifest.peers["a"]
+    return Client(entry.http_url, entry.token, timeout_seconds=TIMEOUT_SECONDS)
+
+
+def test_worker_reads_every_committed_write_without_its_peer(cluster):
+    for expected_value, origin in enumerate("ab" * 10, 1):
+        cluster.commit_transaction(origin, INCREMENT)
+        with pause_peer(cluster):
+            assert cluster.query_rows("a", SELECT_VALUE) == [(expected_value,)]
+
+
+def test_values_and_stored_outcomes_cross_the_channel_unchanged(cluster):
+    values = [None, -(2**63), 0.1, "é\0", {"$bytes": "AP8="}, {"$float": "Infinity"}, "x" * 3_000_000]
+    parameters = {f"p{index}": value for index, value in enumerate(values)}
+    statement = {"sql": f"SELECT :{', :'.join(parameters)}", "parameters": parameters}
+
+    outcome = cluster.commit_transaction("a", statement, INCREMENT, idempotency_key="key")
+
+    assert outcome["results"][0]["rows"] == [values]
+    assert cluster.send_request("a", "GET", "/v1/transactions/key").json() == outcome
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "headers", "expected_status_code"),
+    [
+        ("POST", "/v1/transactions", {"Authorization": "Bearer wrong"}, 401),
+        ("GET", "/v1/status", {"Authorization": "Bearer wrong"}, 401),
+        ("POST", "/v1/transactions", {}, 400),
+        ("GET", "/v1/query", {}, 405),
+        ("GET", "/v1/changes?cursor=999999", {}, 400),
+        ("GET", "/unknown", {}, 404),
+        ("GET", "/console", {}, 200),
+    ],
+)
+def test_request_has_its_documented_status_code(cluster, method, path, headers, expected_status_code):
+    assert cluster.send_request("a", method, path, headers).status_code == expected_status_code
+
+
+def test_monitoring_includes_the_requests_of_workers(cluster):
+    def sum_metric(name):
+        lines = cluster.send_request("a", "GET", "/metrics").text.splitlines()
+        return sum(float(line.split()[1]) for line in lines if line.startswith(f"dejima_{name}{{"))
+
+    transaction_count, query_count = sum_metric("transactions_total"), sum_metric("queries_total")
+    outcome = cluster.commit_transaction("a", INCREMENT)
+    cluster.query_rows("a", SELECT_VALUE)
+
+    overview = cluster.send_request("a", "GET", "/console/overview").json()
+    assert overview["transactions"][0]["transaction_id"] == outcome["transaction_id"]
+    assert sum_metric("transactions_total") == transaction_count + 1
+    wait_until(lambda: sum_metric("queries_total") > query_count)
+
+
+def test_change_feed_continues_after_its_consumer_fell_behind(cluster):
+    bodies = [str(index) * 1_000_000 for index in range(10)]
+    with open_client(cluster) as client:
+        feed = client.stream_changes(cluster.get_status("a")["position"])
+        assert cluster.commit_transaction("b", INCREMENT)["transaction_id"] == next(feed).transaction_id
+        for body in bodies:
+            client.execute_statement("INSERT INTO note (body) VALUES (:body)", {"body": body})
+
+        assert [event.changes[0].new["body"] for event in islice(feed, len(bodies))] == bodies
+
+
+def test_write_of_a_killed_worker_keeps_its_outcome(cluster):
+    worker = get_worker(cluster)
+    cluster.pause_node("b")
+    with ThreadPoolExecutor() as pool:
+        write = pool.submit(cluster.submit_transaction, "a", INCREMENT, idempotency_key="started")
+        wait_until(lambda: cluster.get_status("a")["open_request_count"])
+        worker.kill()
+    cluster.resume_node("b")
+
+    assert isinstance(write.exception(), httpx.TransportError)
+    wait_until(lambda: cluster.query_rows("b", SELECT_VALUE) == [(1,)])
+    cluster.commit_transaction("a", INCREMENT, idempotency_key="started")
+    assert cluster.query_rows("a", SELECT_VALUE) == [(1,)]
+    entry = next(entry for entry in cluster.read_log("a") if entry.get("pid") == worker.pid)
+    assert (entry["event"], entry["exit_code"]) == ("http_worker_exited", -signal.SIGKILL)
+
+
+def test_unread_write_of_a_killed_worker_never_runs(cluster):
+    """It could otherwise commit after another worker has relayed the refusal of its retry."""
+    worker = get_worker(cluster)
+    statement = {"sql": INCREMENT + " " * 10_000}
+    with pause_peer(cluster), ThreadPoolExecutor() as pool:
+        initial_bytes = worker.io_counters().write_chars
+        write = pool.submit(cluster.submit_transaction, "a", statement, idempotency_key="unread")
+        wait_until(lambda: worker.io_counters().write_chars > initial_bytes + len(statement["sql"]))
+        worker.kill()
+        wait_until(lambda: has_exited(worker) and worker.num_threads() == 1)
+
+    assert isinstance(write.exception(), httpx.TransportError)
+    assert cluster.send_request("a", "GET", "/v1/transactions/unread").status_code == 404
+
+
+def test_killed_peer_ends_even_a_paused_worker_and_refuses_nothing(cluster):
+    worker = get_worker(cluster)
+    cluster.pause_node("b")
+    with ThreadPoolExecutor() as pool:
+        write = pool.submit(cluster.submit_transaction, "a", INCREMENT, idempotency_key="orphaned")
+        wait_until(lambda: cluster.get_status("a")["open_request_count"])
+        worker.suspend()
+        cluster.kill_node("a")
+    cluster.resume_node("b")
+
+    assert isinstance(write.exception(), httpx.TransportError)
+    wait_until(lambda: has_exited(worker))
+    cluster.start_node("a")
+    cluster.commit_when_available("a", INCREMENT, idempotency_key="orphaned")
+    assert cluster.query_rows("a", SELECT_VALUE) == [(1,)]
+
+
+def test_worker_that_cannot_start_stops_the_peer(start_alliance):
+    cluster = start_alliance(
+        create_note_alliance("ab", http_workers=1, client_certificate_file="node.pem"), deployed=True
+    )
+    cluster.commit_transaction("a", INCREMENT)
+    (cluster.get_private_directory("a") / "node.pem").unlink()
+
+    get_worker(cluster).kill()
+
+    wait_until(lambda: not cluster.is_running("a"))
+    log_text = Path(cluster.manifest.peers["a"].log_file).read_text()
+    assert "client_certificate_file: cannot load" in log_text and "Traceback" not in log_text
+    assert "an HTTP worker of a failed to start" in log_text
+
+
+def test_no_query_uses_the_old_view_on_a_migrated_table(start_alliance):
+    cluster = start_alliance(create_note_alliance("ab", http_workers=2), deployed=True)
+    cluster.commit_transaction("a", INCREMENT)
+    cluster.alliance.get_share("a", "ab")["view"] = "SELECT id, amount AS value FROM item"
+    cluster.write_configuration("a")
+    (cluster.get_private_directory("a") / "migration.sql").write_text(
+        "ALTER TABLE item RENAME value TO amount;"
+    )
+    is_finished = Event()
+
+    def query_repeatedly():
+        while not is_finished.is_set():
+            assert cluster.query_rows("a", SELECT_VALUE) == [(1,)]
+
+    with ThreadPoolExecutor() as pool:
+        readers = [pool.submit(query_repeatedly) for _ in range(4)]
+        try:
+            invoke_command("reconfigure", cluster.directory / "a")
+        finally:
+            is_finished.set()
+
+    assert [reader.exception() for reader in readers] == [None] * len(readers)
+    assert cluster.query_rows("a", "SELECT amount FROM item WHERE id = 1") == [(1,)]
+    with pause_peer(cluster):
+        assert cluster.query_rows("a", SELECT_VALUE) == [(1,)]
+    cluster.alliance.peers["a"]["http_workers"] = 1
+    cluster.write_configuration("a")
+    assert cluster.reload_node("a") == "reload_failed"
+
+
+def test_worker_relays_the_queries_of_a_postgresql_member(start_alliance, postgresql_url):
+    cluster = start_alliance(create_note_alliance("ab", http_workers=1, database=postgresql_url))
+
+    cluster.commit_transaction("a", INCREMENT)
+
+    assert cluster.query_rows("a", SELECT_VALUE) == [(1,)]
