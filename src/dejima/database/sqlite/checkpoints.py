@@ -5,8 +5,8 @@ arrange under load. So the writer itself copies the few pages that were committe
 """
 
 import time
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing, suppress
-from threading import Thread
 
 import apsw
 
@@ -24,7 +24,9 @@ class Checkpointer:
     def __init__(self, connection: apsw.Connection) -> None:
         self._filename = connection.filename
         self._synchronous = connection.pragma("synchronous")
-        self._thread: Thread | None = None
+        self._executor = ThreadPoolExecutor(1, "checkpoint")
+        """Starting a thread for each checkpoint would block the writer until that thread gets a core."""
+        self._copy: Future[None] | None = None
         self._copied_page_count = 0
         """Stays above 0 while a long reader prevents the restart of the log."""
         self._next_time = 0.0
@@ -33,19 +35,18 @@ class Checkpointer:
     def _handle_commit(self, connection: apsw.Connection, _: str, page_count: int) -> int:
         if page_count < self._copied_page_count:
             self._copied_page_count = 0
-        if self._thread is not None:
-            if not self._thread.is_alive():
+        if self._copy is not None:
+            if self._copy.done():
                 self._finish_checkpoint(connection)
         elif (new_count := page_count - self._copied_page_count) >= MIN_PAGE_COUNT and (
             new_count >= MAX_PAGE_COUNT or time.monotonic() >= self._next_time
         ):
             self._copied_page_count, self._next_time = page_count, time.monotonic() + MIN_INTERVAL_SECONDS
-            self._thread = Thread(target=self._copy_pages, name="checkpoint", daemon=True)
-            self._thread.start()
+            self._copy = self._executor.submit(self._copy_pages)
         return 0
 
     def _finish_checkpoint(self, connection: apsw.Connection) -> None:
-        self._thread = None
+        self._copy = None
         if self._copied_page_count:
             with suppress(apsw.BusyError):
                 connection.wal_checkpoint("main")
@@ -73,5 +74,4 @@ class Checkpointer:
             file.xClose()
 
     def close(self) -> None:
-        if self._thread is not None:
-            self._thread.join()
+        self._executor.shutdown()
