@@ -51,6 +51,9 @@ class Recorder:
         self.on_write()
         self.events.append("write")
 
+    def start_write(self, frame):
+        return asyncio.create_task(asyncio.to_thread(self.write_frame, frame))
+
     async def wait_for_event(self, event):
         while event not in self.events:
             await asyncio.sleep(0.001)

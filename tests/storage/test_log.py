@@ -146,3 +146,33 @@ def test_directory_is_refused_to_a_second_user_and_to_another_node(tmp_path, mon
         LogDirectory(tmp_path, "node")
     with pytest.raises(StorageError, match="belongs to 'node'"):
         LogDirectory(tmp_path, "other")
+
+
+def test_segment_is_synced_before_its_rename_and_the_directory_before_retention(tmp_path):
+    with closing(LogDirectory(tmp_path, "node")) as local:
+        log = Log(local)
+        log.append_checkpoint(["checkpoint"])
+        syncs = [
+            (os.path.isdir(step), [local.get_segment_path(sequence).exists() for sequence in (0, 1)])
+            for step in local.start_segment(*log.take_frames())
+            if isinstance(step, int)
+        ]
+    assert syncs == [(False, [True, False]), (True, [True, True])]
+    assert not local.get_segment_path(0).exists()
+
+
+def test_failed_recycling_fails_the_next_checkpoint_and_leaves_no_gap(tmp_path, monkeypatch):
+    def fail_sync(_):
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    with closing(LogDirectory(tmp_path, "node", 3)) as local:
+        log = Log(local)
+        for checkpoint in ("first", "second"):
+            log.append_checkpoint([checkpoint])
+        log.write_frames()
+        monkeypatch.setattr("dejima.storage.spares.sync_path", fail_sync)
+        local.release_segments([0, 1])
+        log.append_checkpoint(["third"])
+        with pytest.raises(StorageError, match="Input/output error"):
+            log.write_frames()
+    assert local.get_segment_path(1).exists()

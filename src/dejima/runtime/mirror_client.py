@@ -1,5 +1,7 @@
 """A peer's connection to its mirror process."""
 
+import asyncio
+import select
 import socket
 import ssl
 from collections.abc import Iterator
@@ -11,6 +13,7 @@ from msgspec import msgpack
 from dejima.database.sqlite.snapshots import copy_database
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.runtime import mirror_protocol as requests
+from dejima.runtime.exchanges import EventLoopExchange, Exchange, retry_until_ready, wait_for_reply
 from dejima.runtime.framing import MIRROR_GREETING, FrameDecoder, check_greeting, encode_frame
 from dejima.runtime.sockets import CONNECT_TIMEOUT_SECONDS, configure_socket, parse_address
 from dejima.runtime.tls import MAX_RECORD_BYTES, TlsIdentity, check_common_name, get_common_name
@@ -40,13 +43,19 @@ class RemoteMirror:
             ) as plain_socket:
                 configure_socket(plain_socket)
                 self._socket = self._identity.client_context.wrap_socket(plain_socket)
+                self._socket.setblocking(False)
             self._decoder = FrameDecoder()
             check_common_name(get_common_name(self._socket), self._identity.name)
-            check_greeting(self._exchange_frames(MIRROR_GREETING, WRITE_TIMEOUT_SECONDS), MIRROR_GREETING)
+            greeting = wait_for_reply(self._exchange_frames(MIRROR_GREETING), WRITE_TIMEOUT_SECONDS)
+            check_greeting(greeting, MIRROR_GREETING)
 
     def write_frame(self, frame: LogFrame) -> None:
-        timeout_seconds = WRITE_TIMEOUT_SECONDS + len(frame.payload) / MIN_WRITE_BYTES_PER_SECOND
-        self._execute(requests.WriteFrame(frame), timeout_seconds)
+        self._execute(requests.WriteFrame(frame), _compute_write_timeout(frame))
+
+    def start_write(self, frame: LogFrame) -> asyncio.Future[bytes]:
+        """Run `write_frame` on the event loop, without blocking."""
+        exchange = self._exchange_frames(msgpack.encode(requests.WriteFrame(frame)))
+        return EventLoopExchange(exchange, _compute_write_timeout(frame)).reply
 
     def describe_log(self) -> LogSummary:
         return msgpack.decode(self._execute(requests.DescribeLog()), type=LogSummary)
@@ -89,19 +98,20 @@ class RemoteMirror:
     def _execute(
         self, request: requests.MirrorRequest, timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS
     ) -> bytes:
-        with self._translate_errors():
-            return self._exchange_frames(msgpack.encode(request), timeout_seconds)
+        return wait_for_reply(self._exchange_frames(msgpack.encode(request)), timeout_seconds)
 
-    def _exchange_frames(self, payload: bytes, timeout_seconds: float) -> bytes:
-        if connection := self._socket:
-            connection.settimeout(timeout_seconds)
-            frame = memoryview(encode_frame(payload))
-            for offset in range(0, len(frame), MAX_RECORD_BYTES):  # The timeout applies to each call.
-                connection.sendall(frame[offset : offset + MAX_RECORD_BYTES])
-            while data := connection.recv(MAX_RECORD_BYTES):
-                if replies := self._decoder.decode_frames(data):
-                    return replies[0]
-        raise ConnectionError("the connection is closed")
+    def _exchange_frames(self, payload: bytes) -> Exchange[bytes]:
+        with self._translate_errors():
+            if connection := self._socket:
+                frame = memoryview(encode_frame(payload))
+                while frame:
+                    sent_bytes = yield from retry_until_ready(connection, connection.send, frame)
+                    frame = frame[sent_bytes:]
+                yield connection.fileno(), select.POLLIN
+                while data := (yield from retry_until_ready(connection, connection.recv, MAX_RECORD_BYTES)):
+                    if replies := self._decoder.decode_frames(data):
+                        return replies[0]
+            raise ConnectionError("the connection is closed")
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:
@@ -110,3 +120,7 @@ class RemoteMirror:
         except (OSError, ProtocolViolationError) as error:
             self.close()
             raise MirrorUnavailableError(f"the mirror at {self._address} is unavailable: {error}") from error
+
+
+def _compute_write_timeout(frame: LogFrame) -> float:
+    return WRITE_TIMEOUT_SECONDS + len(frame.payload) / MIN_WRITE_BYTES_PER_SECOND

@@ -1,20 +1,21 @@
 """Group commit: makes the log durable, and blocks the event loop for at most a tenth of its time.
 
-Beyond that, directories are synced by Linux asynchronous I/O. A thread would compete with the event loop for
-the interpreter lock, so only checkpoints and a mirror process use one (journal/log-syncs.md).
+All copies of a frame are written concurrently, and without a thread, which would compete with the event loop
+for the interpreter lock (journal/log-syncs.md).
 """
 
 import asyncio
 import logging
 import math
 import os
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from itertools import zip_longest
 from time import monotonic
-
-from caio import AbstractOperation, linux_aio
+from typing import Any, Protocol, cast
 
 from dejima.errors import StorageError
+from dejima.runtime.sync_queue import SyncQueue
 from dejima.storage.directory import LogDirectory
 from dejima.storage.interface import LogFrame, MirrorUnavailableError
 from dejima.storage.log import Log
@@ -30,6 +31,10 @@ SyncCallback = Callable[[BaseException | None], None]
 logger = logging.getLogger(__name__)
 
 
+class _RemoteCopy(Protocol):
+    def start_write(self, frame: LogFrame) -> asyncio.Future[Any]: ...
+
+
 class LogWriter:
     def __init__(self, log: Log, resynchronize_mirror: Callable[[], None] | None = None) -> None:
         """`resynchronize_mirror` is given for a mirror process. It blocks until that has the local log."""
@@ -38,98 +43,131 @@ class LogWriter:
         self.sync_count = 0
         self._resynchronize_mirror = resynchronize_mirror
         self._directories = [copy for copy in log.copies if isinstance(copy, LogDirectory)]
-        self._next_inline_time = 0.0 if len(self._directories) == len(log.copies) else math.inf
-        self._executor = ThreadPoolExecutor(len(log.copies), "log-writer")
-        self._task: asyncio.Task[None] | None = None
-        self._operations: list[AbstractOperation] = []
-        self._results: list[int] = []
-        self._context = linux_aio.Context(len(log.copies))
+        self._remote_copy = None if log.copies == self._directories else cast(_RemoteCopy, log.copies[-1])
+        self._next_inline_time = 0.0 if self._remote_copy is None else math.inf
+        self._executor = ThreadPoolExecutor(1, "mirror-resynchronization")
+        self._resynchronization: asyncio.Task[None] | None = None
+        self._running_sync: Iterator[None] | None = None
+        """Yields while it has to wait, and may be resumed at any time."""
+        self._queue = SyncQueue(len(log.copies))
+        self._inline_queue = SyncQueue(len(log.copies))
+        """Its completions do not wake the event loop."""
         self._loop = asyncio.get_running_loop()
-        self._loop.add_reader(self._context.fileno, self._handle_completions)
+        self._loop.add_reader(self._queue.event_descriptor, self._handle_event)
 
     def may_sync_inline(self) -> bool:
         """Return whether the node can afford to block. That saves it up to two wake-ups."""
         return not self.log.needs_flush and monotonic() >= self._next_inline_time
 
     def sync_inline(self) -> None:
+        """Make all appended records durable. Requires `may_sync_inline`."""
         self.sync_count += 1
         start_time = monotonic()
-        self.log.write_frames()
+        local, *mirrors = self._directories
+        try:
+            for frame in self.log.take_frames():
+                self._inline_queue.submit_syncs([mirror.append_frame(frame) for mirror in mirrors])
+                os.fdatasync(local.append_frame(frame))
+                while not self._inline_queue.collect_results(may_block=True):
+                    pass
+        except OSError as error:
+            raise _create_sync_error(error) from error
         seconds = monotonic() - start_time
         fraction = MAX_BLOCKED_FRACTION if seconds < SLOW_SYNC_SECONDS else MAX_BLOCKED_FRACTION**3
         self._next_inline_time = max(self._next_inline_time, start_time - BURST_SECONDS) + seconds / fraction
 
     def start_sync(self, on_finished: SyncCallback) -> None:
-        """Make all appended records durable, and then call `on_finished` with None or the error.
+        """Make all appended records durable, and later call `on_finished` with None or the error.
 
         The caller starts no other sync until then, and none at all after an error.
         """
         self.sync_count += 1
         self._on_finished = on_finished
-        frames = self.log.take_frames()
-        if len(frames) != 1 or frames[0].is_checkpoint or len(self._directories) < len(self.log.copies):
-            self._task = asyncio.create_task(self._write_in_threads(frames))
-            return
-        for directory in self._directories:
-            operation = linux_aio.Operation.fdsync(directory.append_frame(frames[0]))
-            operation.set_callback(self._results.append)
-            self._operations.append(operation)
-        if self._context.submit(*self._operations) != len(self._operations):
-            raise StorageError("the kernel did not accept a sync of the log")
-
-    async def close(self) -> None:
-        if self._task is not None:
-            self._task.cancel()
-            await asyncio.wait([self._task])
-        self._executor.shutdown()
-        self._loop.remove_reader(self._context.fileno)
+        running_sync = self._write_frames(self.log.take_frames())
+        try:
+            next(running_sync)
+        except StopIteration:
+            self._loop.call_soon(self.check_completion)
+        self._running_sync = running_sync
 
     def check_completion(self) -> None:
         """Report a finished sync now, instead of in the event loop's next pass."""
-        if not self._operations:
+        if self._running_sync is None:
             return
-        self._context.process_events(len(self._operations))
-        if len(self._results) == len(self._operations):
-            error_number = -min(self._results)
-            self._results.clear()
-            self._operations.clear()
-            error = (
-                StorageError(f"cannot sync the log: {os.strerror(error_number)}") if error_number else None
-            )
-            self._on_finished(error)
+        failure = None
+        try:
+            for _ in self._running_sync:
+                return
+        except Exception as error:
+            failure = error
+        self._running_sync = None
+        self._on_finished(failure)
 
-    def _handle_completions(self) -> None:
-        self._context.poll()
+    async def close(self) -> None:
+        self._running_sync = None
+        if self._resynchronization is not None:
+            self._resynchronization.cancel()
+            await asyncio.wait([self._resynchronization])
+        self._executor.shutdown()
+        self._loop.remove_reader(self._queue.event_descriptor)
+
+    def _handle_event(self) -> None:
+        self._queue.clear_event()
         self.check_completion()
 
-    async def _write_in_threads(self, frames: list[LogFrame]) -> None:
+    def _write_frames(self, frames: list[LogFrame]) -> Iterator[None]:
         try:
             for frame in frames:
-                await self._write_copies(frame)
-        except Exception as error:
-            self._on_finished(error)
-        else:
-            self._on_finished(None)
+                remote_write = None if self._remote_copy is None else self._remote_copy.start_write(frame)
+                if frame.is_checkpoint:
+                    yield from self._start_segments(frame)
+                else:
+                    yield from self._sync_files([copy.append_frame(frame) for copy in self._directories])
+                if remote_write is not None:
+                    yield from self._finish_remote_write(remote_write)
+        except OSError as error:
+            raise _create_sync_error(error) from error
 
-    async def _write_copies(self, frame: LogFrame) -> None:
-        writes = [
-            self._loop.run_in_executor(self._executor, copy.write_frame, frame) for copy in self.log.copies
-        ]
-        await asyncio.gather(*writes, return_exceptions=True)
+    def _start_segments(self, frame: LogFrame) -> Iterator[None]:
+        for steps in zip_longest(*(copy.start_segment(frame) for copy in self._directories)):
+            if descriptors := [step for step in steps if isinstance(step, int)]:
+                yield from self._sync_files(descriptors)
+            for step in steps:
+                if isinstance(step, Future):
+                    yield from self._wait_for_future(asyncio.wrap_future(step))
+
+    def _sync_files(self, descriptors: list[int]) -> Iterator[None]:
+        self._queue.submit_syncs(descriptors)
+        yield
+        while not self._queue.collect_results():
+            yield
+
+    def _wait_for_future(self, future: asyncio.Future[Any]) -> Iterator[None]:
+        if not future.done():
+            future.add_done_callback(lambda _: self.check_completion())
+        while not future.done():
+            yield
+        future.result()
+
+    def _finish_remote_write(self, remote_write: asyncio.Future[Any]) -> Iterator[None]:
         try:
-            for write in writes:
-                write.result()
+            yield from self._wait_for_future(remote_write)
         except MirrorUnavailableError as error:
             logger.error("mirror_unavailable", extra={"cause": str(error)})
-            await self._wait_for_mirror()
+            self._resynchronization = asyncio.create_task(self._wait_for_mirror())
+            yield from self._wait_for_future(self._resynchronization)
 
     async def _wait_for_mirror(self) -> None:
         assert self._resynchronize_mirror is not None
         self.is_mirror_available = False
         while not self.is_mirror_available:
             try:
-                await asyncio.get_running_loop().run_in_executor(self._executor, self._resynchronize_mirror)
+                await self._loop.run_in_executor(self._executor, self._resynchronize_mirror)
                 self.is_mirror_available = True
             except MirrorUnavailableError:
                 await asyncio.sleep(MIRROR_RETRY_SECONDS)
         logger.info("mirror_available")
+
+
+def _create_sync_error(error: OSError) -> StorageError:
+    return StorageError(f"cannot sync the log: {error.strerror}")

@@ -1,20 +1,25 @@
 """One copy of a log, as segment files in a locked directory."""
 
 import os
+from collections.abc import Iterable, Iterator
+from concurrent.futures import Future, wait
 from pathlib import Path
 from threading import Lock
 
 from dejima.errors import StorageError
-from dejima.storage.files import create_directory, lock_directory, replace_file, sync_path, write_fully
+from dejima.storage.files import create_directory, lock_directory, open_descriptor, sync_path, write_fully
 from dejima.storage.interface import LogFrame, LogSummary
 from dejima.storage.segments import CorruptLogError, SegmentEncoder, decode_segment
-from dejima.storage.spares import SparePool, fill_file, open_synchronous
+from dejima.storage.spares import SparePool
 
 MIN_SEGMENT_BYTES = 256 << 10
 MAX_SEGMENT_BYTES = 4 << 20
 SEGMENT_GROWTH_FACTOR = 4
 SEGMENT_RESERVE_BYTES = 16 << 10
 """Left for the frames that precede the next checkpoint. A frame that does not fit extends the file."""
+
+WriteStep = int | Future[Path]
+"""Before a write continues, its caller must `fdatasync` this descriptor, or wait for this future."""
 
 
 class LogDirectory:
@@ -34,19 +39,18 @@ class LogDirectory:
         self._tail_capacity = 0
         self._next_capacity = MIN_SEGMENT_BYTES
         create_directory(self._path)
-        self._spares = SparePool(self._path)
+        self._spares = SparePool(self._path, MAX_SEGMENT_BYTES)
+        self._next_spare: Future[Path] | None = None
         self._load_segments()
 
     def write_frame(self, frame: LogFrame) -> None:
-        try:
-            if frame.is_checkpoint:
-                self._check_sequence(frame)
-                self.install_segment(frame.sequence, [frame.payload])
-                self._apply_retention()
-            else:
-                os.fdatasync(self.append_frame(frame))
-        except OSError as error:
-            raise StorageError(f"cannot write the log in {self._path}: {error.strerror}") from error
+        self._run_steps(self.start_segment(frame) if frame.is_checkpoint else [self.append_frame(frame)])
+
+    def start_segment(self, checkpoint: LogFrame) -> Iterator[WriteStep]:
+        """Write a checkpoint, and leave every wait for the disk to the caller."""
+        self._check_sequence(checkpoint)
+        yield from self._write_segment(checkpoint.sequence, [checkpoint.payload])
+        self._apply_retention()
 
     def append_frame(self, frame: LogFrame) -> int:
         """Write a frame that is no checkpoint, and return the file descriptor that the caller must sync."""
@@ -56,9 +60,10 @@ class LogDirectory:
         try:
             write_fully(self._tail_descriptor, tail.encode_frame(frame.payload), offset)
         except OSError as error:
-            raise StorageError(f"cannot write the log in {self._path}: {error.strerror}") from error
+            raise self._create_write_error(error) from error
         if 2 * tail.end_offset > self._tail_capacity:
-            self._spares.prepare_spare(self._next_capacity)
+            if self._next_spare is None:
+                self._next_spare = self._spares.request_spare(self._next_capacity)
             if tail.end_offset + SEGMENT_RESERVE_BYTES > self._tail_capacity:
                 self.full_segment = tail.first_sequence
         return self._tail_descriptor
@@ -74,25 +79,11 @@ class LogDirectory:
         return read_segment_file(self.get_segment_path(first_sequence))
 
     def install_segment(self, first_sequence: int, payloads: list[bytes]) -> None:
-        encoder = SegmentEncoder(first_sequence)
-        data = b"".join([encoder.encode_header(), *map(encoder.encode_frame, payloads)])
-        spare = self._spares.take_spare()
-        descriptor = open_synchronous(spare)
-        try:
-            write_fully(descriptor, data, 0)
-            # Twice the checkpoint keeps checkpoints to about half of all bytes written, at worst.
-            capacity = max(self._next_capacity, 2 * len(payloads[0]), len(data))
-            if os.fstat(descriptor).st_size > max(capacity, MAX_SEGMENT_BYTES):
-                os.ftruncate(descriptor, capacity)
-        finally:
-            os.close(descriptor)
-        fill_file(spare, capacity)
-        replace_file(spare, self.get_segment_path(first_sequence))
-        with self._segments_lock:
-            self._segments[first_sequence] = encoder
-            self._open_tail()
+        self._spares.wait_until_idle()
+        self._run_steps(self._write_segment(first_sequence, payloads))
 
     def retain_segments(self, first_sequences: list[int]) -> None:
+        self._spares.wait_until_idle()
         for first_sequence in set(self._list_segment_files()).difference(first_sequences):
             self.get_segment_path(first_sequence).unlink()
             self._segments.pop(first_sequence, None)
@@ -115,9 +106,41 @@ class LogDirectory:
         return self._path / f"{first_sequence:020}.log"
 
     def close(self) -> None:
-        self._spares.wait_for_preallocation()
+        self._spares.close()
         self._close_tail()
         os.close(self.lock_descriptor)
+
+    def _run_steps(self, steps: Iterable[WriteStep]) -> None:
+        try:
+            for step in steps:
+                if isinstance(step, int):
+                    os.fdatasync(step)
+                else:
+                    wait([step])
+        except OSError as error:
+            raise self._create_write_error(error) from error
+
+    def _write_segment(self, first_sequence: int, payloads: list[bytes]) -> Iterator[WriteStep]:
+        encoder = SegmentEncoder(first_sequence)
+        data = b"".join([encoder.encode_header(), *map(encoder.encode_frame, payloads)])
+        # Twice the checkpoint keeps checkpoints to about half of all bytes written, at worst.
+        capacity = max(self._next_capacity, 2 * len(payloads[0]), len(data))
+        spare, self._next_spare = self._next_spare, None
+        if not (spare and spare.done()) or spare.exception() or spare.result().stat().st_size < capacity:
+            spare = self._spares.request_spare(capacity, spare)
+            yield spare
+        with open_descriptor(spare.result(), os.O_WRONLY) as descriptor:
+            write_fully(descriptor, data, 0)
+            yield descriptor
+        spare.result().replace(self.get_segment_path(first_sequence))
+        with open_descriptor(self._path, os.O_RDONLY) as descriptor:
+            yield descriptor
+        with self._segments_lock:
+            self._segments[first_sequence] = encoder
+            self._open_tail()
+
+    def _create_write_error(self, error: OSError) -> StorageError:
+        return StorageError(f"cannot write the log in {self._path}: {error.strerror}")
 
     def _check_sequence(self, frame: LogFrame) -> None:
         if frame.sequence != (expected := self._tail.next_sequence):

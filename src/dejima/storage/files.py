@@ -3,6 +3,8 @@
 import fcntl
 import os
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from dejima.errors import StorageError
@@ -11,12 +13,18 @@ LOCK_TIMEOUT_SECONDS = 2.0
 """Covers a killed predecessor that has not exited yet."""
 
 
-def sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
+@contextmanager
+def open_descriptor(path: Path, flags: int) -> Iterator[int]:
+    descriptor = os.open(path, flags, 0o600)
     try:
-        os.fsync(descriptor)
+        yield descriptor
     finally:
         os.close(descriptor)
+
+
+def sync_path(path: Path) -> None:
+    with open_descriptor(path, os.O_RDONLY) as descriptor:
+        os.fsync(descriptor)
 
 
 def replace_file(source: Path, destination: Path) -> None:

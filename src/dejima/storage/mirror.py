@@ -125,7 +125,7 @@ class DirectoryMirror(LogDirectory):
             stderr=subprocess.PIPE,
             text=True,
             pass_fds=[self.lock_descriptor],
-            start_new_session=True,
+            process_group=0,  # In a new session, Linux would schedule it regardless of its niceness.
         ) as process:
             self._fold_process = process
             assert process.stderr is not None

@@ -1,0 +1,85 @@
+import asyncio
+import os
+import threading
+from contextlib import asynccontextmanager, closing
+
+import pytest
+import uvloop
+
+from dejima.errors import StorageError
+from dejima.runtime.writer import LogWriter
+from dejima.storage import spares
+from dejima.storage.directory import LogDirectory
+from dejima.storage.log import Log, decode_records
+
+
+@asynccontextmanager
+async def open_writer(root):
+    with (
+        closing(LogDirectory(root / "local", "node")) as local,
+        closing(LogDirectory(root / "mirror", "node")) as mirror,
+    ):
+        writer = LogWriter(Log(local, mirror))
+        async with asyncio.timeout(60):
+            yield writer
+        await writer.close()
+
+
+def start_sync(writer):
+    error = asyncio.get_running_loop().create_future()
+    writer.start_sync(error.set_result)
+    assert not error.done()
+    return error
+
+
+def read_records(path):
+    with closing(LogDirectory(path, "node")) as copy:
+        (segment,) = copy.describe_log().segments
+        return decode_records(copy.read_segment(segment.first_sequence), str)
+
+
+def test_both_copies_hold_the_records_after_the_last_checkpoint(tmp_path):
+    async def run_test():
+        async with open_writer(tmp_path) as writer:
+            assert await start_sync(writer) is None
+            for checkpoint in ("small", "large" * 2**20, "last"):
+                writer.log.append_records(["replaced" * 2**15])
+                writer.log.append_checkpoint([checkpoint])
+                writer.log.append_records(["asynchronous"])
+                assert await start_sync(writer) is None
+            writer.log.append_records(["inline"])
+            writer.sync_inline()
+
+    uvloop.run(run_test())
+    for name in ("local", "mirror"):
+        assert read_records(tmp_path / name) == ["last", "asynchronous", "inline"]
+
+
+@pytest.mark.parametrize("copy_index", [0, 1])
+def test_inline_sync_fails_if_either_copy_cannot_be_synced(tmp_path, copy_index):
+    async def run_test(device):
+        async with open_writer(tmp_path) as writer:
+            writer.log.copies[copy_index].append_frame = lambda frame: device.fileno()
+            writer.log.append_records(["record"])
+            with pytest.raises(StorageError, match="sync"):
+                writer.sync_inline()
+
+    with open(os.devnull, "wb") as device:
+        uvloop.run(run_test(device))
+
+
+def test_slow_preallocation_delays_a_checkpoint_but_not_the_event_loop(tmp_path, monkeypatch):
+    async def run_test():
+        async with open_writer(tmp_path) as writer:
+            fill_gate = threading.Event()
+            gate_results = []
+            monkeypatch.setattr(spares, "_fill_file", lambda *_: gate_results.append(fill_gate.wait(20)))
+            writer.log.append_checkpoint(["checkpoint"])
+            error = start_sync(writer)
+            await asyncio.sleep(0.01)
+            assert not error.done()
+            fill_gate.set()
+            assert await error is None
+            assert gate_results == [True, True]
+
+    uvloop.run(run_test())
