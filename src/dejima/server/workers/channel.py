@@ -2,6 +2,8 @@
 
 import asyncio
 import mmap
+import os
+import tempfile
 from typing import Any, cast
 
 from msgspec import msgpack
@@ -13,6 +15,13 @@ FULL_FRAME_BYTES = 1 << 20
 VERSION_BYTES = 8
 
 _encode_batch = msgpack.Encoder().encode
+
+
+def create_shared_version(directory: str) -> int:
+    """Return the descriptor of an unnamed file. Some builds of CPython lack `os.memfd_create`."""
+    with tempfile.TemporaryFile(dir=directory) as file:
+        file.write(bytes(VERSION_BYTES))
+        return os.dup(file.fileno())
 
 
 def map_shared_version(descriptor: int) -> memoryview:

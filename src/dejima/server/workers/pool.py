@@ -14,7 +14,7 @@ from dejima.config.launch import PeerLaunch
 from dejima.database.sqlite.reader import ReaderArguments, SqliteReader
 from dejima.errors import DejimaError
 from dejima.runtime.driver import Driver
-from dejima.server.workers.channel import VERSION_BYTES, map_shared_version
+from dejima.server.workers.channel import create_shared_version, map_shared_version
 from dejima.server.workers.messages import Credentials, Drain, MessageToWorker, PeerReady
 from dejima.server.workers.peer_side import ChannelToWorker
 
@@ -29,8 +29,7 @@ class WorkerPool:
         self._service = apis.context.service
         self._driver = driver
         self._lock_descriptor = lock_descriptor
-        self._version_descriptor = os.memfd_create("dejima-version")
-        os.ftruncate(self._version_descriptor, VERSION_BYTES)
+        self._version_descriptor = create_shared_version(launch.data_directory)
         self._shared_version = map_shared_version(self._version_descriptor)
         self._readiness: PeerReady | None = None
         self._rules_version = self._service.rules_version
