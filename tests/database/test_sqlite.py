@@ -155,6 +155,58 @@ def test_statement_that_inserts_a_child_before_its_parent_applies(open_member):
     assert member.select_rows("SELECT * FROM node") == [(1, 2), (2, None)]
 
 
+def open_node_member(open_member, reference=""):
+    schema = f"CREATE TABLE node (id INTEGER PRIMARY KEY, next_id INTEGER REFERENCES node {reference})"
+    return open_member(schema, define_share("g.node", "id, next_id", "SELECT * FROM node"))
+
+
+def build_insertions(*rows):
+    return "g", [("node", row[:1], None, row) for row in rows]
+
+
+@pytest.mark.parametrize("table", ["node", "g_node"])
+def test_statement_writes_rows_that_reference_each_other(open_member, table):
+    member = open_node_member(open_member)
+    member.commit_statements(f"INSERT INTO {table} VALUES (1, 2), (2, 1)")
+    member.commit_statements(f"UPDATE {table} SET id = id + 10, next_id = next_id + 10")
+    assert member.select_rows("SELECT * FROM node") == [(11, 12), (12, 11)]
+    member.commit_statements(f"DELETE FROM {table}")
+    assert member.select_rows("SELECT * FROM node") == []
+
+
+@pytest.mark.parametrize(("reference", "is_deleted"), [("", True), ("ON DELETE RESTRICT", False)])
+def test_putback_writes_rows_that_reference_each_other(open_member, reference, is_deleted):
+    member = open_node_member(open_member, reference)
+    rows = [(1, 2), (2, 3), (3, 1), (4, 1)]
+    member.apply_trial(member.run_incoming(build_insertions(*rows)))
+    assert member.select_rows("SELECT * FROM node") == rows
+    deletions = [("node", row[:1], row, None) for row in rows]
+    expected_code = "foreign_key_violation" if is_deleted else "constraint_violation"
+    assert member.run_incoming(("g", deletions[:3])).steps[0].refusal.code == expected_code
+    trial = member.run_incoming(("g", deletions))
+    assert have_conflict(trial, member.run_statements("INSERT INTO node VALUES (5, 2)"))
+    member.apply_trial(trial)
+    assert member.select_rows("SELECT * FROM node") == ([] if is_deleted else rows)
+
+
+def test_orphan_beside_a_reference_cycle_is_refused_and_later_steps_are_checked(open_member):
+    member = open_node_member(open_member)
+    trial = member.database.run_trial(
+        [
+            Step(incoming=[build_insertions((1, 2), (2, 1))]),
+            Step(incoming=[build_insertions((3, 4), (4, 3), (5, 9))]),
+            build_step("INSERT INTO node VALUES (6, 8)"),
+            build_step("INSERT INTO g_node VALUES (6, 7), (7, 8)", is_partial=True),
+        ]
+    )
+    assert [step.refusal and step.refusal.code for step in trial.steps] == [None] + [
+        "foreign_key_violation"
+    ] * 3
+    assert have_conflict(trial, member.run_statements("INSERT INTO node VALUES (9, NULL)"))
+    member.apply_trial(trial)
+    assert member.select_rows("SELECT * FROM node") == [(1, 2), (2, 1)]
+
+
 def test_hazard_30_direct_writes_are_refused_except_on_exempt_tables(open_member):
     member = open_member(SCHEMA, SHARE, exempt_tables=("scratch",))
     with connect_directly(member) as connection:

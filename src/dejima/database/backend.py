@@ -1,7 +1,8 @@
 """What the database-independent engine requires of one kind of database."""
 
 from collections.abc import Callable, Iterator, Sequence
-from typing import TYPE_CHECKING, Any, Protocol
+from contextlib import AbstractContextManager
+from typing import TYPE_CHECKING, Any, Protocol, runtime_checkable
 
 from msgspec import Struct
 
@@ -87,3 +88,14 @@ class Backend(Protocol):
         """Yield the result of a query on committed state, with no limit on time or size."""
 
     def open_reader(self) -> Reader: ...
+
+
+@runtime_checkable
+class SupportsForeignKeyDeferral(Protocol):
+    """A backend that can defer foreign keys which the schema declares as immediate."""
+
+    def defer_foreign_keys(self) -> AbstractContextManager[None]:
+        """Let statements violate foreign keys. Afterwards, call `check_foreign_keys` or roll back."""
+
+    def check_foreign_keys(self, operations: Sequence[Operation]) -> None:
+        """Raise `StepError` for a violation by `operations` that `check_deferred_constraints` would miss."""

@@ -3,15 +3,16 @@
 from collections.abc import Sequence
 
 from dejima.changes import Row, RowChange
-from dejima.database.backend import ViewWrite
+from dejima.database.backend import SupportsForeignKeyDeferral, ViewWrite
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import PUTBACK_MISMATCH
 from dejima.database.projections import ViewChanges
-from dejima.database.refusals import StepError
+from dejima.database.refusals import FOREIGN_KEY_VIOLATION, StepError
 from dejima.database.shares import SharedView
 from dejima.transactions import RefusalError, Status
 
 Request = tuple[SharedView, list[RowChange]]
+_Failure = tuple[Request, StepError | RefusalError]
 
 
 def run_putbacks(requests: list[Request], executor: SqlExecutor, *, is_unchanged: bool) -> None:
@@ -89,11 +90,12 @@ def _split_request(request: Request) -> list[Request]:
     return [(view, [change]) for change in ordered]
 
 
-def _run_with_retries(requests: list[Request], executor: SqlExecutor) -> None:
+def _run_with_retries(requests: list[Request], executor: SqlExecutor, *, may_defer: bool = True) -> None:
     """Repeat the putbacks that fail or write nothing for as long as another one makes progress."""
     backend = executor.backend
     while requests:
-        deferred, errors = [], []
+        deferred = []
+        failures: list[_Failure] = []
         for request in requests:
             start = len(backend.operations)
             backend.push_savepoint()
@@ -106,14 +108,38 @@ def _run_with_retries(requests: list[Request], executor: SqlExecutor) -> None:
                 executor.lock_operations(start)
                 backend.rollback_to_savepoint()
                 deferred.append(request)
-                errors.append(error)
+                failures.append((request, error))
             finally:
                 backend.pop_savepoint()
         if len(deferred) == len(requests):
-            if errors:
-                raise errors[0]
+            if failures and not may_defer:
+                raise failures[0][1]
+            if failures:
+                _run_reference_cycles(requests, failures, executor)
             return
         requests = deferred[::-1]  # A chain of dependencies in either direction then takes two passes.
+
+
+def _run_reference_cycles(requests: list[Request], failures: list[_Failure], executor: SqlExecutor) -> None:
+    """Run `requests`, none of which can run first, with one foreign-key check after all of them.
+
+    One statement can write rows that reference each other, but a putback writes one row at a time.
+    """
+    backend = executor.backend
+    violations = {
+        id(request): request
+        for request, error in failures
+        if isinstance(error, StepError) and error.code == FOREIGN_KEY_VIOLATION[0]
+    }
+    if not (violations and isinstance(backend, SupportsForeignKeyDeferral)):
+        raise failures[0][1]
+    start = len(backend.operations)
+    with backend.defer_foreign_keys():
+        for request in violations.values():
+            _run_putback(*request, executor, trusts_before=False)
+    remaining = [request for request in requests if id(request) not in violations]
+    _run_with_retries(remaining, executor, may_defer=False)
+    backend.check_foreign_keys(backend.operations[start:])
 
 
 def check_net_changes(requests: list[Request], changes: ViewChanges) -> None:

@@ -7,6 +7,7 @@ from dejima.errors import DejimaError
 from dejima.transactions import Refusal, Status
 
 TRANSACTION_TOO_LARGE = "transaction_too_large"
+FOREIGN_KEY_VIOLATION = ("foreign_key_violation", "a foreign key constraint is violated")
 STATEMENT_TIMEOUT_SECONDS = 5.0
 MAX_RESULT_BYTES = 64 * 2**20
 _VALUE_OVERHEAD_BYTES = 32

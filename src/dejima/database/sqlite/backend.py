@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any
 
 import apsw
@@ -12,12 +13,17 @@ from dejima.database import refusals
 from dejima.database.backend import Operation, ViewWrite
 from dejima.database.chunks import ChunkList
 from dejima.database.interface import Reader
-from dejima.database.refusals import StepError, build_row_limit_error, collect_result_rows
+from dejima.database.refusals import (
+    FOREIGN_KEY_VIOLATION,
+    StepError,
+    build_row_limit_error,
+    collect_result_rows,
+)
 from dejima.database.sqlite import installation, triggers
 from dejima.database.sqlite.access import InspectedStatement, Inspector
 from dejima.database.sqlite.capture import Capture
-from dejima.database.sqlite.connection import FOREIGN_KEY_VIOLATION, STATEMENT_ERRORS, translate_error
-from dejima.database.sqlite.foreign_keys import OrphanQueries
+from dejima.database.sqlite.connection import STATEMENT_ERRORS, translate_error
+from dejima.database.sqlite.foreign_keys import OrphanQueries, may_be_restricted
 from dejima.database.sqlite.reader import SqliteReader
 from dejima.database.sqlite.replay import ReplayError
 from dejima.database.sqlite.rowids import rewrite_inserts
@@ -31,8 +37,12 @@ _PROGRESS_INTERVAL_INSTRUCTIONS = 20_000
 _CAPTURE_ALLOWANCE_SECONDS = 20e-6
 
 
+def _build_foreign_key_error() -> StepError:
+    return StepError(*FOREIGN_KEY_VIOLATION, "FOREIGN KEY constraint failed")
+
+
 class SqliteBackend:
-    """Implements `Backend`."""
+    """Implements `Backend` and `SupportsForeignKeyDeferral`."""
 
     def __init__(
         self, connection: apsw.Connection, filename: str, config: PeerConfig, settings: Settings
@@ -56,7 +66,7 @@ class SqliteBackend:
         self.operations = self._capture.operations
         self._inspector = Inspector(connection, unmanaged_tables)
         has_deferred_keys = any(table.has_deferred_foreign_key for table in tables.values())
-        self._orphan_queries = OrphanQueries(tables) if has_deferred_keys else None
+        self._orphan_queries = OrphanQueries(tables, is_deferred=True) if has_deferred_keys else None
         self._shared_views: triggers.SharedViews = {}
         self._undefined_views: triggers.SharedViews = {}
         self._view_writes: list[ViewWrite] | None = None
@@ -298,12 +308,28 @@ class SqliteBackend:
         if self._orphan_queries is None:
             return
         if self.store.replayer.has_bypassed_foreign_keys:
-            queries = self._orphan_queries.list_queries(operations)
-            is_violated = any(self.fetch_rows(sql, parameters) for sql, parameters in queries)
-        else:
-            is_violated = self.connection.status(apsw.SQLITE_DBSTATUS_DEFERRED_FKS)[0] != 0
-        if is_violated:
-            raise StepError(*FOREIGN_KEY_VIOLATION, "FOREIGN KEY constraint failed")
+            self._check_orphans(self._orphan_queries, operations)
+        elif self.connection.status(apsw.SQLITE_DBSTATUS_DEFERRED_FKS)[0]:
+            raise _build_foreign_key_error()
+
+    @contextmanager
+    def defer_foreign_keys(self) -> Iterator[None]:
+        start = len(self.operations)
+        self.store.replayer.has_bypassed_foreign_keys = True  # Ending the deferral resets SQLite's count.
+        self.connection.pragma("defer_foreign_keys", True)
+        try:
+            yield
+        finally:
+            self.connection.pragma("defer_foreign_keys", False)
+        if may_be_restricted(self._tables, self.operations[start:]):
+            raise _build_foreign_key_error()
+
+    def check_foreign_keys(self, operations: Sequence[Operation]) -> None:
+        self._check_orphans(OrphanQueries(self._tables, is_deferred=False), operations)
+
+    def _check_orphans(self, queries: OrphanQueries, operations: Sequence[Operation]) -> None:
+        if any(self.fetch_rows(sql, parameters) for sql, parameters in queries.list_queries(operations)):
+            raise _build_foreign_key_error()
 
     def stream_rows(self, sql: str) -> Iterator[Row]:
         try:

@@ -2,7 +2,7 @@
 
 import apsw
 
-from dejima.database.refusals import StepError
+from dejima.database.refusals import FOREIGN_KEY_VIOLATION, StepError
 from dejima.errors import StorageError
 from dejima.transactions import Status
 
@@ -25,7 +25,6 @@ _STORAGE_ERRORS = (
     apsw.ReadOnlyError,
 )
 _UNIQUE_VIOLATION = ("unique_violation", "a unique constraint is violated")
-FOREIGN_KEY_VIOLATION = ("foreign_key_violation", "a foreign key constraint is violated")
 _CONSTRAINT_REFUSALS = {
     apsw.SQLITE_CONSTRAINT_CHECK: ("check_violation", "a check constraint is violated"),
     apsw.SQLITE_CONSTRAINT_FOREIGNKEY: FOREIGN_KEY_VIOLATION,

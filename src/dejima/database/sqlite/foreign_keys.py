@@ -11,10 +11,12 @@ from dejima.rules.views.text import quote_name
 
 
 class OrphanQueries:
-    def __init__(self, tables: dict[str, StoredTable]) -> None:
+    """Covers the keys of the tables that have a deferred key if `is_deferred`, and otherwise the rest."""
+
+    def __init__(self, tables: dict[str, StoredTable], *, is_deferred: bool) -> None:
         self._queries: dict[str, list[tuple[str, RowGetter, bool]]] = {name: [] for name in tables}
         for name, child in tables.items():
-            for key in child.definition.foreign_keys if child.has_deferred_foreign_key else ():
+            for key in child.definition.foreign_keys if child.has_deferred_foreign_key == is_deferred else ():
                 parent = tables[key.parent_table]
                 sql = _build_orphan_query(name, key, parent.definition)
                 self._queries[name].append((sql, build_getter(child.layout.columns, key.columns), True))
@@ -28,6 +30,17 @@ class OrphanQueries:
                 image = new if is_child else old
                 if image and not (old and new and get_key(old) == get_key(new)):
                     yield sql, get_key(image)
+
+
+def may_be_restricted(tables: dict[str, StoredTable], operations: Sequence[Operation]) -> bool:
+    """Return whether a RESTRICT action, which `PRAGMA defer_foreign_keys` disables, covers an operation."""
+    events = {(table, new is None) for table, old, new in operations if old}
+    return any(
+        action == "RESTRICT" and (key.parent_table, is_deletion) in events
+        for table in tables.values()
+        for key in table.definition.foreign_keys
+        for is_deletion, action in ((True, key.on_delete), (False, key.on_update))
+    )
 
 
 def _build_orphan_query(child: str, key: ForeignKey, parent: Table) -> str:
