@@ -18,8 +18,8 @@ from dejima.transactions import Statement, Status
 class Scenario:
     """A started cluster without faults, which records every packet."""
 
-    def __init__(self, alliance, databases, state_query):
-        self.cluster = Cluster(alliance, databases, state_query, seed=0, write_trace=print)
+    def __init__(self, alliance, databases, state_query, seed=0, write_trace=print):
+        self.cluster = Cluster(alliance, databases, state_query, seed, write_trace)
         self.nodes = self.cluster.processes
         self.clients = Clients(self.cluster)
         self.run_for = self.cluster.scheduler.run_for

@@ -145,7 +145,7 @@ SCRIPTED_CASES = {
         test_disk_loss.test_peer_that_lost_a_commit_is_fenced_until_it_resynchronizes,
     ),
     "echo_justifies_nothing": (
-        return_constant(Cascade, "list_echoed_tags", ()),
+        return_constant(Cascade, "list_echoed_outputs", ()),
         test_propagation.test_hazard_02_echo_does_not_sustain_a_withdrawn_change,
     ),
     "trim_keeps_unconfirmed_records": (

@@ -1,7 +1,7 @@
 import pytest
 
 from dejima.config.model import Share
-from dejima.protocol.messages import Accept, Decision, Delta, Proceed, Verdict, Vote
+from dejima.protocol.messages import Accept, Decision, Delta, Verdict, Vote
 from dejima.simulation.actions import UpdateItem, UpdatePair
 from dejima.transactions import Status
 from tests.protocol.scenarios import LayoutScenario, SqlAction, create_rule_scenario
@@ -135,22 +135,6 @@ def test_write_to_narrow_and_wide_views_of_a_row_commits_whichever_path_is_faste
 
     scenario.heal_and_check()
     assert transaction.status is Status.COMMITTED
-
-
-def test_waiting_peers_are_released_in_another_order_after_a_wrong_choice():
-    scenario = LayoutScenario("ab:0:left ac:0:left:right bc:0:left:right")
-    transaction = scenario.clients.create_transaction("a", [UpdatePair(0)])
-    scheduler = scenario.nodes["a"].node._scheduler
-    start_request = scheduler.start_request
-    mutual_hints = (("b", "bc", 1), ("c", "bc", 1))
-    scheduler.start_request = lambda request, hints=mutual_hints: start_request(request, hints)
-
-    assert scenario.repeat_transaction(transaction) is Status.COMMITTED
-    assert [packet.receiver for packet in scenario.packets if isinstance(packet.message, Proceed)] == [
-        "b",
-        "c",
-    ]
-    scenario.heal_and_check()
 
 
 def test_halves_of_a_row_that_meet_only_in_a_wide_view_are_non_convergent():

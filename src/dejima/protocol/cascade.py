@@ -4,7 +4,7 @@ The peer votes yes only while its net change of every group equals what that gro
 checksums agree have seen the same deltas, so their copies change identically.
 """
 
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterable, Iterator
 from typing import NamedTuple
 
 from dejima.changes import RowChange
@@ -13,6 +13,7 @@ from dejima.protocol.messages import Delta
 
 StepChanges = dict[int, list[RowChange]]
 """One group's changes, by step index."""
+Results = dict[int, StepResult]
 
 
 class _Input(NamedTuple):
@@ -22,29 +23,30 @@ class _Input(NamedTuple):
     """The delta's own tag and its ancestors."""
 
 
-class _Output(NamedTuple):
+class Output(NamedTuple):
     tag: int
     groups: dict[str, StepChanges]
     input_count: int
+    """How many inputs had arrived when it was sent."""
 
 
-def _includes_changes(results: dict[int, StepResult], groups: dict[str, StepChanges]) -> bool:
-    """Return whether `results` make all the changes in `groups`. A refused step is exempt."""
-    for group, steps in groups.items():
-        for index, changes in steps.items():
-            result = results.get(index)
-            if result is None:
-                return False
-            if result.refusal is None and not set(result.changes.get(group, ())).issuperset(changes):
-                return False
-    return True
+def list_withdrawn(outputs: Iterable[Output], results: Results) -> list[tuple[str, RowChange]]:
+    """Return each (group, change) of `outputs` that `results` do not make. A refused step is exempt."""
+    withdrawn = []
+    for output in outputs:
+        for group, steps in output.groups.items():
+            for index, changes in steps.items():
+                result = results.get(index)
+                if result is None or result.refusal is None:
+                    made = set(result.changes.get(group, ())) if result else ()
+                    withdrawn += [(group, change) for change in changes if change not in made]
+    return withdrawn
 
 
 class Cascade:
     __slots__ = (
         "_inputs",
         "_received",
-        "_restores_inputs",
         "_told",
         "checksums",
         "is_packed",
@@ -57,10 +59,9 @@ class Cascade:
         self.needs_trial = True
         self.is_packed = False
         """See `PackedCascade`."""
-        self.outputs: list[_Output] = []
+        self.outputs: list[Output] = []
         self._inputs: list[_Input] = []
         self._received: dict[tuple[str, int], Delta] = {}
-        self._restores_inputs = False
         self._told: set[tuple[str, int, RowChange]] = set()
 
     def get_row_count(self) -> int:
@@ -72,10 +73,6 @@ class Cascade:
     def is_contradicted(self) -> bool:
         """Return whether some group was told two different changes of one row."""
         return len({(group, index, change[:2]) for group, index, change in self._told}) < len(self._told)
-
-    def list_input_groups(self, excluded: Container[int] = ()) -> list[str]:
-        """Return the group of each input whose index is not in `excluded`."""
-        return [group for group, _, _ in self._select_inputs(excluded)]
 
     def list_derived_inputs(self, tag: int) -> list[int]:
         return [index for index, (_, _, tags) in enumerate(self._inputs) if tag in tags]
@@ -101,20 +98,16 @@ class Cascade:
         if new_steps:
             self._inputs.append(_Input(group, new_steps, (delta.tag, *delta.ancestors)))
             self.needs_trial = True
-        elif self._restores_inputs:
-            self.needs_trial = True
         return True
 
-    def restore_dropped_inputs(self) -> None:
-        """Make inputs of the deltas that repeat an output of this peer without deriving from it."""
-        self._restores_inputs = True
-        own_tags = {output.tag for output in self.outputs}
-        for delta in self._received.values():
-            entry = _Input(delta.group, delta.steps, (delta.tag, *delta.ancestors))
-            others = (other for other in self._inputs if other.group == delta.group)
-            is_input = any(other.tags == entry.tags or other.steps == entry.steps for other in others)
-            if not is_input and own_tags.isdisjoint(entry.tags):
-                self._inputs.append(entry)
+    def list_candidates(self) -> list[tuple[str, list[RowChange]]]:
+        """Return (group, changes) for the inputs of an attempt with one step, and then for its outputs.
+
+        Another member does not repeat an output of this peer, although it may have its own cause for it.
+        """
+        entries = [(entry.group, entry.steps) for entry in self._inputs]
+        entries += [entry for output in self.outputs for entry in output.groups.items()]
+        return [(group, steps[0]) for group, steps in entries]
 
     def build_steps(self, excluded: Container[int] = ()) -> dict[int, Step]:
         """Return a step for each index that has input, leaving out the inputs with `excluded` indexes."""
@@ -133,22 +126,25 @@ class Cascade:
             index in steps for output in self.outputs for steps in output.groups.values()
         )
 
-    def list_echoed_tags(self) -> Iterator[int]:
+    def list_echoed_outputs(self) -> Iterator[Output]:
         """Yield each output that came back as an input, if a later input does not derive from it.
 
         That later input may have removed the cause of the output, leaving only its echo to sustain it.
         """
-        for tag, _, input_count in self.outputs:
-            is_derived = [tag in tags for _, _, tags in self._inputs[input_count:]]
+        for output in self.outputs:
+            is_derived = [output.tag in tags for _, _, tags in self._inputs[output.input_count :]]
             if any(is_derived) and not all(is_derived):
-                yield tag
+                yield output
 
-    def justifies_outputs(self, results: dict[int, StepResult], tag: int | None = None) -> bool:
-        """Return whether `results` still make the changes of the output `tag`, or of every output."""
-        outputs = (output for output in self.outputs if tag is None or output.tag == tag)
-        return all(_includes_changes(results, output.groups) for output in outputs)
+    def is_told(self, results: Results) -> bool:
+        return all(
+            (group, index, change) in self._told
+            for index, result in results.items()
+            for group, changes in result.changes.items()
+            for change in changes
+        )
 
-    def add_output(self, results: dict[int, StepResult], tag: int) -> dict[str, StepChanges]:
+    def add_output(self, results: Results, tag: int) -> dict[str, StepChanges]:
         """Return the changes in `results` that their groups have not been told, and record them as sent."""
         told = self._told
         groups: dict[str, StepChanges] = {}
@@ -159,12 +155,12 @@ class Cascade:
                         told.add(entry)
                         groups.setdefault(group, {}).setdefault(index, []).append(change)
         if groups:
-            self.outputs.append(_Output(tag, groups, len(self._inputs)))
+            self.outputs.append(Output(tag, groups, len(self._inputs)))
             for group in groups:
                 self.checksums[group] = self.checksums.get(group, 0) ^ tag
         return groups
 
-    def list_ancestors(self, excluded: Container[int] = ()) -> tuple[int, ...]:
+    def list_ancestors(self) -> tuple[int, ...]:
         if len(self._inputs) == 1:
             return self._inputs[0].tags
-        return tuple({tag: None for _, _, tags in self._select_inputs(excluded) for tag in tags})
+        return tuple({tag: None for _, _, tags in self._inputs for tag in tags})

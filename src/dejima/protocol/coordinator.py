@@ -83,7 +83,7 @@ class Attempt:
     is_wounded: bool = False
     is_rechecking: bool = False
     proceeded: tuple[str, ...] = ()
-    """Peers that were told to stop waiting for hinted deltas."""
+    """Peers that were told to stop withholding changes."""
 
     def collect_refusals(self) -> dict[int, Refusal]:
         """Return one refusal per refused step, preferring the peer with the lowest name."""
@@ -272,7 +272,11 @@ class Coordinator:
         """Act on a quiescent attempt in which not every vote is yes."""
         header = attempt.participation.header
         dissenters = sorted(attempt.dissenters.items())
-        if waiting := [peer for peer, verdict in dissenters if verdict is Verdict.WAITING]:
+        limits = dict.fromkeys(attempt.proceeded, _MAX_HINT_REPETITIONS)
+        hints = [hint for peer, _ in dissenters for hint in attempt.votes[peer].hints]
+        if new_hints := tuple(hint for hint in hints if header.hints.count(hint) < limits.get(hint[0], 1)):
+            self.abort_attempt(attempt, Abort(hints=new_hints))
+        elif waiting := [peer for peer, verdict in dissenters if verdict is Verdict.WAITING]:
             if set(waiting).isdisjoint(attempt.proceeded):
                 # A repeated hint shows that an earlier attempt released its peer too soon.
                 peer = min(
@@ -284,13 +288,7 @@ class Coordinator:
                 attempt.proceeded += (peer,)
                 self._context.send(peer, Proceed(header.number))
         elif retracting := [peer for peer, verdict in dissenters if verdict is Verdict.RETRACTED]:
-            hints = [hint for peer in retracting for hint in attempt.votes[peer].hints]
-            limits = dict.fromkeys(attempt.proceeded, _MAX_HINT_REPETITIONS)
-            if new_hints := tuple(
-                hint for hint in hints if header.hints.count(hint) < limits.get(hint[0], 1)
-            ):
-                self.abort_attempt(attempt, Abort(hints=new_hints))
-            elif self._recheck_votes(attempt):
+            if self._recheck_votes(attempt):
                 groups = {
                     get_group_name(group) for peer in retracting for group in attempt.votes[peer].checksums
                 }

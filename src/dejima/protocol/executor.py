@@ -1,6 +1,5 @@
 """Runs an attempt's trial, takes its locks, sends the resulting deltas and sets the verdict."""
 
-from collections import Counter
 from collections.abc import Container, Iterable
 
 from dejima.changes import LockSet
@@ -15,12 +14,14 @@ from dejima.database.interface import (
     Trial,
 )
 from dejima.database.refusals import TRANSACTION_TOO_LARGE
+from dejima.protocol.cascade import Output, Results, list_withdrawn
 from dejima.protocol.consensus import Consensus
 from dejima.protocol.context import Context
 from dejima.protocol.fencing import Fencing
 from dejima.protocol.groups import Groups
+from dejima.protocol.hints import HintCodec
 from dejima.protocol.hot_keys import HotKeys
-from dejima.protocol.input_search import InputSearch
+from dejima.protocol.input_search import find_alternatives
 from dejima.protocol.large.cascade import PackedCascade
 from dejima.protocol.large.transfer import DeltaTransfer
 from dejima.protocol.large.trials import LargeTrials
@@ -52,7 +53,7 @@ def create_witness_refusal(peer: str) -> Refusal:
 def _may_become_large(participation: Participation) -> bool:
     """Return whether the next trial is the first, and has one cause: a client's write or a delta."""
     cause_count = len(participation.requests) + len(participation.cascade.list_deltas())
-    return participation.execution is None and cause_count == 1
+    return participation.execution is None and cause_count == 1 and not participation.awaited_hints
 
 
 class Executor:
@@ -79,6 +80,7 @@ class Executor:
         self._hot_keys = hot_keys
         self._requests = requests
         self._ledger = ledger
+        self._hint_codec = HintCodec(context)
         self.large_trials = LargeTrials(context, database, locks, ledger)
         self.transfer = DeltaTransfer(context, detector, groups, ledger)
         message = "a delegated write does not match its prediction"
@@ -156,9 +158,7 @@ class Executor:
             self._ledger.pipeline.handle_execution(participation, batch.host)
             if batch.is_contended:
                 self._hot_keys.record_conflict(trial.locks, batch.host)
-        if cascade.outputs and not self._justifies_outputs(participation, results, base):
-            self._retract_outputs(participation, results, base)
-        else:
+        if not (cascade.outputs and self._retract_unjustified(participation, results, base)):
             self._propagate(participation, results)
 
     def _take_large_trial(self, participation: Participation, expected_locks: LockSet) -> Trial | None:
@@ -167,7 +167,7 @@ class Executor:
 
     def _run_trial(
         self, participation: Participation, base: Operations, excluded_inputs: Container[int] = ()
-    ) -> tuple[dict[int, StepResult], Trial]:
+    ) -> tuple[Results, Trial]:
         batch = participation.header.batch
         if batch is None:
             trial = self._database.run_trial([self._build_single_step(participation, excluded_inputs)], base)
@@ -265,59 +265,54 @@ class Executor:
         self._requests.contended.append((request, host))
         return True
 
-    def _justifies_outputs(
-        self, participation: Participation, results: dict[int, StepResult], base: Operations
-    ) -> bool:
+    def _retract_unjustified(self, participation: Participation, results: Results, base: Operations) -> bool:
+        """Retract and return True if the inputs, echoes excluded, no longer cause something that was sent."""
         cascade = participation.cascade
-        return (
-            len(cascade.outputs) < MAX_OUTPUT_COUNT
-            and cascade.justifies_outputs(results)
-            and all(
-                cascade.justifies_outputs(
-                    self._run_trial(participation, base, cascade.list_derived_inputs(tag))[0], tag
-                )
-                for tag in cascade.list_echoed_tags()
+        if len(cascade.outputs) >= MAX_OUTPUT_COUNT:
+            participation.verdict = Verdict.RETRACTED
+            return True
+        return self._retract_outputs(participation, cascade.outputs, results) or any(
+            self._retract_outputs(
+                participation,
+                [output],
+                self._run_trial(participation, base, cascade.list_derived_inputs(output.tag))[0],
             )
+            for output in cascade.list_echoed_outputs()
         )
 
-    def _retract_outputs(
-        self,
-        participation: Participation,
-        results: dict[int, StepResult],
-        base: Operations,
-        excluded: frozenset[int] = frozenset(),
-    ) -> None:
-        """Ask for another attempt, in which this peer waits for the inputs that `results` need."""
-        cascade, name = participation.cascade, self._context.name
-        participation.verdict = Verdict.RETRACTED
-        if participation.header.coordinator != name and len(cascade.outputs) < MAX_OUTPUT_COUNT:
-            excluded = self._search_inputs(participation, base).exclude_redundant(results, excluded)
-            counts = Counter(cascade.list_input_groups(excluded))
-            participation.hints = tuple((name, group, count) for group, count in counts.items())
-
-    def _search_inputs(self, participation: Participation, base: Operations) -> InputSearch:
-        input_count = len(participation.cascade.list_input_groups())
-        return InputSearch(input_count, lambda excluded: self._run_trial(participation, base, excluded)[0])
+    def _retract_outputs(self, participation: Participation, outputs: list[Output], results: Results) -> bool:
+        """Return whether `results` lack changes of `outputs`, and ask for hints that withhold those."""
+        withdrawn = list_withdrawn(outputs, results)
+        if withdrawn:
+            participation.verdict = Verdict.RETRACTED
+            # No wait changes what the client's SQL causes by itself.
+            if not list_withdrawn([output for output in outputs if not output.input_count], results):
+                hints = self._hint_codec.create_hints(withdrawn, results, participation.header.hints)
+                participation.hints = tuple(dict.fromkeys([*participation.hints, *hints]))
+        return bool(withdrawn)
 
     def _forward_alternatives(self, participation: Participation) -> None:
-        """Propagate each consistent subset of contradicting inputs, as if it had arrived first.
+        """Propagate each consistent subset of contradicting deltas, as if it had arrived first.
 
-        One of the inputs may derive from a peer that sent too early. That peer asks for a hint only if the
+        One of them may derive from a peer that sent too early. That peer asks for a hint only if the
         others reach it. As always, a yes vote needs a trial of all inputs that justifies every output.
         """
         cascade = participation.cascade
-        cascade.restore_dropped_inputs()
-        for excluded, results in self._search_inputs(participation, []).list_alternatives().items():
-            if (
-                cascade.outputs
-                and 0 not in excluded
-                and not cascade.justifies_outputs(results, cascade.outputs[0].tag)
-            ):
-                self._retract_outputs(participation, results, [], excluded)
-            if len(cascade.outputs) < MAX_OUTPUT_COUNT:
-                self._send_deltas(participation, results, excluded)
+        candidates, output_count = cascade.list_candidates(), len(cascade.outputs)
 
-    def _propagate(self, participation: Participation, results: dict[int, StepResult]) -> None:
+        def run_subset(subset: frozenset[int]) -> Results:
+            step = Step(incoming=[candidates[index] for index in sorted(subset)])
+            return {0: self._database.run_trial([step], []).steps[0]}
+
+        for subset, results in find_alternatives(len(candidates), run_subset).items():
+            caused = [output for output in cascade.outputs if subset.issuperset(range(output.input_count))]
+            self._retract_outputs(participation, caused, results)
+            if len(cascade.outputs) < MAX_OUTPUT_COUNT:
+                self._send_deltas(participation, results)
+        if len(cascade.outputs) > output_count:
+            self._forward_alternatives(participation)
+
+    def _propagate(self, participation: Participation, results: Results) -> None:
         cascade, header, context = participation.cascade, participation.header, self._context
         participation.verdict = Verdict.YES
         if participation.refusals:
@@ -337,18 +332,20 @@ class Executor:
                 if is_contradicted:
                     refusal = create_non_convergence_refusal(context.name, cascade.checksums)
                     participation.refusals[first_index] = refusal
-        self._send_deltas(participation, results)
+        if not participation.awaited_hints:
+            self._send_deltas(participation, results)
+            return
+        self._send_deltas(
+            participation, self._hint_codec.remove_withheld(results, participation.awaited_hints)
+        )
+        if not cascade.is_told(results):
+            participation.verdict = Verdict.WAITING
 
-    def _send_deltas(
-        self,
-        participation: Participation,
-        results: dict[int, StepResult],
-        excluded_inputs: Container[int] = (),
-    ) -> None:
+    def _send_deltas(self, participation: Participation, results: Results) -> None:
         cascade, header, context = participation.cascade, participation.header, self._context
         tag = context.random.getrandbits(63)
         if outgoing := cascade.add_output(results, tag):
-            ancestors = cascade.list_ancestors(excluded_inputs)
+            ancestors = cascade.list_ancestors()
             for group, steps in outgoing.items():
                 state = self._groups.states[group]
                 delta = Delta(header, group, state.fingerprint, tag, ancestors, steps)

@@ -1,53 +1,31 @@
-"""Repeats a trial on subsets of its inputs, to find the deltas that the next attempt must wait for."""
+"""Splits deltas that contradict each other into the subsets that a trial accepts."""
 
 from collections.abc import Callable
 from functools import cache
+from itertools import chain, combinations
 
-from dejima.changes import RowChange
-from dejima.database.interface import StepResult
+from dejima.protocol.cascade import Results
 
-Results = dict[int, StepResult]
-
-_MAX_ALTERNATIVE_INPUT_COUNT = 16
-"""Listing the alternatives takes a number of trials that is quadratic in the number of inputs."""
+_MAX_CANDIDATE_COUNT = 32
+"""The number of trials is quadratic in this."""
 
 
-def _collect_changes(results: Results) -> set[tuple[int, str, RowChange]]:
-    return {
-        (index, group, change)
-        for index, result in results.items()
-        for group, changes in result.changes.items()
-        for change in changes
-    }
+def find_alternatives(
+    candidate_count: int, run_trial: Callable[[frozenset[int]], Results]
+) -> dict[frozenset[int], Results]:
+    """Return maximal accepted sets of candidate indexes, so that each accepted pair is part of one."""
+    run_cached_trial = cache(run_trial)
 
+    def is_accepted(subset: frozenset[int]) -> bool:
+        return all(result.refusal is None for result in run_cached_trial(subset).values())
 
-class InputSearch:
-    """A subset is represented by the indexes of the inputs that it excludes."""
-
-    def __init__(self, input_count: int, run_trial: Callable[[frozenset[int]], Results]) -> None:
-        self._indexes = range(input_count)
-        self._run_trial = cache(run_trial)
-
-    def exclude_redundant(self, results: Results, excluded: frozenset[int]) -> frozenset[int]:
-        """Also exclude inputs, latest first, without which the trial makes the same changes as `results`."""
-        expected = _collect_changes(results)
-        for index in reversed(self._indexes):
-            if _collect_changes(self._run_trial(excluded | {index})) == expected:
-                excluded |= {index}
-        return excluded
-
-    def list_alternatives(self) -> dict[frozenset[int], Results]:
-        """Return, for each input that is accepted by itself, a maximal accepted subset that contains it."""
-        alternatives = {}
-        indexes = self._indexes[:_MAX_ALTERNATIVE_INPUT_COUNT]
-        for first_index in indexes:
-            excluded = frozenset(self._indexes) - {first_index}
-            if self._is_accepted(excluded):
-                for index in indexes:
-                    if self._is_accepted(excluded - {index}):
-                        excluded -= {index}
-                alternatives[excluded] = self._run_trial(excluded)
-        return alternatives
-
-    def _is_accepted(self, excluded: frozenset[int]) -> bool:
-        return all(result.refusal is None for result in self._run_trial(excluded).values())
+    alternatives: dict[frozenset[int], Results] = {}
+    indexes = range(min(candidate_count, _MAX_CANDIDATE_COUNT))
+    for seed in chain(combinations(indexes, 1), combinations(indexes, 2)):
+        subset = frozenset(seed)
+        if not any(subset <= other for other in alternatives) and is_accepted(subset):
+            for index in indexes:
+                if is_accepted(subset | {index}):
+                    subset |= {index}
+            alternatives[subset] = run_cached_trial(subset)
+    return alternatives

@@ -17,7 +17,7 @@ AttemptId = tuple[str, int]
 """(coordinator, number)."""
 
 Hint = tuple[str, str, int]
-"""(peer, group, delta_count): the peer sends nothing until that many deltas of the group had new changes."""
+"""(peer, shape, cell_count): the peer withholds changes of that shape until it changes that many cells."""
 
 BOOT_SHIFT = 40
 """Attempt numbers and vote identifiers are `boot << BOOT_SHIFT | counter`, so they never decrease."""
@@ -107,7 +107,7 @@ class Verdict(IntEnum):
     NO = 1
     """A step that other peers have run is refused. Provisional until quiescence."""
     WAITING = 2
-    """Holding back for a hinted delta."""
+    """Withholding changes because of a hint."""
     RETRACTED = 3
     """A late input invalidated a delta that was already sent."""
     BLOCKED = 4
@@ -169,7 +169,7 @@ class Wound(_Message, tag=7):
 
 
 class Proceed(_Message, tag=8):
-    """Stop waiting for hinted deltas."""
+    """Stop withholding changes."""
 
     number: int
 

@@ -100,7 +100,7 @@ class Participant:
     def handle_proceed(self, sender: str, message: Proceed) -> None:
         participation = self._ledger.participations.get((sender, message.number))
         if participation is not None and participation.awaited_hints:
-            participation.awaited_hints = ()
+            participation.awaited_hints, participation.cascade.needs_trial = (), True
             self._ledger.runnable[participation] = None
 
     def handle_recheck(self, sender: str, message: Recheck) -> None:
@@ -128,17 +128,13 @@ class Participant:
         cascade = participation.cascade
         if cascade.needs_trial and participation.verdict is not Verdict.ABORTED:
             witness_set = self._context.alliance.peers[participation.header.coordinator]
-            hints = participation.awaited_hints
             if cascade.checksums and not self._fencing.is_current:
                 self._abort(participation, create_witness_refusal(self._context.name))
                 return
             if witness_set not in self._fencing.enlisted_sets:
                 self._fencing.enlist(witness_set, partial(self._schedule, participation))
                 return
-            if hints and any(cascade.list_input_groups().count(group) < count for _, group, count in hints):
-                participation.verdict = Verdict.WAITING
-            else:
-                self._executor.execute_attempt(participation)
+            self._executor.execute_attempt(participation)
         self._send_vote(participation)
 
     def handle_tick(self) -> None:

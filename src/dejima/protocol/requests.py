@@ -67,8 +67,6 @@ class Request:
     outcome: Outcome | None = None
     """Set once the outcome is certain, which is before it may be reported."""
     abort_count: int = 0
-    search_count: int = 1
-    """How many times the search for hints has begun."""
     template: int | None = None
     session_work: tuple[Operations, LockSet] | None = None
     """What an interactive transaction has executed, in place of `statements`."""

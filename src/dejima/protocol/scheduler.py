@@ -2,11 +2,9 @@
 
 import math
 
-from dejima.database.interface import PUTBACK_MISMATCH
 from dejima.protocol.coalescing import MIN_COALESCED_COUNT, Coalescer
 from dejima.protocol.context import Context, get_size_allowance
 from dejima.protocol.coordinator import Abort, Attempt, Coordinator
-from dejima.protocol.executor import NON_CONVERGENT
 from dejima.protocol.interface import ReplyCallback
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.locks import LockTable
@@ -19,15 +17,6 @@ from dejima.transactions import Outcome, Refusal, Status
 CONFLICT_MESSAGE = "the transaction lost a conflict with another one; run it again"
 
 _MAX_CACHED_HINTS = 128
-_MAX_SEARCH_COUNT = 10
-
-
-def _may_depend_on_schedule(attempt: Attempt, refusal: Refusal) -> bool:
-    """Return whether the search for hints may have taken a wrong turn. Only a cycle needs any."""
-    groups = {group for vote in attempt.votes.values() for group in vote.checksums}
-    membership_count = sum(len(vote.checksums) for vote in attempt.votes.values())
-    has_cycle = membership_count >= len(groups) + len(attempt.votes)
-    return has_cycle and refusal.code in (NON_CONVERGENT, PUTBACK_MISMATCH)
 
 
 class Scheduler:
@@ -66,7 +55,7 @@ class Scheduler:
 
     def start_runnable(self) -> None:
         runnable = self._requests.runnable
-        capacity = self._settings.max_active_transactions - len(self._coordinator.collecting)
+        capacity = self._get_capacity()
         requests: list[Request] = []
         while runnable and len(requests) < capacity:
             request = runnable.popleft()
@@ -113,11 +102,7 @@ class Scheduler:
             self._coalescer.record_solo_run(request, is_shared=None if is_queued else False)
             return
         refusal = abort.failure or (abort.refusals or {}).get(0)
-        if refusal and _may_depend_on_schedule(attempt, refusal) and request.search_count < _MAX_SEARCH_COUNT:
-            request.search_count += 1
-            self._hints.put(request.get_template(), ())
-            self.start_request(request)
-        elif refusal:
+        if refusal:
             self._requests.refuse_request(request, refusal)
         elif abort.hints and request.waiters:
             hints = attempt.participation.header.hints + abort.hints
@@ -137,12 +122,12 @@ class Scheduler:
                     self._expire_waiters(request)
             deadlines = (deadline for request in open_requests for deadline, _ in request.waiters)
             self._next_deadline = min(deadlines, default=math.inf)
-        for request in self._requests.runnable if self._is_saturated() else ():
+        for request in self._requests.runnable if self._get_capacity() <= 0 else ():
             if request.outcome is None and request.may_queue and not request.abort_count:
                 self._requests.refuse_if_late(request)
 
-    def _is_saturated(self) -> bool:
-        return len(self._coordinator.collecting) >= self._settings.max_active_transactions
+    def _get_capacity(self) -> int:
+        return self._settings.max_active_transactions - len(self._coordinator.collecting)
 
     def _repeat_request(
         self, earlier: Request | StoredResult, request: Request, deadline: float, reply: ReplyCallback

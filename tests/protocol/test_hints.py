@@ -1,0 +1,87 @@
+"""A write commits whenever some sending order lets it converge, whichever path is faster."""
+
+from itertools import combinations
+from random import Random
+
+import pytest
+
+from dejima.config.model import Settings, Share
+from dejima.protocol.messages import Delta, Proceed
+from dejima.simulation.actions import UpdateItem, UpdatePair
+from dejima.simulation.layout import PAIR_SIDES, GroupLayout, Layout, PeerLayout
+from dejima.simulation.network import Conditions
+from dejima.simulation.safety import check_safety
+from dejima.simulation.schema import STATE_QUERY, build_alliance, open_databases
+from dejima.transactions import Status
+from tests.protocol.scenarios import LayoutScenario, Scenario, SqlAction, create_rule_scenario
+
+
+def generate_cyclic_layout(random):
+    names = "abcdef"[: random.randint(3, 6)]
+    tree = [(random.choice(names[:index]), names[index]) for index in range(1, len(names))]
+    others = random.choices([*combinations(names, 2), *combinations(names, 3)], k=random.randint(1, 4))
+    groups = {
+        f"g{index}{''.join(members)}": GroupLayout(
+            members, pair_sides=random.choice([(), ("left",), ("right",), PAIR_SIDES, PAIR_SIDES])
+        )
+        for index, members in enumerate(tree + others)
+    }
+    settings = Settings(large_transaction_rows=random.choice([1, 2, 4000, 4000]), chunk_rows=1)
+    return Layout(groups, dict.fromkeys(names, PeerLayout()), settings=settings)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_narrow_and_wide_views_converge_on_random_cyclic_layouts(seed):
+    random = Random(seed)
+    layout = generate_cyclic_layout(random)
+    scenario = Scenario(build_alliance(layout), open_databases(layout), STATE_QUERY, seed, write_trace=None)
+    scenario.cluster.network.conditions = Conditions(0.0001, 0.01)
+    for origin in layout.peers:
+        for others in [], [UpdateItem(0)], [UpdatePair(1, ("right",))]:
+            transaction = scenario.submit_transaction(origin, UpdatePair(0), *others)
+            expected = (
+                {Status.COMMITTED} if layout.can_converge(origin) else {Status.COMMITTED, Status.REJECTED}
+            )
+            assert scenario.wait_for_status(transaction) in expected, (origin, others)
+
+    scenario.heal_and_check()
+    check_safety(layout, scenario.cluster, scenario.clients.transactions)
+
+
+def submit_with_slow_group(scenario, action, group):
+    slow_path = scenario.hold_messages(Delta, sender="a", group=group)
+    transaction = scenario.submit_transaction("a", action)
+    scenario.run_for(0.02)
+    scenario.release_messages(slow_path)
+    assert scenario.wait_for_status(transaction) is Status.COMMITTED
+
+
+def test_steady_diamond_costs_no_retry_and_no_release():
+    scenario = LayoutScenario("ab:0:left ac:0:left:right bc:0:left:right")
+    submit_with_slow_group(scenario, UpdatePair(0), "ac")
+    assert scenario.get_counter("hinted_retries") == 1
+
+    submit_with_slow_group(scenario, UpdatePair(0), "ac")
+    assert scenario.get_counter("hinted_retries") == 1
+    assert scenario.list_messages(Proceed) == []
+
+
+def test_partial_sum_is_withheld_although_the_complete_sum_changes_the_same_column():
+    schema = """
+        CREATE TABLE cell (id INTEGER PRIMARY KEY, x INTEGER, y INTEGER);
+        INSERT INTO cell VALUES (1, 0, 0)"""
+    inputs = [Share(name, "entry", f"SELECT id, {name} AS value FROM cell") for name in "xy"]
+    total = Share("total", "entry", "SELECT id, x + y AS value FROM cell", "reject", "reject", "reject")
+    scenario = create_rule_scenario(
+        a=(schema, *inputs),
+        b=(schema, *inputs, total),
+        c=(schema, Share("total", "entry", "SELECT id, x AS value FROM cell")),
+    )
+    for sql in "x = 1, y = 2", "x = 10, y = 20":
+        submit_with_slow_group(scenario, SqlAction(f"UPDATE cell SET {sql}"), "y")
+    assert scenario.get_counter("hinted_retries") == 1
+    assert scenario.list_messages(Proceed) == []
+
+    submit_with_slow_group(scenario, SqlAction("UPDATE cell SET x = 11, y = 20"), "y")
+    assert len(scenario.list_messages(Proceed)) == 1
+    assert scenario.select_rows("c", "SELECT x FROM cell") == [(31,)]
