@@ -35,7 +35,7 @@ class Group(Struct, frozen=True):
 class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     """The `[settings]` table of alliance.toml. Only `ordering` must be equal at all nodes."""
 
-    unreachable_timeout_ms: int = 700
+    unreachable_timeout_ms: int = 600
     """A node that answers no ping for this long is unreachable."""
     seal_timeout_ms: int = 120
     """A participant seals an attempt whose coordinator answers no ping for at least this long."""

@@ -19,7 +19,7 @@ from dejima.protocol.requests import Request, RequestTable
 from dejima.transactions import Refusal
 
 MAX_BATCH_SIZE = 256
-_PROBE_TICKS = 4
+_PROBE_TICKS = 3
 _REQUEST_RETRY_TICKS = 15
 _PROBE_FIRST_RATIO = 0.2
 """While other peers refuse more than this share of the steps, new writes start as probes."""
@@ -51,6 +51,10 @@ class BatchQueue:
         self._grant: TurnGrant | None = None
         self._attempt: Attempt | None = None
         self._refusal_ratio = 0.0
+        self._changed_groups: tuple[str, ...] = ()
+        """By the last committed batch."""
+        self._is_failing = False
+        """The backlog is due to an unavailable member, and not to overload."""
 
     def add_request(self, request: Request) -> None:
         self._waiting.append(request)
@@ -76,7 +80,7 @@ class BatchQueue:
             request = self._waiting.popleft()
             if request.outcome is None and request.is_probe is None:
                 request.is_probe = self._refusal_ratio > _PROBE_FIRST_RATIO
-                if len(self._waiting) > MAX_BATCH_SIZE:
+                if len(self._waiting) > MAX_BATCH_SIZE and not self._is_failing:
                     self._requests.refuse_if_late(request)
             if request.outcome is None:
                 requests.append(request)
@@ -89,12 +93,10 @@ class BatchQueue:
         age_ticks = self._context.tick - self._request_tick
         if self._turn is None or self._attempt is not None or age_ticks < _PROBE_TICKS:
             return
-        self._detector.probe_node(self._host)
-        if self._detector.is_unreachable(self._host):
-            while self._waiting:
-                if (request := self._waiting.pop()).outcome is None:
-                    self._requests.run_alone(request)
-            self._end_turn(is_aborted=False)
+        if age_ticks >= _PROBE_TICKS + self._context.slack_ticks:
+            self._probe_neighbours()
+        if self._detector.is_suspected(self._host):
+            self._take_turn()
         elif age_ticks % _REQUEST_RETRY_TICKS == 0:
             self._context.send(self._host, TurnRequest(self._turn))
 
@@ -102,6 +104,7 @@ class BatchQueue:
         self._end_turn(is_aborted=False)
 
     def handle_commit(self, attempt: Attempt) -> None:
+        self._changed_groups, self._is_failing = tuple(attempt.participation.cascade.checksums), False
         refusals = attempt.collect_refusals()
         self._update_refusal_ratio(attempt, refusals)
         passed_probes = []
@@ -117,19 +120,27 @@ class BatchQueue:
         requests = list(attempt.participation.requests.values())
         if abort.refusals:
             self._requeue(self._settle_refusals(attempt, abort.refusals))
+        elif abort.failure and abort.failed_steps:
+            self._is_failing = True
+            for index in attempt.participation.requests.keys() & abort.failed_steps:
+                self._requests.refuse_request(requests[index], abort.failure)
+            self._requeue([request for request in requests if request.outcome is None])
         elif abort.failure or abort.hints:
-            failed_steps = set(abort.failed_steps)
-            for index, request in reversed(attempt.participation.requests.items()):
-                if abort.failure and index in failed_steps:
-                    self._requests.refuse_request(request, abort.failure)
-                else:
-                    self._requests.run_alone(request)
+            for request in reversed(requests):
+                self._requests.run_alone(request)
         elif not abort.is_withdrawn:
             for request in requests:
                 request.abort_count += attempt.is_wounded
             self._requeue(requests)
         if attempt is self._attempt:
             self._end_turn(is_aborted=not abort.is_withdrawn)
+
+    def _probe_neighbours(self) -> None:
+        """Otherwise the origins would detect a silent neighbour one after another, each in its own turn."""
+        groups = self._context.alliance.groups
+        for name in self._changed_groups:
+            for member in groups[name].members if name in groups else ():
+                self._detector.probe_node(member)
 
     def _start_batch(self, requests: list[Request], grant: TurnGrant) -> None:
         batch = Batch(
@@ -186,7 +197,15 @@ class BatchQueue:
     def _request_turn(self) -> None:
         if self._waiting and self._turn is None:
             self._turn, self._request_tick = self._fencing.create_identifier(), self._context.tick
-            self._context.send(self._host, TurnRequest(self._turn))
+            if self._detector.is_unreachable(self._host):
+                self._take_turn()
+            else:
+                self._context.send(self._host, TurnRequest(self._turn))
+
+    def _take_turn(self) -> None:
+        """Run without the host's grant. As a batch, the writes that need the host are refused together."""
+        assert self._turn is not None
+        self._grant = TurnGrant(self._turn, self._ledger.create_timestamp(), False, None)
 
     def _end_turn(self, is_aborted: bool) -> None:
         assert self._turn is not None

@@ -19,7 +19,7 @@ from dejima.protocol.messages import Delegate, DelegateReply, TurnGrant
 from dejima.protocol.ordering import TimestampOrder
 from dejima.protocol.requests import Request, RequestTable
 
-_PROBE_TICKS = 6
+_PROBE_TICKS = 4
 _RESEND_TICKS = 50
 
 
@@ -162,7 +162,9 @@ class ContentionRouter:
         self._requests.drop_ticket(request)
         if reply is not None and reply.refusal is not None:
             self._requests.refuse_request(request, reply.refusal)
-        elif reply is None or request.source is not None:
+        elif reply is None:
+            self._get_queue(delegation.message.host).add_request(request)
+        elif request.source is not None:
             self._requests.run_alone(request)
         else:
             request.may_delegate = False

@@ -41,6 +41,7 @@ from dejima.transactions import Refusal
 
 _MAX_HINT_REPETITIONS = 3
 _PROBE_TICKS = 4
+_REPORT_MARGIN_TICKS = 10
 _VOTE_TIMEOUT_MARGIN_TICKS = 15
 """The vote deadline exceeds the unreachable timeout by this much, so that it catches only lost messages."""
 
@@ -355,10 +356,18 @@ class Coordinator:
         for group in attempt.unbalanced_groups:
             yield from self._groups[group].members
 
+    def _awaits_neighbour_report(self, attempt: Attempt, peer: str) -> bool:
+        """Only a neighbour of the unreachable `peer` can tell which steps of a queued batch need it."""
+        context, participation = self._context, attempt.participation
+        batch, age_ticks = participation.header.batch, context.tick - participation.start_tick
+        timeout_ticks = self._detector.timeout_ticks + 2 * context.slack_ticks + _REPORT_MARGIN_TICKS
+        is_recent = age_ticks < timeout_ticks and self._detector.probe_node(peer) < 2 * timeout_ticks
+        return batch is not None and bool(batch.host) and is_recent
+
     def _abort_if_unreachable(self, attempt: Attempt) -> bool:
-        allowance = get_size_allowance(attempt.row_count)
+        detector, allowance = self._detector, get_size_allowance(attempt.row_count)
         for peer in self._list_awaited_peers(attempt):
-            if self._detector.is_unreachable(peer, allowance):
+            if detector.is_unreachable(peer, allowance) and not self._awaits_neighbour_report(attempt, peer):
                 self.abort_attempt(attempt, Abort(failure=create_unreachable_refusal(peer)))
                 return True
         return False

@@ -8,6 +8,7 @@ import heapq
 import math
 
 from dejima.protocol.context import Context
+from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.messages import AttemptId, Floor, FloorRequest
 
 _SLOW_FACTOR = 1.25
@@ -20,8 +21,9 @@ _MAX_FLOOR_LEAD_SECONDS = 0.1
 class TimestampOrder:
     """Releases decided attempts in (timestamp, attempt id) order, once no undecided one can precede them."""
 
-    def __init__(self, context: Context, last_timestamp: int) -> None:
+    def __init__(self, context: Context, detector: FailureDetector, last_timestamp: int) -> None:
         self._context = context
+        self._detector = detector
         self.clock = last_timestamp
         """Every later proposal is above it."""
         self._last_created = 0
@@ -116,5 +118,7 @@ class TimestampOrder:
                 lead_seconds = min(late_seconds - slow_seconds / 2, _MAX_FLOOR_LEAD_SECONDS)
                 floor = max(blocked_timestamp + 1, self._read_time(lead_seconds))
                 self._floor_request_times[attempt_id] = now
-                context.counters["floor_requests"] += attempt_id[0] != context.name
                 context.send(attempt_id[0], FloorRequest(attempt_id[1], floor))
+                if attempt_id[0] != context.name:
+                    context.counters["floor_requests"] += 1
+                    self._detector.probe_node(attempt_id[0])  # Starts the timeout of a seal.

@@ -29,7 +29,7 @@ from dejima.protocol.requests import Request, RequestTable, remove_detail
 from dejima.transactions import Refusal
 
 _COORDINATOR_PROBE_TICKS = 3
-_NEIGHBOUR_PROBE_TICKS = 6
+_NEIGHBOUR_PROBE_TICKS = 4
 _QUERY_INTERVAL_TICKS = 15
 
 
@@ -208,11 +208,13 @@ class Participant:
             self._seal_attempt(participation)
         elif age_ticks >= _NEIGHBOUR_PROBE_TICKS and participation.verdict is not Verdict.ABORTED:
             # The coordinator cannot see a broken link between two participants.
-            for group in (group for output in participation.cascade.outputs for group in output.groups):
-                for member in self._groups.states[group].others:
-                    self._detector.probe_node(member)
-                    if self._detector.is_unreachable(member, allowance):
-                        self._abort(participation, create_unreachable_refusal(member))
+            for output in participation.cascade.outputs:
+                for group, steps in output.groups.items():
+                    for member in self._groups.states[group].others:
+                        self._detector.probe_node(member)
+                        if self._detector.is_unreachable(member, allowance):
+                            participation.failed_steps += tuple(steps)
+                            self._abort(participation, create_unreachable_refusal(member))
 
     def _seal_attempt(self, participation: Participation) -> None:
         attempt_id = participation.attempt_id

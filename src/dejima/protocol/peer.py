@@ -73,7 +73,7 @@ class Peer:
         groups = Groups(context, recovered.groups)
         self._locks = locks = LockTable()
         order_class = LogOrder if files.alliance.settings.ordering == "single_log" else TimestampOrder
-        self._order = order = order_class(context, recovered.timestamp)
+        self._order = order = order_class(context, detector, recovered.timestamp)
         self._hot_keys = hot_keys = HotKeys(context)
         self._requests = requests = RequestTable(context, database, applier, recovered.unacknowledged)
         self._ledger = ledger = Ledger(context, fencing, locks, order, applier, requests)

@@ -4,6 +4,7 @@ import heapq
 import math
 
 from dejima.protocol.context import Context
+from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.messages import AttemptId, GapRequest
 from dejima.protocol.ordering import TimestampOrder
 from dejima.protocol.single_log.sequencer import get_replicas
@@ -15,8 +16,8 @@ _MAX_BACKOFF_SECONDS = 0.1
 class LogOrder(TimestampOrder):
     """Timestamps are the leader's numbers. An attempt that has no number yet delays no other one."""
 
-    def __init__(self, context: Context, last_timestamp: int) -> None:
-        super().__init__(context, last_timestamp)
+    def __init__(self, context: Context, detector: FailureDetector, last_timestamp: int) -> None:
+        super().__init__(context, detector, last_timestamp)
         self._released_timestamp = last_timestamp
         self._predecessors: dict[int, int] = {}
         self._gap_start_time = 0.0

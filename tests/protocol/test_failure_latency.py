@@ -1,0 +1,53 @@
+"""How long a silent node delays others, in virtual time."""
+
+import pytest
+
+from dejima.protocol.messages import Accept
+from dejima.simulation.actions import UpdateItem
+from dejima.simulation.layout import PeerLayout
+from dejima.simulation.network import Conditions
+from dejima.transactions import Status
+from tests.protocol.scenarios import LayoutScenario
+
+
+def isolate_node(scenario, name):
+    scenario.hold_messages(sender=name)
+    scenario.hold_messages(receiver=name)
+
+
+@pytest.mark.parametrize("delegates", [False, True])
+@pytest.mark.parametrize("silent_peer", "ade")
+def test_writes_to_a_hot_row_of_a_silent_member_are_refused_within_a_second(silent_peer, delegates):
+    scenario = LayoutScenario("ad bd cd de ef fg fh fi", PeerLayout(delegates=delegates))
+    scenario.create_contention("abcghi")
+    scenario.cluster.network.conditions = Conditions(0.0025, 0.003, is_ordered=True)
+    scheduler, start_times, end_times = scenario.cluster.scheduler, {}, {}
+    scenario.clients.reply_listeners.append(lambda entry: end_times.setdefault(entry, scheduler.now))
+    for index, origin in enumerate("bcghi" * 160):
+        if index == 200:
+            isolate_node(scenario, silent_peer)
+        transaction = scenario.submit_transaction(origin, UpdateItem(0))
+        if index >= 200:
+            start_times[transaction] = scheduler.now
+        scenario.run_for(0.002)
+
+    statuses = {scenario.wait_for_status(transaction) for transaction in start_times}
+    latencies = [end_times[transaction] - start_time for transaction, start_time in start_times.items()]
+    assert statuses == {Status.UNAVAILABLE}
+    assert max(latencies) < 1.0
+    assert max(latencies[-100:]) < 0.2
+    scenario.heal_and_check()
+
+
+def test_silent_coordinator_stalls_unrelated_commits_for_under_150_ms():
+    scenario = LayoutScenario("ab:0 bc:01")
+    scenario.cluster.network.conditions = Conditions(0.0025, 0.003, is_ordered=True)
+    scenario.hold_messages(Accept, sender="a")
+    scenario.submit_transaction("a", UpdateItem(0))
+    scenario.wait_for_message(Accept)
+    isolate_node(scenario, "a")
+    start_time = scenario.cluster.scheduler.now
+
+    assert scenario.wait_for_status(scenario.submit_transaction("b", UpdateItem(10))) is Status.COMMITTED
+    assert scenario.cluster.scheduler.now - start_time < 0.15
+    scenario.heal_and_check()
