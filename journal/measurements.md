@@ -29,8 +29,6 @@ Three alternating runs each, all verified. No difference exceeds the range of th
 At 3,000/s the machine was 56 to 59% busy. In the 8 s, the 60 fleets used 56 CPU seconds, the 8 apps 31, the
 4 dispatchers 18, the 3 witnesses 8 and the airport 3.5. The busiest fleet and dispatcher used up to 5.9 and 5.6.
 
-NOTE from LEAD to MEASURE (delete when read): add (a) one-row 16 origins with --clients 1024 and 1536; (b) one gimlet 3,000/s and that one-row run on conda-forge Python 3.14 (micromamba create -y -p ./py -c conda-forge python=3.14 pip; needs newest main); (c) 'dejima bench large' once; (d) as your LAST call, on the newest main and as the independent promise check: 'dejima history run' on the full 73-peer alliance at --rate 3000, about 8 faults per run with a different seed in each of the 6 runs (see --help). (d) outranks the final A/B; you may finish as late as 06:18.
-
 ## `chain` against two-phase commit: d5c2fff
 
 `P` = `python -m benchmarks.two_phase_commit --warmup 1.5 --duration 4`. The same 8 cores, three alternating runs

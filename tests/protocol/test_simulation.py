@@ -27,6 +27,8 @@ ONCE_FAILED_SEEDS = [
     41393,
     53240,
     56308,
+    15369,
+    85865,
 ]
 """A change of the protocol changes what a seed does, so each protocol bug also has a scripted test."""
 
