@@ -15,7 +15,7 @@ from tempfile import TemporaryDirectory
 from msgspec.structs import replace
 
 from dejima.bench.benchmarks import create_workload, generate_directory
-from dejima.bench.parameters import ChainParameters, DatabaseKind, GimletParameters
+from dejima.bench.parameters import ChainParameters, DatabaseKind, GimletParameters, KeyDistribution
 from dejima.bench.workload import SHARED_CLASSES, LatencyClass, Shard
 from dejima.config.alliance import load_alliance
 from dejima.config.peer import load_peer
@@ -24,7 +24,11 @@ from dejima.database.interface import Commit, Step
 from dejima.tools import postgresql
 from dejima.transactions import Statement
 
-PARAMETERS = {"gimlet": GimletParameters(scale=0.005), "chain": ChainParameters()}
+PARAMETERS = {
+    "gimlet": GimletParameters(scale=0.005),
+    "chain": ChainParameters(),
+    "chain-one-row": ChainParameters(keys=KeyDistribution.ONE_ROW),
+}
 EVICTION_BYTES = 2 * 2**20
 STORED_RESULT = bytes(90)
 
@@ -102,6 +106,8 @@ class InProcessAlliance:
             self.positions[peer] += 1
             results = [(key, STORED_RESULT) for key in keys if peer == origin]
             commits = [Commit(f"{origin}-{self.positions[origin]}", trial.operations, results)]
+            if len(operations) > 1:
+                commits[0].step_sizes = dict(enumerate(step.operation_count for step in trial.steps))
             label = ("apply", "", "origin" if peer == origin else "other")
             arguments = (commits, self.positions[peer], time.time())
             self.stopwatch.time_call(label, len(operations), self.databases[peer].apply_commits, *arguments)
@@ -162,8 +168,8 @@ def main():
     parser.add_argument("--detailed", action="store_true", help="report each operation and role")
     parser.add_argument("--database", type=DatabaseKind, default=DatabaseKind.SQLITE)
     options = parser.parse_args()
-    if options.batch_size > 1 and options.workload != "chain":
-        parser.error("--batch-size requires the chain workload")
+    if options.batch_size > 1 and options.workload == "gimlet":
+        parser.error("--batch-size requires a chain workload")
     parameters = replace(PARAMETERS[options.workload], database=options.database)
     with TemporaryDirectory() as directory, ExitStack() as cleanup:
         generate_directory(parameters, Path(directory))
