@@ -64,6 +64,7 @@ class InProcessAlliance:
         }
         self.readers = {name: database.open_reader() for name, database in self.databases.items()}
         self.positions = Counter()
+        self.now = 0.0
         self.stopwatch = Stopwatch(is_cold=False)
 
     def run_read(self, operation):
@@ -121,7 +122,7 @@ class InProcessAlliance:
 def run_workload(alliance, workload, write_count, batch_size):
     """Run operations until `write_count` of them were shared writes. Only chain writes are batched."""
     for index in range(0, write_count, batch_size):
-        now = index / 3000
+        now = alliance.now = alliance.now + batch_size / 3000
         while True:
             operations = [workload.create_operation(index, now) for _ in range(batch_size)]
             if operations[0].latency_class is LatencyClass.READ:
