@@ -27,7 +27,7 @@ class Coalescer:
         self._delivery = delivery
         self._is_shared: RecentMap[int, bool | None] = RecentMap(512)
         """By statement template, whether its last write was shared or local. None if it must run alone."""
-        self._attempts: dict[int, Attempt] = {}
+        self.attempts: dict[int, Attempt] = {}
         self._suspended_until = 0.0
 
     def record_solo_run(self, request: Request, is_shared: bool | None) -> None:
@@ -56,7 +56,7 @@ class Coalescer:
                 attempt = self._coordinator.start_attempt(
                     steps, steps[0].priority, self, batch=COALESCED_BATCH
                 )
-                self._attempts[attempt.participation.header.number] = attempt
+                self.attempts[attempt.participation.header.number] = attempt
         return remainder
 
     def handle_proposal(self, attempt: Attempt) -> None:
@@ -67,7 +67,7 @@ class Coalescer:
             self._requests.refuse_request(attempt.participation.requests[index], refusal)
 
     def handle_abort(self, attempt: Attempt, abort: Abort) -> None:
-        del self._attempts[attempt.participation.header.number]
+        del self.attempts[attempt.participation.header.number]
         if not abort.is_withdrawn:
             for request in reversed(attempt.participation.requests.values()):
                 request.abort_count += 1
@@ -75,7 +75,7 @@ class Coalescer:
 
     def handle_tick(self) -> None:
         context = self._context
-        for number, attempt in list(self._attempts.items()):
+        for number, attempt in list(self.attempts.items()):
             if number in self._coordinator.collecting:
                 if context.tick - attempt.participation.start_tick >= _SLOW_TICKS + 2 * context.slack_ticks:
                     self._suspended_until = context.now + _SUSPENSION_SECONDS
@@ -83,7 +83,7 @@ class Coalescer:
             elif number in self._delivery.unconfirmed:
                 self._acknowledge_complete_steps(attempt)
             elif attempt.participation.is_decided:
-                del self._attempts[number]
+                del self.attempts[number]
 
     def _acknowledge_complete_steps(self, attempt: Attempt) -> None:
         """Report each write whose own participants have all applied the attempt."""

@@ -1,5 +1,6 @@
 """A node's time, and the effects that its components accumulate between two polls."""
 
+import math
 from collections import Counter, deque
 from collections.abc import Callable
 from random import Random
@@ -16,6 +17,8 @@ TICK_SECONDS = 0.02
 
 _ROWS_PER_EXTRA_TICK = 50
 _MAX_SLACK_TICKS = 50
+_MAX_DEFERRED_TICKS = 5
+_MAX_DEFERRAL_SECONDS = 0.5
 
 
 def get_size_allowance(row_count: int) -> int:
@@ -51,6 +54,8 @@ class Context:
         self.durable_count = 0
         self._clock_offset = 0.0
         self.next_tick_time = now
+        self._next_tick_count = 1
+        self._last_tick_time = -math.inf
         self._sync_requested_count = 0
         self._durability_waiters: deque[tuple[int, Callable[..., object], tuple[Any, ...]]] = deque()
         self._effects = Effects()
@@ -66,8 +71,15 @@ class Context:
         if self.now < self.next_tick_time:
             return False
         self.next_tick_time = self.now + TICK_SECONDS
-        self.tick += 1
+        self.tick += self._next_tick_count
+        self._last_tick_time, self._next_tick_count = self.now, 1
         return True
+
+    def defer_tick(self) -> None:
+        """For a node that had no work: skip the ticks during which its new work cannot count as slow."""
+        if self.now < self._last_tick_time + _MAX_DEFERRAL_SECONDS:
+            self._next_tick_count = min(2 + self.slack_ticks, _MAX_DEFERRED_TICKS)
+            self.next_tick_time = self.now + self._next_tick_count * TICK_SECONDS
 
     def record_decision_time(self, seconds: float) -> None:
         """Outliers are clipped, so that one failure does not delay the detection of the next."""

@@ -12,7 +12,7 @@ from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.messages import AttemptId, Floor, FloorRequest
 
 _SLOW_FACTOR = 1.25
-_FLOOR_CHECK_SECONDS = 0.002
+_SLOW_MARGIN_SECONDS = 0.002
 _FLOOR_RETRY_SECONDS = 0.1
 _MAX_FLOOR_LEAD_SECONDS = 0.1
 """A floor lies as far in the future as its attempt is late, so that it is not requested for every commit."""
@@ -32,7 +32,9 @@ class TimestampOrder:
         self._lower_bounds: dict[AttemptId, int] = {}
         self._decided: list[tuple[int, AttemptId]] = []
         self._vote_times: dict[AttemptId, float] = {}
-        self._floor_request_times: dict[AttemptId, float] = {}
+        self._floor_requests: dict[AttemptId, tuple[float, int]] = {}
+        """The time and the floor of each request that has not been granted."""
+        self._has_new_blockers = False
         self.floor_deadline = math.inf
         self.barrier: float = math.inf
         """No attempt at or above this timestamp is released."""
@@ -61,7 +63,7 @@ class TimestampOrder:
 
     def remove_proposal(self, attempt_id: AttemptId) -> None:
         del self._lower_bounds[attempt_id], self._vote_times[attempt_id]
-        self._floor_request_times.pop(attempt_id, None)
+        self._floor_requests.pop(attempt_id, None)
 
     def get_checkpoint_timestamp(self) -> int:
         """Return the `last_timestamp` of a boot that recovers from a checkpoint taken now."""
@@ -77,12 +79,15 @@ class TimestampOrder:
         self.remove_proposal(attempt_id)
         self.clock = max(self.clock, timestamp)
         heapq.heappush(self._decided, (timestamp, attempt_id))
+        self._has_new_blockers = True
 
     def handle_floor(self, sender: str, floor: Floor) -> None:
         attempt_id = (sender, floor.number)
         if floor.timestamp > self._lower_bounds.get(attempt_id, math.inf):
             self._lower_bounds[attempt_id] = floor.timestamp
-            self._floor_request_times.pop(attempt_id, None)
+        if attempt_id in self._floor_requests and floor.timestamp >= self._floor_requests[attempt_id][1]:
+            del self._floor_requests[attempt_id]
+            self._has_new_blockers = True
 
     def has_attempt_below_barrier(self) -> bool:
         bounds = [*self._lower_bounds.values(), *(timestamp for timestamp, _ in self._decided)]
@@ -99,26 +104,30 @@ class TimestampOrder:
             ready.append(heapq.heappop(decided))
         if not decided:
             self.floor_deadline = math.inf
-        elif self.floor_deadline == math.inf or self._context.now >= self.floor_deadline:
+        elif self._has_new_blockers or self._context.now >= self.floor_deadline:
             self._request_floors(max(decided)[0])
         return ready
 
     def _request_floors(self, blocked_timestamp: int) -> None:
         """Ask only about slow blockers. The others are decided sooner than a request would be answered."""
         context = self._context
-        now, slow_seconds = context.now, _SLOW_FACTOR * context.typical_seconds + _FLOOR_CHECK_SECONDS
-        self.floor_deadline = now + max(_FLOOR_CHECK_SECONDS, slow_seconds / 8)
+        now, slow_seconds = context.now, _SLOW_FACTOR * context.typical_seconds + _SLOW_MARGIN_SECONDS
+        self.floor_deadline, self._has_new_blockers = math.inf, False
         for attempt_id, lower_bound in self._lower_bounds.items():
             if lower_bound > blocked_timestamp:
                 continue
-            late_seconds = now - self._vote_times[attempt_id] - slow_seconds
-            request_time = self._floor_request_times.get(attempt_id, -math.inf)
-            is_due = late_seconds >= 0 or attempt_id[0] == context.name
-            if is_due and now - request_time >= _FLOOR_RETRY_SECONDS + slow_seconds:
-                lead_seconds = min(late_seconds - slow_seconds / 2, _MAX_FLOOR_LEAD_SECONDS)
-                floor = max(blocked_timestamp + 1, self._read_time(lead_seconds))
-                self._floor_request_times[attempt_id] = now
-                context.send(attempt_id[0], FloorRequest(attempt_id[1], floor))
-                if attempt_id[0] != context.name:
-                    context.counters["floor_requests"] += 1
-                    self._detector.probe_node(attempt_id[0])  # Starts the timeout of a seal.
+            coordinator, slow_time = attempt_id[0], self._vote_times[attempt_id] + slow_seconds
+            if attempt_id in self._floor_requests:
+                due_time = self._floor_requests[attempt_id][0] + _FLOOR_RETRY_SECONDS + slow_seconds
+            else:
+                due_time = now if coordinator == context.name else slow_time
+            if now < due_time:
+                self.floor_deadline = min(self.floor_deadline, due_time)
+                continue
+            lead_seconds = min(now - slow_time - slow_seconds / 2, _MAX_FLOOR_LEAD_SECONDS)
+            floor = max(blocked_timestamp + 1, self._read_time(lead_seconds))
+            self._floor_requests[attempt_id] = now, floor
+            context.send(coordinator, FloorRequest(attempt_id[1], floor))
+            if coordinator != context.name:
+                context.counters["floor_requests"] += 1
+                self._detector.probe_node(coordinator)  # Starts the timeout of a seal.

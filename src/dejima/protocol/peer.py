@@ -110,6 +110,8 @@ class Peer:
         """By sender, for the nodes that have sent a message."""
         self._witness_handlers = self._create_witness_handlers()
         self._is_started = False
+        self._has_work = True
+        """Whether the last poll left anything that needs ticks."""
 
     def _create_peer_handlers(self) -> _Handlers:
         return {
@@ -211,12 +213,15 @@ class Peer:
         if self._large_trials.jobs:
             self._large_trials.advance_jobs()
             self._run_until_idle()
+        if not self._has_work and self._find_work() and not self._coalescer.attempts:
+            context.defer_tick()
         if context.advance_tick():
             self._handle_tick()
             self._run_until_idle()
         if self.reconfiguration.is_active:
             self.reconfiguration.advance_changes()
             self._run_until_idle()
+        self._has_work = self._find_work()
         return context.take_effects()
 
     def get_deadline(self) -> float:
@@ -224,20 +229,7 @@ class Peer:
             return math.inf
         if self._context.is_work_postponed or (self._large_trials.jobs and self._large_trials.is_runnable()):
             return 0.0
-        if (
-            self._ledger.participations
-            or self._requests.open_requests
-            or self._requests.unacknowledged
-            or self._delivery.unconfirmed
-            or self._detector.probes
-            or self._turns.running
-            or self._transfer.downloads
-            or self._transfer.uploads
-            or self._sessions.open_sessions
-            or self.reconfiguration.is_active
-            or self._consensus.is_stalled
-            or not (self._is_started and self._fencing.is_registered)
-        ):
+        if self._has_work:
             return self._context.convert_to_wall_time(
                 min(self._order.floor_deadline, self._context.next_tick_time)
             )
@@ -262,6 +254,22 @@ class Peer:
             *self._ledger.list_prepared(),
             *self._applier.create_checkpoint(),
         ]
+
+    def _find_work(self) -> bool:
+        return bool(
+            self._ledger.participations
+            or self._requests.open_requests
+            or self._requests.unacknowledged
+            or self._delivery.unconfirmed
+            or self._detector.probes
+            or self._turns.running
+            or self._transfer.downloads
+            or self._transfer.uploads
+            or self._sessions.open_sessions
+            or self.reconfiguration.is_active
+            or self._consensus.is_stalled
+            or not (self._is_started and self._fencing.is_registered)
+        )
 
     def _run_until_idle(self) -> None:
         """Run every internal work queue until all are empty."""
