@@ -50,7 +50,7 @@ A sweep of 35,000 seeds, on a draft of write coalescing, found two more such rej
 
 - **15545, fixed.** Two peers waited, and the coordinator always released the one that lacked input. A released peer that
   retracts now repeats its hint, up to three times, and the peer with the fewest repetitions is released first.
-- **15369, open.** Peer F derived a narrow delta from a wrong wide one, and sent it to B before B had run. B then had
+- **15369, fixed later.** Peer F derived a narrow delta from a wrong wide one, and sent it to B before B had run. B then had
   nothing new to tell F, so F never saw the independent input that it should wait for. The write is refused as
   `non_convergent`, and nothing is applied.
 
@@ -67,6 +67,7 @@ At a592b95, 13 of seeds 0 to 99,999 failed.
   This lowers the probability and is not a complete algorithm.
 
 At a73fa41 only 85865 fails. Three of its four peers share one row through two wide and two narrow groups.
+[hints.md](hints.md) has its cause, and the design that replaced the repeated search.
 
 ## Errors in the simulator and its tests
 
