@@ -123,13 +123,15 @@ class Predictor:
         except _ERRORS:
             return []
 
-    def evaluate_update(self, update: RowUpdate) -> list[RowChange]:
+    def evaluate_update(
+        self, update: RowUpdate, read_row: Callable[[SharedView, Row], Row | None] = SharedView.read_row
+    ) -> list[RowChange]:
         """Return the change, if any, that `update` makes to the row in the open trial."""
         try:
             view = self._views[update.group, update.table]
             text, arguments = _split_expression(update, view)
             program = self._get_program(view, text)
-            before = view.read_row(update.key)
+            before = read_row(view, update.key)
             if before is None:
                 return []
             key, after = view.convert_row(_check_values(program.update_row(before, arguments)))

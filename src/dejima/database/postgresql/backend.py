@@ -75,6 +75,7 @@ class PostgresqlBackend:
     def prepare_rule(self, sql: str) -> Query:
         query = build_query(sql)
         if not self.runner.is_in_trial:  # In a trial, its execution follows at once.
+            self.runner.prefetch_trials(())
             try:
                 describe_query(self._connection, query)
             except ServerError as error:
@@ -106,6 +107,8 @@ class PostgresqlBackend:
 
     def push_savepoint(self) -> None:
         self._transaction.savepoints.append(len(self.operations))
+        if len(self._transaction.savepoints) == 1:
+            self.runner.begin_step()
 
     def rollback_to_savepoint(self) -> None:
         self._transaction.truncate_operations(self._transaction.savepoints[-1])

@@ -70,7 +70,7 @@ class Capture:
         self.row_changes: list[tuple[Any, Any]] = []
         self.view_changes: list[tuple[Any, Any]] = []
         self._byte_count = 0
-        self._max_changed_rows = self.row_limit = max_changed_rows
+        self.max_changed_rows = self.row_limit = max_changed_rows
         self._exceeds_row_limit = False
         self._cancel_statement = cancel_statement
         self._decoders = {
@@ -108,7 +108,7 @@ class Capture:
                 )
                 raise StepError("transaction_too_large", message, status=Status.INVALID)
             if self._exceeds_row_limit or len(self.row_changes) + len(self.view_changes) > self.row_limit:
-                raise build_row_limit_error(self._max_changed_rows)
+                raise build_row_limit_error(self.max_changed_rows)
             operations += [self._decoders[table].decode_change(change) for table, change in self.row_changes]
             return [self._decoders[view].decode_change(change)[1:] for view, change in self.view_changes]
         finally:

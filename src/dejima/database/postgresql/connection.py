@@ -69,6 +69,8 @@ class Command(Struct, gc=False):
 
 
 Call = tuple[Command, Arguments]
+Result = tuple[Command, list[Row], int]
+"""A command, its rows and its row count."""
 
 
 class Connection:
@@ -166,12 +168,12 @@ class Connection:
     ) -> tuple[list[Row], int]:
         """Run the queue and `command` in one transaction. Return its rows and its row count."""
         [result] = self.execute_calls([(command, arguments)], collect_rows)
-        return result
+        return result[1:]
 
     def execute_calls(
         self, calls: Sequence[Call], collect_rows: RowCollector, notice_handler: NoticeHandler | None = None
-    ) -> Generator[tuple[list[Row], int], None, None]:
-        """Run the queue and `command`, and return the rows and the row count of `command`."""
+    ) -> Generator[Result, None, None]:
+        """Run the queue and `calls`, and yield the result of each call as it arrives."""
         queued_count = len(self.queue)
         self.queue += calls
         try:
@@ -188,11 +190,11 @@ class Connection:
                 for command, _ in calls:
                     if command.decoders:
                         self.libpq.set_chunked_rows_mode(_CHUNK_ROW_COUNT)
-                        yield collect_rows(self._read_rows(command)), self._row_count
+                        yield command, collect_rows(self._read_rows(command)), self._row_count
                     else:
                         while (result := self._read_result()) is not None:
                             self._row_count = _check_result(result).command_tuples or 0
-                        yield [], self._row_count
+                        yield command, [], self._row_count
             except StepError:
                 self.cancel_command()
                 raise

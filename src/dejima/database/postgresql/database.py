@@ -17,6 +17,7 @@ from dejima.database.postgresql import installation, queries
 from dejima.database.postgresql.backend import PostgresqlBackend
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.errors import ServerError
+from dejima.database.postgresql.lookahead import Lookahead
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.store import PostgresqlStore
 from dejima.errors import ConfigurationError
@@ -55,6 +56,9 @@ class PostgresqlDatabase(Engine):
             url, config.name, self.trial_connection, schema, store, settings.max_changed_rows
         )
         super().__init__(self._postgresql, alliance, config)
+        if self._postgresql.can_run_ahead:
+            lookahead = Lookahead(self._runner.views, self._executor, self._predictor.evaluate_update)
+            self._postgresql.runner.lookahead = lookahead
         self._table_oids = b"{%s}" % b",".join(b"%d" % table.oid for table in schema.tables.values())
         self._fingerprint = self._read_fingerprint()
         self._next_termination_time = 0.0
@@ -64,12 +68,8 @@ class PostgresqlDatabase(Engine):
         backend = self._postgresql
         backend.store.is_recovering = False
         backend.remaining_statement_count = len(steps[0].statements) if len(steps) == 1 else -1
-        if len(steps) < 2:
-            return super().run_trial(steps, base)
-        self._prefetch_steps(steps, base, are_independent=False)
-        trial = super().run_trial(steps, base)
-        backend.runner.prefetcher.results.clear()
-        return trial
+        backend.runner.announce_steps(steps)
+        return super().run_trial(steps, base)
 
     def capture_statements(self, statements: Sequence[Statement]) -> Trial:
         self._set_statement_timeout(LARGE_STATEMENT_TIMEOUT_SECONDS)
@@ -79,23 +79,15 @@ class PostgresqlDatabase(Engine):
             self._set_statement_timeout(refusals.STATEMENT_TIMEOUT_SECONDS)
 
     def _set_statement_timeout(self, seconds: float) -> None:
+        self.prefetch_trials(())
         command = self.trial_connection.get_command("SELECT set_config('statement_timeout', $1, false)")
         self.trial_connection.execute_command(command, [b"%gs" % seconds])
 
     def prefetch_trials(self, steps: Iterable[Step]) -> None:
-        self._prefetch_steps(list(steps), (), are_independent=True)
-
-    def _prefetch_steps(self, steps: Sequence[Step], base: Sequence[Any], *, are_independent: bool) -> None:
-        backend = self._postgresql
-        backend.runner.prefetcher.results.clear()
-        if len(steps) > 1 and backend.can_run_ahead:
-            self._executor.locks = {}
-            backend.runner.begin_trial(base)
-            backend.runner.prefetch_steps(steps, self._runner.run_step, are_independent=are_independent)
-            backend.end_trial()
+        self._postgresql.runner.prefetch_trials(list(steps))
 
     def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
-        self._postgresql.runner.prefetcher.results.clear()
+        self.prefetch_trials(())
         super().apply_commits(commits, position, now)
 
     def check_server(self) -> None:

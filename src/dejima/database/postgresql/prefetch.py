@@ -1,75 +1,177 @@
-"""Runs the first statements of many steps in one round trip, before the engine asks for them."""
+"""Runs the statements of many steps in one round trip, before the engine asks for them.
 
-from collections.abc import Sequence
-from contextlib import closing, suppress
+Results are read one step at a time, so the server runs later steps while the engine evaluates earlier ones.
+"""
 
-from dejima.changes import Row
+from collections import deque
+from collections.abc import Iterator, Sequence
+from contextlib import closing
+from typing import Any
+
+from msgspec import Struct
+
 from dejima.database.backend import Operation
+from dejima.database.interface import Step
 from dejima.database.postgresql.capture import Capture
-from dejima.database.postgresql.connection import Call, Command, Connection
+from dejima.database.postgresql.connection import Call, Connection, Result
 from dejima.database.postgresql.errors import ServerError
+from dejima.database.postgresql.statements import Query
 from dejima.database.postgresql.transaction import TrialTransaction
+from dejima.database.postgresql.values import encode_parameters
 from dejima.database.refusals import StepError, collect_result_rows
 
-Request = tuple[str, tuple[int, ...], list[bytes | None]]
-"""SQL, with the types and the texts of its parameters."""
 
-_MAX_SKIPPED_COUNT = 8
+class Request(Struct, gc=False):
+    query: Query
+    parameters: Any
+    encoded_parameters: tuple[tuple[int, ...], list[bytes | None]]
+
+
+class StepPlan(Struct):
+    step: Step
+    requests: list[Request]
+    operations: list[Operation] = []
+    """Those of the server transaction that ran the requests."""
+    results: list[tuple[Request, int, int, Result | ServerError]] = []
+    """Each with the number of `operations` before and after it."""
 
 
 class Prefetcher:
-    """A result is used at most once, and only for an equal request on an equal state."""
+    """A result is used only by the step that it was planned for, for an equal request on an equal state."""
 
     def __init__(self, connection: Connection, transaction: TrialTransaction, capture: Capture) -> None:
-        self.results: list[tuple[Request, int, list[Operation], tuple[Command, list[Row], int]]] = []
-        """Each with the number of `_operations` that it ran on, and its own. A commit invalidates them."""
-        self._operations: list[Operation] = []
+        self.announced_plans: deque[StepPlan] = deque()
+        """Of later trials with one step each. A commit invalidates them."""
+        self.trial_plans: deque[StepPlan] = deque()
+        """Of the next steps of the open trial."""
+        self.current_plan: StepPlan | None = None
+        self.reader: Iterator[StepPlan] | None = None
+        """Yields each plan once it has its results. It owns the connection until `release_connection`."""
+        self._is_open = False
+        self._server_operations: list[Operation] | None = None
+        """The contents of the open server transaction, if they are known."""
         self._connection = connection
         self._transaction = transaction
         self._capture = capture
         self._restart: Call = (connection.prepare_command("ROLLBACK AND CHAIN"), None)
 
-    def execute_requests(self, requests: Sequence[Request], *, are_independent: bool) -> None:
-        """Run each request on committed state, or else all in order on the state of the trial.
+    def start_plans(self, plans: Sequence[StepPlan], *, are_independent: bool, rolls_back: bool) -> None:
+        """Run each plan on committed state, or else all in order on the state of the trial."""
+        self.release_connection()
+        self.trial_plans.clear()
+        (self.announced_plans if are_independent else self.trial_plans).extend(plans)
+        self.reader = self._execute_plans(plans, are_independent, rolls_back)
+        next(self.reader, None)
 
-        An error discards the remaining requests. It occurs again when the engine runs that statement.
-        """
-        connection, transaction, capture = self._connection, self._transaction, self._capture
-        self.results.clear()
-        self._operations = transaction.operations.copy()
-        with suppress(ServerError, StepError):
+    def _execute_plans(
+        self, plans: Sequence[StepPlan], are_independent: bool, rolls_back: bool
+    ) -> Iterator[StepPlan]:
+        """An error leaves the remaining plans without results."""
+        connection, transaction = self._connection, self._transaction
+        operations = transaction.operations.copy()
+        try:
             calls: list[Call] = []
-            for sql, type_oids, arguments in requests:
+            for plan in plans:
                 if calls and are_independent:
                     calls.append(self._restart)
-                calls.append((connection.get_command(sql, type_oids), arguments))
+                for request in plan.requests:
+                    type_oids, arguments = request.encoded_parameters
+                    calls.append((connection.get_command(request.query.sql, type_oids), arguments))
+            if rolls_back:
+                calls.append((transaction.rollback_command, None))
             transaction.queue_state()
-            pending = iter(requests)
-            with closing(
-                connection.execute_calls(calls, collect_result_rows, capture.handle_notice)
-            ) as results:
-                for call, (rows, row_count) in zip(calls, results, strict=True):
-                    if call is self._restart:
-                        continue
-                    operations: list[Operation] = []
-                    if capture.move_operations(operations):
-                        break
-                    self.results.append(
-                        (next(pending), len(self._operations), operations, (call[0], rows, row_count))
-                    )
-                    if not are_independent:
-                        self._operations += operations
-        capture.clear_changes()
-        transaction.queue_rollback()
+            transaction.record_rollback()
+            self._is_open, self._server_operations = True, None
+            results = connection.execute_calls(calls, collect_result_rows, self._capture.handle_notice)
+            with closing(results):
+                for plan in plans:
+                    if are_independent and plan is not plans[0]:
+                        operations = []
+                        next(results)
+                    if not self._read_results(plan, results, operations):
+                        return
+                    if plan is not plans[-1]:
+                        yield plan
+                next(results, None)
+            self._is_open, self._server_operations = not rolls_back, operations
+        except (ServerError, StepError):
+            self._capture.clear_changes()
+            transaction.queue_rollback()
 
-    def take_result(self, request: Request) -> tuple[Command, list[Row], int] | None:
-        """Return the command, the rows and the row count, and add the operations to the trial."""
+    def _read_results(self, plan: StepPlan, results: Iterator[Result], operations: list[Operation]) -> bool:
+        """Return whether all requests succeeded.
+
+        A plan gets all of its results or none, because client statements must see one `now()`.
+        """
+        capture, row_limit = self._capture, self._capture.row_limit
+        capture.row_limit = plan.step.max_row_count or capture.max_changed_rows
+        entries: list[tuple[Request, int, int, Result | ServerError]] = []
+        result: Result | ServerError
+        try:
+            for request in plan.requests:
+                start = len(operations)
+                try:
+                    result = next(results)
+                except ServerError as error:
+                    result = error
+                if capture.move_operations(operations):
+                    return False
+                entries.append((request, start, len(operations), result))
+                if isinstance(result, ServerError):
+                    break
+        finally:
+            capture.row_limit = row_limit
+        plan.operations, plan.results = operations, entries
+        return not isinstance(result, ServerError)
+
+    def select_plan(self, step: Step) -> bool:
+        """Make the plan of `step` current, and return whether it ran on the present state of the trial."""
         operations = self._transaction.operations
-        for index, (candidate, operation_count, new_operations, result) in enumerate(self.results):
-            if candidate == request and operations == self._operations[:operation_count]:
-                del self.results[: index + 1]
-                operations += new_operations
-                return result
-            if index == _MAX_SKIPPED_COUNT:
+        plans = self.trial_plans or self.announced_plans
+        for plan in plans:
+            if plan.step is step or (plan.step.statements is step.statements and plan.step == step):
                 break
+        else:
+            return False
+        while plans.popleft() is not plan:
+            pass
+        while not plan.results and self.reader and next(self.reader, None):
+            pass
+        if plan.results and operations == plan.operations[: plan.results[0][1]]:
+            self.current_plan = plan
+        return self.current_plan is plan
+
+    def take_result(self, plan: StepPlan, query: Query, parameters: Any) -> Result | None:
+        """Add the operations of the query to the trial, and return its result or raise its error."""
+        operations = self._transaction.operations
+        for index, (request, start, end, result) in enumerate(plan.results):
+            if start > len(operations):
+                break
+            if (
+                request.query is query
+                and operations == plan.operations[:start]
+                and (
+                    request.parameters is parameters
+                    or request.encoded_parameters == encode_parameters(query.keys, parameters)
+                )
+            ):
+                del plan.results[index]
+                operations += plan.operations[start:end]
+                if isinstance(result, ServerError):
+                    raise result
+                return result
         return None
+
+    def release_connection(self) -> None:
+        """Read all results. The trial continues the server's transaction if it has all of its operations."""
+        if self.reader is None:
+            return
+        deque(self.reader, maxlen=0)
+        self.reader = None
+        transaction, operations = self._transaction, self._server_operations
+        if self._is_open:
+            self._is_open, transaction.is_open = False, True
+            if operations is not None and transaction.operations[: len(operations)] == operations:
+                transaction.sent_count = len(operations)
+            else:
+                transaction.queue_rollback()

@@ -33,7 +33,7 @@ class Query(Struct, gc=False):
     keys: Sequence[Any]
     """The key of each placeholder in the parameters."""
     final_count: int = 0
-    """The number of consecutive executions after which its step ran nothing else."""
+    """The number of consecutive executions after which its step ran no unplanned statement."""
 
 
 def build_query(sql: str) -> Query:

@@ -1,6 +1,6 @@
-"""Runs the statements of trials, each in one round trip."""
+"""Runs the statements of trials in as few round trips as possible."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 from dejima.changes import Row
@@ -11,7 +11,8 @@ from dejima.database.postgresql.capture import Capture
 from dejima.database.postgresql.connection import Call, Command, Connection, RowCollector
 from dejima.database.postgresql.errors import ServerError
 from dejima.database.postgresql.installation import COUNT_SETTING, TRIAL_SETTING
-from dejima.database.postgresql.prefetch import Prefetcher, Request
+from dejima.database.postgresql.lookahead import Lookahead
+from dejima.database.postgresql.prefetch import Prefetcher, StepPlan
 from dejima.database.postgresql.replay import Replayer
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.statements import Query
@@ -20,11 +21,12 @@ from dejima.database.postgresql.values import encode_parameters
 
 LOCK_TIMEOUT_MS = 100
 _MIN_FINAL_COUNT = 3
-"""A statement that has ended this many steps in a row is prefetched, or sent together with the ROLLBACK."""
+"""After this many steps in a row with no unplanned statement behind it, a statement is presumed final."""
+_MAX_WINDOW_STEP_COUNT = 256
 
 
-class _RequestFound(Exception):
-    """Ends a step at its first statement. The argument is the request, or None if it is not worth running."""
+def _is_complete(plan: StepPlan) -> bool:
+    return bool(plan.requests) and plan.requests[-1].query.final_count >= _MIN_FINAL_COUNT
 
 
 class TrialRunner:
@@ -45,7 +47,10 @@ class TrialRunner:
         self.transaction = TrialTransaction(connection, replayer)
         self.capture = Capture(schema.tables, max_changed_rows, connection.cancel_command)
         self.prefetcher = Prefetcher(connection, self.transaction, self.capture)
-        self._is_finding_request = False
+        self.lookahead: Lookahead | None = None
+        self._steps: Sequence[Step] = ()
+        self._step_index = self._window_start = 0
+        self._has_window = False
         self.is_in_trial = False
         self._connection = connection
         self._last_query: Query | None = None
@@ -54,47 +59,74 @@ class TrialRunner:
         )
         self._count_command = connection.prepare_command(count_sql) if schema.can_undo_writes else None
 
+    def announce_steps(self, steps: Sequence[Step]) -> None:
+        """The next trial calls `begin_step` once for each of `steps`."""
+        self._steps, self._step_index, self._window_start = steps, 0, 0
+
     def begin_trial(self, base: Sequence[Any]) -> None:
-        self._connection.trim_commands()
+        if self.prefetcher.reader is None:
+            self._connection.trim_commands()
         self.is_in_trial = True
         self.transaction.operations += base
 
     def end_trial(self) -> None:
-        transaction = self.transaction
-        self.is_in_trial = False
-        self._last_query = None
+        transaction, prefetcher = self.transaction, self.prefetcher
+        prefetcher.trial_plans.clear()
+        if self._has_window or not prefetcher.announced_plans:
+            prefetcher.release_connection()
+        self.is_in_trial = self._has_window = False
+        self._steps, self._last_query = (), None
         transaction.operations.clear()
         transaction.savepoints.clear()
         transaction.queue_rollback()
         if self._connection.queue:
             self._connection.send_queue()
 
+    def begin_step(self) -> None:
+        index, prefetcher = self._step_index, self.prefetcher
+        self._step_index += 1
+        if self.lookahead is None or index >= len(self._steps):
+            return
+        if not prefetcher.select_plan(self._steps[index]):
+            self._prefetch_window(self.lookahead, index)
+
+    def _prefetch_window(self, lookahead: Lookahead, start: int) -> None:
+        """Prefetch from step `start`. A refusal wastes the rest of a window, so the next one is shorter."""
+        steps, prefetcher = self._steps, self.prefetcher
+        step_count = 2 * (start - self._window_start) if start else _MAX_WINDOW_STEP_COUNT
+        self._window_start = start
+        plans = []
+        for plan in lookahead.plan_steps(steps[start : start + step_count], are_independent=False):
+            if plan.requests:
+                plans.append(plan)
+            if plan.step.is_probe or not _is_complete(plan):
+                break
+        self._last_query = None
+        if self.transaction.has_failed:  # By a lookup of `lookahead`.
+            self.transaction.queue_rollback()
+        if len(plans) > 1 or (plans and len(plans[0].requests) > 1):
+            rolls_back = start + len(plans) == len(steps) and _is_complete(plans[-1])
+            self._has_window = True
+            prefetcher.start_plans(plans, are_independent=False, rolls_back=rolls_back)
+            prefetcher.select_plan(steps[start])
+
     def end_step(self) -> None:
+        self.prefetcher.current_plan = None
         if self._last_query is not None:
             self._last_query.final_count += 1
             self._last_query = None
 
-    def prefetch_steps(
-        self, steps: Sequence[Step], run_step: Callable[[Step], object], *, are_independent: bool
-    ) -> None:
-        """Find the first statement of each step by running the step up to it, and prefetch them all."""
-        requests: list[Request] = []
-        self._is_finding_request = True
-        for step in steps:
-            request = None
-            try:
-                if not (step.replay or step.is_probe or len(step.statements) > 1):
-                    run_step(step)
-            except _RequestFound as found:
-                [request] = found.args
-                self.transaction.savepoints.clear()
-            if request is not None:
-                requests.append(request)
-            elif not are_independent:
-                break
-        self._is_finding_request = False
-        if len(requests) > 1:
-            self.prefetcher.execute_requests(requests, are_independent=are_independent)
+    def prefetch_trials(self, steps: Sequence[Step]) -> None:
+        """Replace all prefetched results with those of a separate trial of each of `steps`."""
+        if self.prefetcher.announced_plans:
+            self.prefetcher.announced_plans.clear()
+            self.end_trial()
+        if len(steps) > 1 and self.lookahead is not None:
+            plans = list(filter(_is_complete, self.lookahead.plan_steps(steps, are_independent=True)))
+            if len(plans) > 1:
+                self.end_trial()
+                self._connection.trim_commands()
+                self.prefetcher.start_plans(plans, are_independent=True, rolls_back=True)
 
     def execute_query(
         self, query: Query, parameters: Any, may_roll_back: bool, collect_rows: RowCollector = list
@@ -104,18 +136,13 @@ class TrialRunner:
         `may_roll_back` permits ending the server's transaction early. A later statement then replays it.
         """
         connection, transaction, capture = self._connection, self.transaction, self.capture
-        type_oids, arguments = encode_parameters(query.keys, parameters)
-        if self._is_finding_request:
-            raise _RequestFound(
-                (query.sql, type_oids, arguments) if query.final_count >= _MIN_FINAL_COUNT else None
-            )
-        previous_query, self._last_query = self._last_query, query
+        previous_query, self._last_query, prefetcher = self._last_query, query, self.prefetcher
+        if (plan := prefetcher.current_plan) and (result := prefetcher.take_result(plan, query, parameters)):
+            return *result, []
         if previous_query is not None:
             previous_query.final_count = 0
-        elif self.prefetcher.results and (
-            result := self.prefetcher.take_result((query.sql, type_oids, arguments))
-        ):
-            return *result, []
+        type_oids, arguments = encode_parameters(query.keys, parameters)
+        prefetcher.release_connection()
         is_final = may_roll_back and query.final_count >= _MIN_FINAL_COUNT
         try:
             transaction.queue_state()
@@ -123,7 +150,7 @@ class TrialRunner:
             calls: list[Call] = [(command, arguments)]
             if is_final:
                 calls.append((transaction.rollback_command, None))
-            (rows, row_count), *_ = connection.execute_calls(calls, collect_rows, capture.handle_notice)
+            (_, rows, row_count), *_ = connection.execute_calls(calls, collect_rows, capture.handle_notice)
             if self._count_command is not None and capture.row_changes:
                 del capture.row_changes[connection.execute_command(self._count_command)[0][0][0] :]
             view_writes = capture.move_operations(transaction.operations)

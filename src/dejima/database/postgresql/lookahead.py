@@ -1,0 +1,120 @@
+"""Guesses the statements of steps before they run. A wrong guess costs only time."""
+
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import Any
+
+from dejima.changes import Row, RowChange, RowUpdate
+from dejima.database.execution import SqlExecutor
+from dejima.database.interface import Step
+from dejima.database.postgresql.prefetch import Request, StepPlan
+from dejima.database.postgresql.statements import Query
+from dejima.database.postgresql.values import encode_parameters
+from dejima.database.refusals import StepError
+from dejima.database.shares import SharedView
+from dejima.rules.statements.errors import StatementError
+from dejima.transactions import RefusalError, Statement
+
+UpdateEvaluator = Callable[[RowUpdate, Callable[[SharedView, Row], Row | None]], list[RowChange]]
+
+_MAX_STEP_INPUT_COUNT = 1024
+"""Taking a prefetched result compares all earlier operations, so a larger step is not planned."""
+
+
+class _UnplannableError(Exception):
+    pass
+
+
+class Lookahead:
+    def __init__(
+        self,
+        views: Mapping[tuple[str, str], SharedView],
+        executor: SqlExecutor,
+        evaluate_update: UpdateEvaluator,
+    ) -> None:
+        self._views = views
+        self._executor = executor
+        self._evaluate_update = evaluate_update
+        self._requests: list[Request] = []
+        self._reject_checks: list[tuple[str, Any]] = []
+        self._rows: dict[tuple[str, Row], Row | None] = {}
+        """The presumed shared rows by table and key. Tables of one name are presumed equal in all groups."""
+
+    def plan_steps(self, steps: Iterable[Step], *, are_independent: bool) -> Iterator[StepPlan]:
+        """Yield a plan for each step. It has no requests if they cannot be guessed."""
+        self._rows = {}
+        for step in steps:
+            self._requests, self._reject_checks = [], []
+            if are_independent:
+                self._rows = {}
+            try:
+                self._plan_step(step)
+            except (_UnplannableError, StepError, StatementError, RefusalError, LookupError):
+                self._requests = []
+            yield StepPlan(step, self._requests)
+
+    def _plan_step(self, step: Step) -> None:
+        if step.replay is not None or step.is_partial or len(step.statements) > _MAX_STEP_INPUT_COUNT:
+            return
+        if step.expected:
+            self._add_lookup(self._views[step.expected.group, step.expected.table], step.expected.key)
+        for statement in step.statements:
+            self._add_client_statement(statement)
+        if step.prediction:
+            for _, changes in step.incoming:
+                self._rows.update({change[:2]: change[2] for change in changes})
+            view = self._views[step.prediction.group, step.prediction.table]
+            self._add_lookup(view, step.prediction.key)
+            self._add_putback(view, self._evaluate_update(step.prediction, self._guess_row))
+        if step.incoming:
+            self._add_incoming(step.incoming, is_shown=bool(step.statements or step.prediction))
+        for sql, parameters in self._reject_checks:
+            self._add_rule(sql, parameters)
+
+    def _add_incoming(self, incoming: Sequence[tuple[str, Sequence[RowChange]]], *, is_shown: bool) -> None:
+        """`is_shown` says that the step's own write has already made the changes."""
+        changed_tables: set[str] = set()
+        for group, changes in incoming:
+            if len(changes) > _MAX_STEP_INPUT_COUNT:
+                raise _UnplannableError
+            for table in {change[0]: None for change in changes}:
+                view = self._views[group, table]
+                missing = [change for change in changes if change[0] == table]
+                if is_shown or not changed_tables.isdisjoint(view.base_tables):
+                    for change in missing:
+                        self._add_lookup(view, change[1])
+                    missing = [change for change in missing if self._rows.get(change[:2], ()) != change[3]]
+                if not is_shown:
+                    self._add_putback(view, missing)
+                    changed_tables |= view.base_tables
+
+    def _guess_row(self, view: SharedView, key: Row) -> Row | None:
+        return self._rows[view.table, key] if (view.table, key) in self._rows else view.read_row(key)
+
+    def _add_client_statement(self, statement: Statement) -> None:
+        prepare_statement = self._executor.statement_cache.prepare_statement
+        template, parameters = prepare_statement(statement.sql, statement.parameters)
+        if template.plan is None or template.is_target_shared:  # Only permitted SQL has a plan.
+            raise _UnplannableError
+        self._add_request(template.plan[0], parameters)
+
+    def _add_putback(self, view: SharedView, changes: Sequence[RowChange]) -> None:
+        putback = view.prepared_putback
+        if putback.program is not None:
+            raise _UnplannableError
+        putback.apply_changes([change[2:] for change in changes], self._add_rule)
+        for table, key, old, new in changes:
+            self._rows[table, key] = new
+            for is_refuted, statement, _ in view.reject_checks:
+                if not is_refuted(old, new):
+                    self._reject_checks.append((statement.sql, statement.bind_parameters(old, new)))
+
+    def _add_lookup(self, view: SharedView, key: Row) -> None:
+        parameters = {f"k{index}": value for index, value in enumerate(key)}
+        self._add_rule(view.get_lookup_sql(view.shared_table.key), parameters)
+
+    def _add_rule(self, sql: str, parameters: Any) -> Sequence[Row]:
+        self._add_request(self._executor.compile_rule(sql)[0], parameters)
+        return ()
+
+    def _add_request(self, query: Query, parameters: Any) -> None:
+        self._requests.append(Request(query, parameters, encode_parameters(query.keys, parameters)))
