@@ -101,6 +101,15 @@ class Engine:
         view = self._runner.views[group, table]
         return view.plan.scan_sql, view.shared_table
 
+    def start_apply(self, commits: Sequence[Commit], position: int, now: float) -> bool:
+        return False
+
+    def is_apply_running(self) -> bool:
+        return False
+
+    def get_apply_socket(self) -> int | None:
+        return None
+
     def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
         self._store.apply_commits(commits, position, now)
         for totals in self._totals:

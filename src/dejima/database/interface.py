@@ -156,6 +156,12 @@ def apply_in_order(store: CommitStore, commits: Sequence[Commit], position: int,
         store.apply_commits(commits[start:], position, now)
 
 
+def exclude_committed(base: Sequence[Any], commits: Sequence[Commit]) -> Operations:
+    """Return the operations of `base` that are not among those of `commits`, by identity."""
+    committed = {id(operation) for commit in commits for operation in commit.operations}
+    return [operation for operation in base if id(operation) not in committed]
+
+
 class Database(CommitStore, Protocol):
     """The single writer of a member's database. An I/O failure raises `StorageError`."""
 
@@ -167,6 +173,19 @@ class Database(CommitStore, Protocol):
         granted, applying the operations cannot fail and a repeated trial reads the same data. No generated
         key is handed out twice.
         """
+
+    def start_apply(self, commits: Sequence[Commit], position: int, now: float) -> bool:
+        """Let a server begin the next `apply_commits`, which has these arguments. Return whether it did.
+
+        `commits` have no chunks, configuration or migration. They become visible at any moment until that
+        call returns, so they must keep their locks. The `base` of a trial may still include their operations.
+        """
+
+    def is_apply_running(self) -> bool:
+        """Return whether the `apply_commits` that `start_apply` began would still have to wait."""
+
+    def get_apply_socket(self) -> int | None:
+        """Between `start_apply` and `apply_commits`, return the socket on which the server replies."""
 
     def capture_statements(self, statements: Sequence[Statement]) -> Trial:
         """Run a partial step, and return its operations as chunks. It has none if they could not be kept."""

@@ -22,6 +22,8 @@ class Applier:
         self.position = position
         self.queue: deque[tuple[int, Commit, Callable[[], None]]] = deque()
         """Each commit with the record count that must be durable first, and its callback."""
+        self._running_commits: list[Commit] = []
+        """The first commits of `queue`, while a database server applies them."""
         self._has_task = False
         self._task_tick: int | None = None
 
@@ -38,29 +40,44 @@ class Applier:
 
     def apply_ready(self) -> None:
         """Store every durable commit, in one database transaction."""
-        context, queue = self._context, self.queue
-        commits, callbacks = [], []
-        while queue and queue[0][0] <= context.durable_count:
-            if queue[0][1].chunks:
-                self._start_task()
+        context, queue, database = self._context, self.queue, self._database
+        if commits := self._running_commits:
+            if database.is_apply_running():
+                return
+            self._running_commits = []
+            self._apply_commits(commits)
+        if not queue or queue[0][0] > context.durable_count:
+            return
+        commits, may_overlap = [], True
+        for record_count, commit, _ in queue:
+            if record_count > context.durable_count:
                 break
-            _, commit, on_applied = queue.popleft()
+            if commit.chunks or commit.configuration or commit.migration:
+                may_overlap = False
+            if commit.chunks:
+                self._start_task(commit)
+                break
             commits.append(commit)
-            callbacks.append(on_applied)
-        if commits:
-            self.position += len(commits)
-            self._database.apply_commits(commits, self.position, context.wall_time)
-            context.counters["database_commits"] += 1
-            for on_applied in callbacks:
-                on_applied()
+        if may_overlap and database.start_apply(commits, self.position + len(commits), context.wall_time):
+            self._running_commits = commits
+        elif commits:
+            self._apply_commits(commits)
 
-    def _start_task(self) -> None:
+    def _apply_commits(self, commits: list[Commit]) -> None:
+        callbacks = [self.queue.popleft()[2] for _ in commits]
+        self.position += len(commits)
+        self._database.apply_commits(commits, self.position, self._context.wall_time)
+        self._context.counters["database_commits"] += 1
+        for on_applied in callbacks:
+            on_applied()
+
+    def _start_task(self, commit: Commit) -> None:
         """Apply the large commit at the head of the queue. It stays there meanwhile, for checkpoints.
 
         A short delay lets the attempts in flight be decided. One that waited for this peer's task could keep
         another peer from starting its own, and their stalls would add up.
         """
-        context, commit = self._context, self.queue[0][1]
+        context = self._context
         if self._task_tick is None:
             delay_ticks = min(len(commit.chunks) // _CHUNKS_PER_DELAY_TICK, _MAX_DELAY_TICKS)
             self._task_tick = context.tick + delay_ticks

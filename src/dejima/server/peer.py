@@ -22,6 +22,7 @@ from dejima.runtime.driver import Driver
 from dejima.runtime.mirror_client import RemoteMirror
 from dejima.runtime.tls import TlsIdentity
 from dejima.runtime.writer import MIRROR_RETRY_SECONDS, LogWriter
+from dejima.server.apply_watcher import ApplyWatcher
 from dejima.server.node import read_current_records, start_driver
 from dejima.server.process import NodeProcess, get_directory_owner
 from dejima.server.scans import ChildScanRunner
@@ -65,6 +66,8 @@ async def start_peer(process: NodeProcess, launch: PeerLaunch) -> None:
     scans.schedule_poll = driver.schedule_poll
 
     resources.callback(asyncio.create_task(_watch_database(database, driver)).cancel)
+    if get_sqlite_path(launch.database_url) is None:
+        resources.enter_context(closing(ApplyWatcher(database, driver)))
     service = RunningPeer(launch, peer, database, driver)
     apis = await start_client_apis(service, launch)
     workers = WorkerPool(launch, apis, driver, local.lock_descriptor) if launch.http_workers else None
@@ -109,6 +112,8 @@ async def _watch_database(database: Database, driver: Driver) -> None:
             await asyncio.sleep(DATABASE_CHECK_SECONDS)
             if driver.suspension is None:
                 database.check_server()
+                if database.get_apply_socket() is not None:  # The check has read the server's reply.
+                    driver.schedule_poll()
     except StorageError as error:
         driver.report_failure(error)
 

@@ -102,8 +102,10 @@ class FaultInjector:
             process.max_sync_delay = random.choice([0.0003, 0.002, 0.002, 0.02])
             process.crash_listeners.append(partial(self._schedule_restart, process))
         for peer in self._cluster.peers.values():
-            if random.random() < 0.6:
+            if (draw := random.random()) < 0.6:
                 peer.database.track_unsynced_commits()
+            if 0.45 < draw < 0.8:
+                peer.max_apply_delay = 2 * peer.max_sync_delay
 
     def _draw_node(self) -> str:
         return self._random.choice([*self._cluster.processes, *self._cluster.peers])

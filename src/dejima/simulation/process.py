@@ -62,6 +62,8 @@ class NodeProcess(ABC, Generic[NodeType]):
         self.clock_offset = 0.0
         self.max_poll_delay = 0.0001
         self.max_sync_delay = 0.001
+        self.max_apply_delay = 0.0
+        """If not 0.0, a peer's database applies commits concurrently, as a server does."""
         self.checkpoint_probability = 0.0
         self.keeps_unsynced_prefix = False
         """Whether a crash keeps a random prefix of the buffered writes, as a torn tail does, or none."""
@@ -235,6 +237,7 @@ class PeerProcess(NodeProcess[Peer]):
     def __init__(self, name: str, environment: Environment, storage: ReusableDatabase, state_query: str):
         super().__init__(name, environment)
         self.database = ObservedDatabase(name, storage, state_query, self._scheduler, self._reach_crash_point)
+        self.database.draw_apply_delay = self._draw_apply_delay
         self.history_before_rollback: list[AppliedCommit] | None = None
         """Set by `restore_database_and_log`."""
         self._resynchronization_start: tuple[int, AppliedCommit] | None = None
@@ -247,6 +250,12 @@ class PeerProcess(NodeProcess[Peer]):
         database = ManagedDatabase(self.database.reopen, *files)
         scans = SimulatedScanRunner(database.open_handle(), self._call_later)
         return Peer(files, database, scans, records, random, self.now)
+
+    def _draw_apply_delay(self) -> float:
+        delay = self.max_apply_delay and self._random.random() * self.max_apply_delay
+        if delay:
+            self._schedule_event(delay, self._call_handler, lambda *_: None)
+        return delay
 
     def _call_later(self, function: Callable[[], None]) -> None:
         self._schedule_event(
@@ -270,6 +279,7 @@ class PeerProcess(NodeProcess[Peer]):
 
     def _handle_crash(self) -> None:
         self._earlier_counters = self.sum_counters()
+        self.database.running_commits = ()
         if len(self.database.unsynced_images) > 1:
             self._scheduler.coverage["database.power_losses"] += 1
             self.database.restore_image(self._random.choice(self.database.unsynced_images))

@@ -200,6 +200,4 @@ class PostgresqlBackend:
                 raise translate_error(error, is_client_sql=False) from None
 
     def open_reader(self) -> Reader:
-        return PostgresqlReader(
-            self._url, self._peer, self._schema, self._shared_views, self.store.session_key
-        )
+        return PostgresqlReader(self._url, self._peer, self._schema, self._shared_views, self.store)

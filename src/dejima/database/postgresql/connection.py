@@ -100,6 +100,7 @@ class Connection:
         self._unread_sync_count = 0
         self._send_time = 0.0
         self._row_count = 0
+        self._queued_error: ServerError | None = None
         self.change_settings(_SESSION_SETTINGS)
 
     @contextmanager
@@ -217,6 +218,25 @@ class Connection:
         self._unread_sync_count += 1
         self._send_time = time.monotonic()
 
+    def collect_results(self, *, blocks: bool) -> bool:
+        """Return whether the calls of `send_queue` have ended. If one of them failed, raise its error."""
+        libpq = self.libpq
+        try:
+            libpq.consume_input()
+            while self._unread_sync_count:
+                if not blocks and libpq.is_busy():
+                    self.on_wait(time.monotonic() - self._send_time)
+                    return False
+                if (result := self._skip_result()) is not None and result.status == _FATAL_ERROR:
+                    self._queued_error = self._queued_error or ServerError(result, was_queued=True)
+        except psycopg.OperationalError as error:
+            raise DatabaseUnavailableError(str(error)) from None
+        self.round_trip_count += 1
+        queued_error, self._queued_error = self._queued_error, None
+        if queued_error is not None:
+            raise queued_error
+        return True
+
     def _read_rows(self, command: Command) -> Iterator[Row]:
         while (result := self._read_result()) is not None:
             self._row_count = _check_result(result).command_tuples or 0
@@ -238,11 +258,15 @@ class Connection:
 
     def _discard_results(self, remaining_sync_count: int = 0) -> None:
         while self._unread_sync_count > remaining_sync_count:
-            result = self._read_result()
-            if result is not None and result.status == _PIPELINE_SYNC:
-                self._unread_sync_count -= 1
-            elif self.libpq.status:
-                raise psycopg.OperationalError("the server closed the connection")
+            self._skip_result()
+
+    def _skip_result(self) -> pq.abc.PGresult | None:
+        result = self._read_result()
+        if result is not None and result.status == _PIPELINE_SYNC:
+            self._unread_sync_count -= 1
+        elif self.libpq.status:
+            raise psycopg.OperationalError("the server closed the connection")
+        return result
 
     def cancel_command(self) -> None:
         self._session.cancel_safe()

@@ -2,8 +2,8 @@
 
 import logging
 import time
-from collections.abc import Iterable, Sequence
-from contextlib import ExitStack, closing
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import ExitStack, closing, contextmanager
 from typing import Any
 
 import psycopg
@@ -12,7 +12,7 @@ from dejima.config.model import Alliance, PeerConfig
 from dejima.config.peer import NO_MIRROR
 from dejima.database import refusals
 from dejima.database.engine import Engine
-from dejima.database.interface import Commit, Step, Trial
+from dejima.database.interface import Commit, Step, Trial, exclude_committed
 from dejima.database.postgresql import installation, queries
 from dejima.database.postgresql.backend import PostgresqlBackend
 from dejima.database.postgresql.connection import Connection
@@ -20,15 +20,19 @@ from dejima.database.postgresql.errors import ServerError
 from dejima.database.postgresql.lookahead import Lookahead
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.store import PostgresqlStore
+from dejima.database.postgresql.trials import FIRST_LOCK_TIMEOUT_SECONDS
 from dejima.errors import ConfigurationError
 from dejima.transactions import Statement
 
+LOCK_TIMEOUT_SECONDS = 0.1
 MAX_APPLY_DELAY_SECONDS = 0.25
 """A session that blocks a decided commit for this long is terminated, as on a hot standby."""
 
 LARGE_STATEMENT_TIMEOUT_SECONDS = 120.0
 """The time of a statement includes that of its capture trigger for each row."""
 
+_LOCK_TIMEOUT_CODES = ("database_busy", "statement_timeout")
+"""The server can report a lock timeout as a cancellation, if it fires just as the lock is granted."""
 _MIN_SERVER_VERSION = 15_00_00
 _TERMINATE_BLOCKERS_SQL = """SELECT pid, pg_terminate_backend(pid) FROM unnest(pg_blocking_pids($1)) AS pid
 WHERE pid <> pg_backend_pid() AND EXISTS (SELECT FROM pg_stat_activity AS writer
@@ -62,9 +66,26 @@ class PostgresqlDatabase(Engine):
         self._table_oids = b"{%s}" % b",".join(b"%d" % table.oid for table in schema.tables.values())
         self._fingerprint = self._read_fingerprint()
         self._next_termination_time = 0.0
+        self._running_commits: Sequence[Commit] = ()
         self.apply_connection.on_wait = self._terminate_blockers
 
     def run_trial(self, steps: Sequence[Step], base: Sequence[Any] = ()) -> Trial:
+        store, start_time = self._postgresql.store, time.monotonic()
+        if base and len(remainder := exclude_committed(base, self._running_commits)) < len(base):
+            store.collect_commits(blocks=True)
+            self.prefetch_trials(())
+            base = remainder
+        trial = self._run_steps(steps, base)
+        if (
+            any(step.refusal and step.refusal.code in _LOCK_TIMEOUT_CODES for step in trial.steps)
+            and time.monotonic() - start_time < refusals.STATEMENT_TIMEOUT_SECONDS
+        ):
+            store.collect_commits(blocks=True)
+            with self._change_timeout("lock_timeout", LOCK_TIMEOUT_SECONDS, FIRST_LOCK_TIMEOUT_SECONDS):
+                return self._run_steps(steps, base)
+        return trial
+
+    def _run_steps(self, steps: Sequence[Step], base: Sequence[Any]) -> Trial:
         backend = self._postgresql
         backend.store.is_recovering = False
         backend.remaining_statement_count = len(steps[0].statements) if len(steps) == 1 else -1
@@ -72,25 +93,44 @@ class PostgresqlDatabase(Engine):
         return super().run_trial(steps, base)
 
     def capture_statements(self, statements: Sequence[Statement]) -> Trial:
-        self._set_statement_timeout(LARGE_STATEMENT_TIMEOUT_SECONDS)
-        try:
+        with self._change_timeout(
+            "statement_timeout", LARGE_STATEMENT_TIMEOUT_SECONDS, refusals.STATEMENT_TIMEOUT_SECONDS
+        ):
             return super().capture_statements(statements)
-        finally:
-            self._set_statement_timeout(refusals.STATEMENT_TIMEOUT_SECONDS)
 
-    def _set_statement_timeout(self, seconds: float) -> None:
+    @contextmanager
+    def _change_timeout(self, name: str, seconds: float, default_seconds: float) -> Iterator[None]:
         self.prefetch_trials(())
-        command = self.trial_connection.get_command("SELECT set_config('statement_timeout', $1, false)")
-        self.trial_connection.execute_command(command, [b"%gs" % seconds])
+        self.trial_connection.change_settings({name: f"{seconds}s"})
+        try:
+            yield
+        finally:
+            self.trial_connection.change_settings({name: f"{default_seconds}s"})
 
     def prefetch_trials(self, steps: Iterable[Step]) -> None:
         self._postgresql.runner.prefetch_trials(list(steps))
 
+    def start_apply(self, commits: Sequence[Commit], position: int, now: float) -> bool:
+        """The totals of grouped views must change at the same moment as the rows, so they rule this out."""
+        if self._totals:
+            return False
+        self._postgresql.store.send_commits(commits, position, now)
+        self._running_commits = commits
+        return True
+
+    def is_apply_running(self) -> bool:
+        return not self._postgresql.store.collect_commits(blocks=False)
+
+    def get_apply_socket(self) -> int | None:
+        return self.apply_connection.libpq.socket if self._running_commits else None
+
     def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
         self.prefetch_trials(())
         super().apply_commits(commits, position, now)
+        self._running_commits = ()
 
     def check_server(self) -> None:
+        self._postgresql.store.collect_commits(blocks=True)
         self._postgresql.store.key_filter.sweep_range()
         self._postgresql.has_schema_changed = self._read_fingerprint() != self._fingerprint
 
@@ -102,6 +142,7 @@ class PostgresqlDatabase(Engine):
         if elapsed_seconds < MAX_APPLY_DELAY_SECONDS or time.monotonic() < self._next_termination_time:
             return
         self._next_termination_time = time.monotonic() + MAX_APPLY_DELAY_SECONDS
+        self.prefetch_trials(())
         connection, arguments = self.trial_connection, [b"%d" % self.apply_connection.libpq.backend_pid]
         try:
             for pid, _ in connection.execute_command(

@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import lru_cache
-from itertools import islice
+from itertools import islice, takewhile
 from typing import Any
 
 from dejima.changes import Row
@@ -22,6 +22,7 @@ from dejima.database.postgresql.statements import (
     create_shared_view,
     describe_query,
 )
+from dejima.database.postgresql.store import PostgresqlStore
 from dejima.database.postgresql.values import encode_parameters
 from dejima.database.refusals import StepError, collect_result_rows
 from dejima.errors import DatabaseUnavailableError
@@ -41,13 +42,13 @@ class PostgresqlReader:
     """Implements `Reader`. It connects on first use. Queries may name exempt tables."""
 
     def __init__(
-        self, url: str, peer: str, schema: MemberSchema, shared_views: SharedViews, session_key: int
+        self, url: str, peer: str, schema: MemberSchema, shared_views: SharedViews, store: PostgresqlStore
     ) -> None:
         self._url = url
         self._peer = peer
         self._schema = schema
         self._shared_views = shared_views
-        self._session_key = session_key
+        self._store = store
         self._connection: Connection | None = None
         self._undefined_views: SharedViews = {}
         self._timeout_seconds = math.inf
@@ -61,7 +62,7 @@ class PostgresqlReader:
         connection = self._connection = Connection(self._url)
         with connection.open_session() as session:
             sql = "SELECT WHERE pg_try_advisory_xact_lock_shared(%s)"
-            if session.execute(sql, (self._session_key,)).rowcount:
+            if session.execute(sql, (self._store.session_key,)).rowcount:
                 raise DatabaseUnavailableError("the database has restarted, and the peer has yet to recover")
         connection.change_settings({"default_transaction_read_only": "on", "synchronous_commit": "off"})
         connection.on_wait = self._cancel_if_due
@@ -130,8 +131,12 @@ class PostgresqlReader:
 
     def read_changes(self, after_position: int, limit: int) -> list[CommittedChanges]:
         with self._use_connection() as connection:
-            batches = _read_batches(connection, after_position)
+            batches = takewhile(self._is_reported, _read_batches(connection, after_position))
             return list(islice(decode_batches(batches, after_position, self._schema.catalog), limit))
+
+    def _is_reported(self, batch: Row) -> bool:
+        """A cursor must not pass the peer's position, which advances only after the server's commit."""
+        return bool(batch[0] != self._store.running_position)
 
     def interrupt(self) -> None:
         self._is_interrupted = True

@@ -70,6 +70,9 @@ class PostgresqlStore:
         """No trial has run, so commits come from the log and may be ahead of the sequences."""
         self.session_key = secrets.randbits(63)
         """An advisory lock that is held for as long as the connection lasts."""
+        self.running_position: int | None = None
+        """The position of `send_commits`, until `apply_commits` returns."""
+        self._running_calls: list[Call] = []
         self._connection = connection
         self._tables = tables
         self._result_retention_seconds = result_retention_seconds
@@ -83,7 +86,13 @@ class PostgresqlStore:
         self.key_filter.sweep_range()
 
     def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
-        """All statements and the commit take one round trip."""
+        if self.running_position is None:
+            self.send_commits(commits, position, now)
+        self.collect_commits(blocks=True)
+        self.running_position = None
+
+    def send_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
+        """Begin `apply_commits`. All statements and the commit take one round trip."""
         get_command = self._connection.get_command
         calls: list[Call] = []
         for operations in _group_operations(commits):
@@ -101,7 +110,7 @@ class PostgresqlStore:
         calls.append(self._build_call(batch_sql, position, now, self._end_offset, feed))
         if abs(now - self._last_expiry_time) >= _EXPIRY_INTERVAL_SECONDS:
             calls += self._list_expiry_calls(now)
-        self._commit_calls(calls, position)
+        self._send_calls(calls, position)
 
     def apply_migration(self, commit: Commit, position: int, now: float) -> None:
         feed, byte_count = encode_batch([commit])
@@ -110,18 +119,32 @@ class PostgresqlStore:
             self._build_call(f"DELETE FROM {_COMMITS}"),
             self._build_call(_INSERT_BATCH_SQL, position, now, self._end_offset + byte_count, feed),
         ]
-        self._commit_calls(calls, position)
+        self._send_calls(calls, position)
+        self.apply_commits([commit], position, now)
 
-    def _commit_calls(self, calls: list[Call], position: int) -> None:
-        """Repeat after a deadlock or a cancellation: a decided commit cannot be refused."""
-        while True:
-            self._connection.queue += calls
+    def _send_calls(self, calls: list[Call], position: int | None) -> None:
+        self._running_calls, self.running_position = calls, position
+        self._connection.queue += calls
+        self._connection.send_queue()
+
+    def collect_commits(self, *, blocks: bool) -> bool:
+        """Return whether the server has committed all that was sent.
+
+        Repeat after a deadlock or a cancellation: a decided commit cannot be refused.
+        """
+        position = self.running_position
+        while self._running_calls:
             try:
-                return self._connection.execute_queue()
+                if not self._connection.collect_results(blocks=blocks):
+                    return False
+                self._running_calls = []
             except ServerError as error:
                 if error.sqlstate not in (DEADLOCK_DETECTED, QUERY_CANCELED):
                     cause = "one names a missing row" if error.sqlstate == ROW_COUNT_MISMATCH else error
+                    self._running_calls, self.running_position = [], None
                     raise StorageError(f"applying commits up to {position=} failed: {cause}") from None
+                self._send_calls(self._running_calls, position)
+        return True
 
     def sync_commits(self) -> None:
         """A synchronous commit that writes a row also flushes the log records of all earlier commits."""
@@ -140,6 +163,7 @@ class PostgresqlStore:
         return self._connection.get_command(sql), encode_parameters(range(len(values)), values)[1]
 
     def _fetch_rows(self, sql: str, *values: object) -> list[Row]:
+        self.collect_commits(blocks=True)
         return self._connection.execute_command(*self._build_call(sql, *values))[0]
 
     def _read_last_batch(self, columns: str, default: Row) -> Row:

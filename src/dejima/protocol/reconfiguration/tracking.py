@@ -103,7 +103,13 @@ class Tracker:
 
     def set_enabled(self, is_enabled: bool) -> None:
         if is_enabled and not self.is_enabled:
-            self._database.override_methods(run_trial=self._run_trial, apply_commits=self._apply_commits)
+            # Copies read rows without locks, so commits must become visible within `apply_commits`.
+            self._database.override_methods(
+                run_trial=self._run_trial,
+                apply_commits=self._apply_commits,
+                start_apply=lambda *_: False,
+                is_apply_running=lambda: False,
+            )
         elif self.is_enabled and not is_enabled:
             self._database.override_methods()
         self.is_enabled = is_enabled
