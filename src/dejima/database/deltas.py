@@ -116,6 +116,10 @@ class ViewMaintainer:
             if layout.identity and (name in projections or name in finders)
         }
 
+    def get_complete_projections(self, table: str) -> TableProjections | None:
+        """Return the projections of `table`, unless the change of some view needs a query."""
+        return None if table in self._finders else self._projections.get(table)
+
     def compute_changes(self, operations: Sequence[Operation]) -> ViewChanges:
         """`operations` must be all those since the backend's innermost savepoint."""
         changes: ViewChanges = {}

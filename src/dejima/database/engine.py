@@ -31,6 +31,7 @@ class Engine:
         self._runner = StepRunner(
             config.name, views, self._executor, self._predictor, alliance.settings.max_changed_rows
         )
+        self._run_steps = self._runner.run_steps
         self._totals = self._runner.totals
 
     def run_trial(self, steps: Sequence[Step], base: Sequence[Any] = ()) -> Trial:
@@ -38,8 +39,7 @@ class Engine:
         locks = self._executor.locks = {}
         try:
             backend.begin_trial(base)
-            run_step = self._runner.run_step
-            results = [run_step(steps[0])] if len(steps) == 1 else [run_step(step) for step in steps]
+            results = self._run_steps(steps)
             return Trial(results, backend.operations[len(base) :], locks)
         except StepError as error:
             refusal = error.build_refusal(self._config.name)

@@ -13,6 +13,7 @@ from dejima.rules.views.plan import Branch, RowExpression
 from dejima.values import ALWAYS_CANONICAL_TYPES
 
 ViewChanges = dict[SharedView, list[RowChange]]
+ProjectImage = Callable[[Row, SharedView], tuple[Row, Row]]
 
 _EXPRESSION_CACHE_SIZE = 512
 _MAX_CACHED_VALUE_LENGTH = 256
@@ -37,9 +38,7 @@ class ImageCompiler:
             "image", [self._format_unpacking(branch.table), f"return {values}"], names
         )
 
-    def compile_projection(
-        self, branch: Branch, view: SharedView
-    ) -> Callable[[Row, SharedView], tuple[Row, Row]]:
+    def compile_projection(self, branch: Branch, view: SharedView) -> ProjectImage:
         """Return a function with the result of `view.convert_row`, which it calls only if it must."""
         names: dict[str, Any] = {}
         columns = self._backend.layouts[branch.table].columns
@@ -121,6 +120,15 @@ class Projection:
 
 class TableProjections(Router[Projection]):
     """All branches over one table."""
+
+    def find_common_projection(self) -> tuple[ProjectImage | None, list[SharedView]]:
+        """If distinct views all show every row in the same form, return their function and the views."""
+        targets = self._unguarded
+        functions, views = {target.project_image for target in targets}, [target.view for target in targets]
+        is_filtered = self._indexes or any(target.is_selected for target in targets)
+        if is_filtered or len(functions) > 1 or len(set(views)) < len(views):
+            return None, []
+        return functions.pop(), views
 
     def add_changes(self, old: Any, new: Any, changes: ViewChanges) -> bool:
         """Append the effect of one row operation. Return whether `changes` now need `merge_changes`."""

@@ -34,9 +34,12 @@ class StepRunner:
         self._executor = executor
         self._evaluate_update = predictor.evaluate_update
         self._backend = executor.backend
-        self._maintainer = ViewMaintainer(views.values(), executor)
-        self.totals = tuple(self._maintainer.totals.values())
+        self.maintainer = ViewMaintainer(views.values(), executor)
+        self.totals = tuple(self.maintainer.totals.values())
         self._max_changed_rows = max_changed_rows
+
+    def run_steps(self, steps: Sequence[Step]) -> list[StepResult]:
+        return [self.run_step(step) for step in steps]
 
     def run_step(self, step: Step) -> StepResult:
         """Run `step` in the open trial, and undo it if it is refused or a probe."""
@@ -103,7 +106,7 @@ class StepRunner:
         if step.is_partial:
             return
         backend.check_deferred_constraints(operations)
-        changes = self._maintainer.compute_changes(operations)
+        changes = self.maintainer.compute_changes(operations)
         if step.expected and not step.incoming:
             _check_prediction(step.expected, expected_changes, changes)
         group_changes = result.changes
@@ -130,7 +133,7 @@ class StepRunner:
 
     def _compute_changes(self, start: int) -> ViewChanges:
         self._executor.lock_operations(start)
-        return self._maintainer.compute_changes(self._backend.operations[start:])
+        return self.maintainer.compute_changes(self._backend.operations[start:])
 
     def _execute_statement(self, statement: Statement) -> StatementResult:
         result, target, view_writes = self._executor.execute_statement(statement)

@@ -13,6 +13,7 @@ from dejima.database.engine import Engine
 from dejima.database.interface import StepResult, Trial
 from dejima.database.refusals import TRANSACTION_TOO_LARGE
 from dejima.database.sqlite.backend import SqliteBackend
+from dejima.database.sqlite.column_copies import ColumnCopyRunner
 from dejima.database.sqlite.connection import open_writer
 from dejima.errors import ConfigurationError, StorageError
 from dejima.transactions import Statement
@@ -31,6 +32,8 @@ class SqliteDatabase(Engine):
         self.connection = connection
         self.define_named_views = backend.define_named_views
         self._sqlite = backend
+        if connection.pragma("encoding") == "UTF-8":
+            self._run_steps = ColumnCopyRunner(self._runner, self._executor).run_steps
 
     def capture_statements(self, statements: Sequence[Statement]) -> Trial:
         backend = self._sqlite

@@ -1,0 +1,157 @@
+"""Runs the steps whose putback is a column copy on row images, without writing the database.
+
+Such a step dirties no page, and successive steps on one row share one lookup. This code refuses nothing: a
+step that it cannot accept runs as SQL, after the operations of the earlier steps have been written.
+"""
+
+from collections.abc import Sequence
+
+from dejima.changes import Row, RowChange
+from dejima.database.backend import Operation
+from dejima.database.execution import SqlExecutor
+from dejima.database.interface import Step, StepResult
+from dejima.database.projections import TableProjections, ViewChanges
+from dejima.database.refusals import StepError
+from dejima.database.shares import SharedView
+from dejima.database.steps import StepRunner
+from dejima.rules.putbacks.column_copies import ColumnCopy, find_column_copy
+from dejima.rules.rows import build_index_getter
+from dejima.rules.views.text import quote_name, quote_names
+
+_Images = dict[tuple[str, Row], Row]
+"""The latest image of each row with unwritten operations, by table and primary key."""
+
+
+class _CopyPlan:
+    def __init__(
+        self, view: SharedView, copy: ColumnCopy, columns: tuple[str, ...], projections: TableProjections
+    ) -> None:
+        table = copy.table
+        condition = " AND ".join(f"{quote_name(name)} = ?" for name in table.primary_key)
+        self.table = table.name
+        self.lookup_sql = (
+            f"SELECT {quote_names(columns)} FROM main.{quote_name(table.name)} WHERE {condition}"
+        )
+        self.get_requested_key = build_index_getter([parameter.column_index for parameter in copy.key])
+        self.get_stored_key = build_index_getter([columns.index(name) for name in table.primary_key])
+        self.compute_image = copy.compile_function(columns)
+        self.changes_index = any(
+            name in copy.assignments for index in table.indexes for name in index.columns
+        )
+        self.view = view
+        self._projections = projections
+        self._project_image, views = projections.find_common_projection()
+        self._groups = [each.group for each in views]
+        if view not in views or any(each.reject_checks for each in views if each is not view):
+            self._project_image = None
+
+    def compute_changes(self, old: Row, new: Row, requested: RowChange) -> dict[str, list[RowChange]] | None:
+        """Return the changes by group, if they include `requested` and no other view may reject them."""
+        if project_image := self._project_image:
+            _, key, before, after = requested
+            if project_image(old, self.view) == (key, before) and project_image(new, self.view) == (
+                key,
+                after,
+            ):
+                return dict.fromkeys(self._groups, [requested])  # noqa: RUF024
+            return None
+        changes: ViewChanges = {}
+        if self._projections.add_changes(old, new, changes) or changes.get(self.view) != [requested]:
+            return None
+        group_changes: dict[str, list[RowChange]] = {}
+        for view, view_changes in changes.items():
+            if view.reject_checks and view is not self.view and _may_be_rejected(view, view_changes):
+                return None
+            group = view.group
+            group_changes[group] = (
+                group_changes[group] + view_changes if group in group_changes else view_changes
+            )
+        return group_changes
+
+
+def _may_be_rejected(view: SharedView, changes: Sequence[RowChange]) -> bool:
+    for is_refuted, _, _ in view.reject_checks:
+        for _, _, before, after in changes:
+            if not is_refuted(before, after):
+                return True
+    return False
+
+
+class ColumnCopyRunner:
+    def __init__(self, runner: StepRunner, executor: SqlExecutor) -> None:
+        self._runner = runner
+        self._executor = executor
+        self._backend = executor.backend
+        self._plans = {
+            name: plan for name, view in runner.views.items() if (plan := self._compile_plan(view))
+        }
+
+    def _compile_plan(self, view: SharedView) -> _CopyPlan | None:
+        copy = find_column_copy(view.putback, self._backend.catalog)
+        if copy is None:
+            return None
+        table = copy.table.name
+        projections = self._runner.maintainer.get_complete_projections(table)
+        if not projections or any(
+            table in each.putback.constrained_tables for each in self._runner.views.values()
+        ):
+            return None
+        return _CopyPlan(view, copy, self._backend.layouts[table].columns, projections)
+
+    def run_steps(self, steps: Sequence[Step]) -> list[StepResult]:
+        """Like `StepRunner.run_steps`. Afterwards the trial must end, since it lacks the last operations."""
+        results = []
+        images: _Images = {}
+        unwritten: list[Operation] = []
+        for step in steps:
+            try:
+                result = self._evaluate_step(step, images, unwritten) if len(step.incoming) == 1 else None
+            except StepError:
+                result = None
+            if result is None:
+                if unwritten:
+                    self._backend.replay_operations(unwritten)
+                    images, unwritten = {}, []
+                result = self._runner.run_step(step)
+            results.append(result)
+        self._backend.operations += unwritten
+        return results
+
+    def _evaluate_step(self, step: Step, images: _Images, unwritten: list[Operation]) -> StepResult | None:
+        """Return None, with no effect, unless the step is one accepted column copy."""
+        [(group, incoming_changes)] = step.incoming
+        if (
+            len(incoming_changes) != 1
+            or step.replay is not None
+            or step.statements
+            or step.prediction
+            or step.expected
+            or step.is_probe
+            or step.is_partial
+        ):
+            return None
+        shared_table, _, before, after = change = incoming_changes[0]
+        plan = self._plans.get((group, shared_table))
+        if plan is None or before is None or after is None:
+            return None
+        if plan.view.reject_checks and _may_be_rejected(plan.view, incoming_changes):
+            return None
+        key = plan.get_requested_key(before)
+        image_key = plan.table, key
+        old = previous_image = images.get(image_key)
+        if old is None:
+            rows = self._backend.fetch_rows(plan.lookup_sql, key)
+            if (
+                len(rows) != 1 or plan.get_stored_key(rows[0]) != key
+            ):  # Collations and affinities match others.
+                return None
+            [old] = rows
+        new = plan.compute_image(old, after)
+        if new is None or (changes := plan.compute_changes(old, new, change)) is None:
+            return None
+        operation = plan.table, old, new
+        images[image_key] = new
+        unwritten.append(operation)
+        if previous_image is None or plan.changes_index:
+            self._executor.add_operation_locks((operation,), self._executor.locks)
+        return StepResult(None, changes, [], [], 1)

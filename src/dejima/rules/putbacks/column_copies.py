@@ -1,0 +1,106 @@
+"""Recognizes a SQLite putback that copies shared values into one row, with no side effect or constraint."""
+
+from collections.abc import Callable, Iterable, Sequence
+
+from msgspec import Struct
+from sqlglot import exp
+
+from dejima.changes import Row
+from dejima.rules.catalog import Catalog, Table
+from dejima.rules.codegen import build_function, format_tuple
+from dejima.rules.putbacks.form import Parameter, Putback
+from dejima.rules.statements.parsing import parse_statement
+from dejima.rules.views.text import get_affinity
+
+_MAX_TEXT_LENGTH = 4096
+_STORAGE_TESTS = {
+    "integer": "type({0}) is int and {0}.bit_length() < 64",
+    "text": f"type({{0}}) is str and len({{0}}) <= {_MAX_TEXT_LENGTH}",
+}
+"""By affinity, the values that a column of a UTF-8 database stores without a conversion or an error."""
+
+
+class ColumnCopy(Struct, frozen=True):
+    """`UPDATE table SET column = parameter, ... WHERE primary_key_column = parameter AND ...`"""
+
+    table: Table
+    assignments: dict[str, Parameter]
+    key: list[Parameter]
+    """In the order of the primary key."""
+
+    def compile_function(self, image_columns: Sequence[str]) -> Callable[[Row, Row], Row | None]:
+        """Return a function from (old image, new shared row) to the new image, or None if SQL must decide."""
+        values = {name: f"c{index}" for index, name in enumerate(image_columns)}
+        lines, tests = [f"{format_tuple(values.values())} = image"], []
+        for column in self.table.columns:
+            if parameter := self.assignments.get(column.name):
+                value = values[column.name]
+                lines.append(f"{value} = row[{parameter.column_index}]")
+                test = _STORAGE_TESTS[get_affinity(column.declared_type)].format(value)
+                tests.append(f"({test} or {value} is None)" if column.is_nullable else test)
+        lines.append(f"return {format_tuple(values.values())} if {' and '.join(tests)} else None")
+        return build_function("image, row", lines, {})
+
+
+def find_column_copy(putback: Putback, catalog: Catalog) -> ColumnCopy | None:
+    """Return the whole effect of `putback.on_update`, if it is a column copy."""
+    if putback.program or putback.agreement_checks or not putback.on_update or len(putback.on_update) > 1:
+        return None
+    [statement] = putback.on_update
+    tree = parse_statement(statement.sql, catalog.dialect)
+    clauses = {name for name, value in tree.args.items() if value}
+    if not isinstance(tree, exp.Update) or clauses != {"this", "expressions", "where"}:
+        return None
+    table = catalog.tables.get(tree.this.name)
+    parameters = {parameter.name: parameter for parameter in statement.parameters}
+    condition = tree.args["where"].this.unnest()
+    conditions = condition.flatten() if isinstance(condition, exp.And) else [condition]
+    key = _match_equalities(conditions, parameters, is_new=False)
+    assignments = _match_equalities(tree.expressions, parameters, is_new=True)
+    if not (table and key and assignments) or key.keys() != set(table.primary_key):
+        return None
+    if not assignments.keys() <= _list_unconstrained_columns(table, catalog):
+        return None
+    return ColumnCopy(table, assignments, [key[name] for name in table.primary_key])
+
+
+def _match_equalities(
+    nodes: Iterable[exp.Expr], parameters: dict[str, Parameter], *, is_new: bool
+) -> dict[str, Parameter] | None:
+    """Return the parameter of each column, if all `nodes` are `column = parameter` for distinct columns."""
+    matches = {}
+    for node in nodes:
+        match node:
+            case exp.EQ(this=exp.Column(name=column), expression=exp.Placeholder(name=name)) if (
+                column not in matches and parameters[name].is_new == is_new
+            ):
+                matches[column] = parameters[name]
+            case _:
+                return None
+    return matches
+
+
+def _list_unconstrained_columns(table: Table, catalog: Catalog) -> set[str]:
+    """Return the columns whose update can change nothing else, and can violate only NOT NULL."""
+    if (
+        table.triggers
+        or any(column.is_generated for column in table.columns)
+        or any(index.where_sql or None in index.columns for index in table.indexes)
+    ):
+        return set()
+    constrained = {name for index in table.indexes if index.is_unique for name in index.columns}
+    constrained.update(name for key in table.foreign_keys for name in key.columns)
+    for child in catalog.tables.values():
+        for key in child.foreign_keys:
+            if key.parent_table == table.name:
+                constrained.update(key.parent_columns)
+    # A name that needs escaping is not a substring of a check that names it.
+    checks = " ".join(table.checks).lower()
+    return {
+        column.name
+        for column in table.columns
+        if get_affinity(column.declared_type) in _STORAGE_TESTS
+        and column.name not in constrained
+        and column.name.isidentifier()
+        and column.name.lower() not in checks
+    }
