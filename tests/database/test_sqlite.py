@@ -1,17 +1,19 @@
 """Behaviour that depends on SQLite's own features."""
 
+import errno
 import os
 import sqlite3
 import time
 from contextlib import closing
+from queue import Queue
 
 import apsw
 import pytest
 
 from dejima.database import refusals
-from dejima.database.connect import MEMORY_URL, get_sqlite_path
+from dejima.database.connect import MEMORY_URL, get_sqlite_path, open_database
 from dejima.database.interface import Commit, Step
-from dejima.database.sqlite import checkpoints, store
+from dejima.database.sqlite import checkpoints, store, wal_syncs
 from dejima.database.sqlite.snapshots import copy_database, open_snapshot
 from dejima.errors import ConfigurationError, StorageError
 from dejima.transactions import RefusalError, Statement, Status
@@ -337,6 +339,25 @@ def test_checkpoints_restart_the_write_ahead_log_under_continuous_commits(open_m
             commit_count += 1
     member.restart()
     assert member.select_rows("SELECT count(*) FROM scratch") == [(commit_count,)]
+
+
+def test_commit_is_synced_in_the_background_and_a_failure_is_not_forgotten(open_member, monkeypatch):
+    member = open_member(SCHEMA)
+    synced_files, errors = Queue(), iter([None, OSError(errno.EIO, "lost write"), None])
+
+    def record_sync(file):
+        synced_files.put(file.name)
+        if error := next(errors):
+            raise error
+
+    monkeypatch.setattr(wal_syncs, "SYNC_DELAY_SECONDS", 0)
+    monkeypatch.setattr(os, "fdatasync", record_sync)
+    with closing(open_database(member.alliance, member.config, member.url, durable=True)) as database:
+        for position in (1, 2):
+            database.apply_commits([Commit(f"transaction-{position}", [], [])], position, 1000.0)
+            assert synced_files.get(timeout=60) == database.connection.filename_wal
+        with pytest.raises(StorageError, match="lost write"):
+            database.sync_commits()
 
 
 def test_apply_of_a_missing_row_stores_nothing(open_member):

@@ -1,6 +1,5 @@
 """Applies commits, and stores the applied position, the change feed and idempotency results with them."""
 
-import os
 from collections.abc import Sequence
 from typing import Any
 
@@ -16,6 +15,7 @@ from dejima.database.sqlite.connection import run_script
 from dejima.database.sqlite.replay import Replayer
 from dejima.database.sqlite.rowids import RowidAllocator
 from dejima.database.sqlite.schema import read_tables
+from dejima.database.sqlite.wal_syncs import WalSyncer
 from dejima.errors import FormatVersionError, StorageError
 
 FORMAT_VERSION = 1
@@ -61,6 +61,8 @@ class SqliteStore:
         self.commit_count = 0
         self._connection = connection
         self._checkpointer = Checkpointer(connection)
+        self._syncer = WalSyncer(connection.filename_wal)
+        self._is_durable = connection.pragma("journal_mode") == "wal" and connection.pragma("synchronous") > 0
         self._execute = connection.cursor().execute
         self._result_retention_seconds = result_retention_seconds
         self._apply_length_limit = connection.limit(apsw.SQLITE_LIMIT_LENGTH, MAX_RESULT_BYTES)
@@ -159,6 +161,8 @@ class SqliteStore:
                 execute("ROLLBACK")
             raise
         self.commit_count += 1
+        if self._is_durable and not self._syncer.is_scheduled:
+            self._syncer.schedule_sync()
         self._end_offset = end_offset
         if is_indexed:
             self._unindexed_results.clear()
@@ -187,13 +191,8 @@ class SqliteStore:
         self._execute(_EXPIRE_RESULTS_SQL, (row_count, now - self._result_retention_seconds))
 
     def sync_commits(self) -> None:
-        """SQLite syncs the database file before it reuses the write-ahead log, so only that log is left."""
         if self._connection.pragma("journal_mode") == "wal":
-            try:
-                with open(self._connection.filename_wal, "rb") as write_ahead_log:
-                    os.fdatasync(write_ahead_log)
-            except OSError as error:
-                raise StorageError(f"syncing the SQLite database failed: {error}") from error
+            self._syncer.sync_log()
 
     def get_applied_position(self) -> int:
         return int(self._read_last_batch("position"))
@@ -222,4 +221,5 @@ class SqliteStore:
 
     def close(self) -> None:
         self._checkpointer.close()
+        self._syncer.close()
         self._connection.close()
