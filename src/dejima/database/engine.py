@@ -31,7 +31,7 @@ class Engine:
         self._runner = StepRunner(
             config.name, views, self._executor, self._predictor, alliance.settings.max_changed_rows
         )
-        self._run_steps = self._runner.run_steps
+        self._execute_steps = self._runner.run_steps
         self._totals = self._runner.totals
 
     def run_trial(self, steps: Sequence[Step], base: Sequence[Any] = ()) -> Trial:
@@ -39,7 +39,7 @@ class Engine:
         locks = self._executor.locks = {}
         try:
             backend.begin_trial(base)
-            results = self._run_steps(steps)
+            results = self._execute_steps(steps)
             return Trial(results, backend.operations[len(base) :], locks)
         except StepError as error:
             refusal = error.build_refusal(self._config.name)
