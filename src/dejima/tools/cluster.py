@@ -1,7 +1,6 @@
 """Starts and stops the nodes of an alliance directory as background processes."""
 
 import signal
-import sys
 from collections.abc import Collection
 from pathlib import Path
 
@@ -12,6 +11,7 @@ from dejima.config.model import Alliance
 from dejima.config.peer import load_peer
 from dejima.tools.alliance_cache import load_cached_alliance
 from dejima.tools.files import lock_file
+from dejima.tools.launcher import launch_nodes
 from dejima.tools.launches import LaunchFactory
 from dejima.tools.manifest import (
     ClusterError,
@@ -22,7 +22,7 @@ from dejima.tools.manifest import (
     write_generated_file,
 )
 from dejima.tools.plan import LOCAL_HOST, Plan, create_local_plan, create_manifest, read_plan, write_plan
-from dejima.tools.processes import get_running_pid, start_process, stop_processes
+from dejima.tools.processes import get_running_pid, stop_processes
 from dejima.tools.readiness import READY_TIMEOUT_SECONDS, REMOTE_TIMEOUT_SECONDS, wait_until_ready
 
 __all__ = [
@@ -167,9 +167,7 @@ def _start_processes(directory: Path, names: list[str]) -> list[str]:
     """Start those of `names` that are not running, and return them. The caller holds the lock."""
     run_directory = RunDirectory(directory)
     stopped = [name for name in names if get_running_pid(run_directory.get_pid_file(name)) is None]
-    for name in stopped:
-        arguments = [sys.executable, "-P", "-m", "dejima.server", str(run_directory.get_launch_file(name))]
-        start_process(arguments, run_directory.get_pid_file(name), run_directory.get_log_file(name))
+    launch_nodes(directory, stopped)
     _write_manifest(run_directory, read_manifest(directory))
     return stopped
 

@@ -9,8 +9,8 @@ import os
 import signal
 import subprocess
 import time
-from collections.abc import Iterable, Sequence
-from contextlib import suppress
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from dejima.tools.files import lock_file
@@ -19,12 +19,19 @@ STOP_TIMEOUT_SECONDS = 30.0
 POLL_INTERVAL_SECONDS = 0.01
 
 
-def start_process(arguments: Sequence[str], pid_file: Path, log_file: Path) -> int:
-    """Start `arguments` in its own session with its output appended to `log_file`, and return the pid."""
+@contextmanager
+def open_process_files(pid_file: Path, log_file: Path) -> Iterator[tuple[int, int]]:
+    """Yield the descriptors of `pid_file`, locked and empty, and of `log_file`."""
     log_file.parent.mkdir(mode=0o700, exist_ok=True)
     log_file.touch(mode=0o600)
     with lock_file(pid_file) as descriptor, log_file.open("ab") as log:
         os.ftruncate(descriptor, 0)
+        yield descriptor, log.fileno()
+
+
+def start_process(arguments: Sequence[str], pid_file: Path, log_file: Path) -> int:
+    """Start `arguments` in its own session with its output appended to `log_file`, and return the pid."""
+    with open_process_files(pid_file, log_file) as (descriptor, log):
         process = subprocess.Popen(
             arguments,
             stdin=subprocess.DEVNULL,

@@ -6,15 +6,13 @@ import re
 import secrets
 from base64 import b64decode, b64encode
 from collections.abc import Iterable
-from functools import lru_cache
+from functools import cache, lru_cache
 
 from dejima.api.postgres import errors
 from dejima.api.postgres.errors import FatalError
 
 MECHANISM = "SCRAM-SHA-256"
 ITERATION_COUNT = 4096
-SALT = secrets.token_bytes(16)
-"""Common to all tokens, because it is sent before the client's token is known."""
 
 CLIENT_FIRST_PATTERN = re.compile(rb"(?P<header>[ny],,)(?P<bare>n=[^,]*,r=(?P<nonce>[!-+\--~]+)(?:,.*)?)")
 CLIENT_FINAL_PATTERN = re.compile(
@@ -28,7 +26,7 @@ class ScramExchange:
         if match is None:
             raise FatalError(errors.PROTOCOL_VIOLATION, "malformed SCRAM client-first message")
         nonce = match["nonce"] + b64encode(secrets.token_bytes(18))
-        self.server_first = b"r=%b,s=%b,i=%d" % (nonce, b64encode(SALT), ITERATION_COUNT)
+        self.server_first = b"r=%b,s=%b,i=%d" % (nonce, b64encode(_get_salt()), ITERATION_COUNT)
         self._transcript = b"%b,%b," % (match["bare"], self.server_first)
         self._expected_prefix = b"c=%b,r=%b" % (b64encode(match["header"]), nonce)
 
@@ -47,9 +45,15 @@ class ScramExchange:
         raise FatalError(errors.INVALID_PASSWORD, "password authentication failed: expected a client token")
 
 
+@cache
+def _get_salt() -> bytes:
+    """All tokens of a process share it, because it is sent before the client's token is known."""
+    return secrets.token_bytes(16)
+
+
 @lru_cache(maxsize=1024)
 def _derive_keys(token: bytes) -> tuple[bytes, bytes]:
-    salted_token = hashlib.pbkdf2_hmac("sha256", token, SALT, ITERATION_COUNT)
+    salted_token = hashlib.pbkdf2_hmac("sha256", token, _get_salt(), ITERATION_COUNT)
     return hmac.digest(salted_token, b"Client Key", "sha256"), hmac.digest(
         salted_token, b"Server Key", "sha256"
     )

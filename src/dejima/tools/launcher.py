@@ -1,0 +1,99 @@
+"""Starts the nodes of one machine as forks of one process.
+
+Forks have the same address layout, so a core's branch predictions stay valid when it switches from one node
+to another (journal/process-layout.md). The parent reads no configuration, so no node inherits a secret.
+"""
+
+import ctypes
+import gc
+import importlib
+import os
+import runpy
+import subprocess
+import sys
+import sysconfig
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from threading import Lock
+
+from dejima.tools.manifest import ClusterError, RunDirectory
+from dejima.tools.processes import open_process_files, start_process
+
+_NODE_MODULE = "dejima.server"
+_SHARED_MODULES = ("dejima.server.main", "dejima.server.peer", "dejima.database.sqlite.database")
+"""Importing them must not start a thread or generate a random value."""
+_PR_SET_CHILD_SUBREAPER = 36
+
+_subreaper_lock = Lock()
+
+
+def launch_nodes(directory: Path, names: list[str]) -> None:
+    """Start each node as a child in its own session, and return once each holds the lock on its pid file."""
+    if len(names) > 1:
+        _run_launcher(directory, names)
+    elif names:
+        run_directory, name = RunDirectory(directory), names[0]
+        arguments = _format_node_arguments(run_directory, name)
+        start_process(arguments, run_directory.get_pid_file(name), run_directory.get_log_file(name))
+
+
+def _format_node_arguments(run_directory: RunDirectory, name: str) -> list[str]:
+    return [sys.executable, "-P", "-m", _NODE_MODULE, str(run_directory.get_launch_file(name))]
+
+
+def _run_launcher(directory: Path, names: list[str]) -> None:
+    # Every node shows this command line, so it must name none of them.
+    arguments = [sys.executable, "-P", "-m", __name__, str(directory)]
+    environment = dict(os.environ)
+    if sysconfig.get_config_var("WITH_MIMALLOC"):
+        environment.setdefault("PYTHONMALLOC", "mimalloc")  # Its heap is contiguous, as huge pages require.
+    with _adopt_orphans():
+        result = subprocess.run(
+            arguments, env=environment, input="\n".join(names), capture_output=True, text=True, check=False
+        )
+    if result.returncode:
+        cause = result.stderr.strip().rpartition("\n")[2] or f"exit_code={result.returncode}"
+        raise ClusterError(f"cannot start the nodes: {cause}")
+
+
+@contextmanager
+def _adopt_orphans() -> Iterator[None]:
+    prctl = ctypes.CDLL(None).prctl
+    with _subreaper_lock:
+        prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
+        try:
+            yield
+        finally:
+            prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(0))
+
+
+def _fork_node(run_directory: RunDirectory, name: str) -> bool:
+    """Return True in the child."""
+    pid_file, log_file = run_directory.get_pid_file(name), run_directory.get_log_file(name)
+    with open_process_files(pid_file, log_file) as (pid_descriptor, log_descriptor):
+        if pid := os.fork():
+            os.write(pid_descriptor, f"{pid}\n".encode())
+            return False
+        os.setsid()
+        os.set_inheritable(os.dup(pid_descriptor), True)  # A peer may restart itself with `exec`.
+        for stream in (sys.stdout, sys.stderr):
+            os.dup2(log_descriptor, stream.fileno())
+    Path("/proc/self/comm").write_text(name)
+    return True
+
+
+def _fork_nodes(run_directory: RunDirectory, names: list[str]) -> None:
+    gc.disable()
+    for module in _SHARED_MODULES:
+        importlib.import_module(module)
+    for name in names:
+        if _fork_node(run_directory, name):
+            sys.orig_argv = _format_node_arguments(run_directory, name)
+            sys.argv[1:] = sys.orig_argv[-1:]
+            runpy.run_module(_NODE_MODULE, run_name="__main__")
+            return
+
+
+if __name__ == "__main__":
+    _fork_nodes(RunDirectory(Path(sys.argv[1])), sys.stdin.read().split())
