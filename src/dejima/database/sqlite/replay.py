@@ -81,7 +81,7 @@ def _merge_adjacent_updates(operations: Sequence[Any]) -> Iterator[Any]:
     remaining = iter(operations)
     table, old, new = next(remaining)
     for next_table, next_old, next_new in remaining:
-        if not (new and next_old == new and old and next_new and next_table == table):
+        if not ((next_old is new or next_old == new) and new and old and next_new and next_table == table):
             yield table, old, new
             table, old = next_table, next_old
         new = next_new

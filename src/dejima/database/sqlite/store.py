@@ -134,11 +134,14 @@ class SqliteStore:
             self._wait_for_transaction()
         try:
             results: list[tuple[str, bytes]] = []
+            operations: Operations = []
             for commit in commits:
-                self.replayer.replay_operations(commit.operations)
+                operations += commit.operations
                 for chunk in commit.chunks:
-                    self.replayer.replay_operations(unpack_operations(chunk))
+                    self.replayer.replay_operations(operations + unpack_operations(chunk))
+                    operations = []
                 results += commit.results
+            self.replayer.replay_operations(operations)
             feed, byte_count = encode_batch(commits)
             encoded_results = msgpack.encode(results) if results else b""
             end_offset = self._end_offset + byte_count
