@@ -3,6 +3,7 @@
 import pytest
 from msgspec import msgpack
 
+from dejima.changes import EXCLUSIVE
 from dejima.config.model import RejectRule
 from dejima.database.interface import Step
 from dejima.transactions import Statement, Status
@@ -251,6 +252,31 @@ def test_reject_rule_reads_no_table_when_the_change_alone_refutes_it(open_member
     for state in ("booked", "done", None):
         trial = member.run_incoming(("g", [("t", (1,), None, (1, state))]))
         assert bool(trial.steps[0].refusal) == have_conflict(trial, permit) == (state == "booked")
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [INCREMENT, "DELETE FROM cab WHERE plate = 'secret-2'", "UPDATE pool_cab SET fare = 1 WHERE id = 2"],
+)
+def test_estimated_lock_is_an_exclusive_lock_of_the_trial(open_member, sql):
+    member = open_member(SCHEMA, define_cabs())
+    trial = member.run_statements(sql)
+    [(key, mode)] = member.database.estimate_locks([Statement(sql)]).items()
+    assert mode == trial.locks[key] == EXCLUSIVE
+
+
+def test_estimate_omits_reads_scans_private_tables_and_invalid_sql(open_member):
+    member = open_member(SCHEMA, define_cabs())
+    for sql in (
+        "SELECT fare FROM cab WHERE id = 1",
+        "UPDATE cab SET fare = 1",
+        "UPDATE cab SET fare = 1 WHERE id = (SELECT amount FROM total WHERE id = 1)",
+        "UPDATE total SET amount = 1 WHERE id = 1",
+        "UPDATE cab SET fare = 1 WHERE id = :missing",
+        "UPDATE (",
+    ):
+        member.run_statements(sql)
+        assert member.database.estimate_locks([Statement(sql)]) == {}, sql
 
 
 def test_replay_before_a_new_statement_is_not_captured_again(open_member):

@@ -42,6 +42,15 @@ def test_results_expire_after_their_retention(open_member):
     assert [member.database.get_result(key) for key in ("old", "recent")] == [None, b"result"]
 
 
+def test_change_feed_splits_a_commit_into_its_steps(open_member):
+    member = open_member(SCHEMA)
+    trial = member.run_statements("INSERT INTO cab VALUES (1, 'a'), (2, 'a'), (3, 'a')")
+    member.database.apply_commits([Commit("t", trial.operations, [], step_sizes={0: 2, 3: 1})], 1, 1000.0)
+    [entry] = member.reader.read_changes(after_position=0, limit=10)
+    keys = {name: [new["id"] for _, _, new in rows] for name, rows in entry.transactions.items()}
+    assert keys == {"t.0": [1, 2], "t.3": [3]}
+
+
 def test_change_feed_resumes_inside_a_batch(open_member):
     member = open_member(SCHEMA)
     trials = [member.run_statements(f"INSERT INTO cab VALUES ({number}, 'a')") for number in (1, 2, 3)]

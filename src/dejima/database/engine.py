@@ -59,6 +59,9 @@ class Engine:
         trial.steps[0].client_operations = []
         return Trial(trial.steps, [], trial.locks, tuple(operations.chunks))
 
+    def estimate_locks(self, statements: Sequence[Statement]) -> LockSet:
+        return self._executor.estimate_locks(statements, self._predictor.visible_tables)
+
     def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet:
         return self._executor.coarsen_locks(locks, max_key_count)
 

@@ -1,9 +1,9 @@
 """Runs SQL in a trial and collects the locks that it needs."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Container, Sequence
 from typing import Any
 
-from dejima.changes import LockSet, Row
+from dejima.changes import EXCLUSIVE, LockSet, Row
 from dejima.database.backend import Backend, ViewWrite
 from dejima.database.refusals import StepError
 from dejima.rules.locks.escalation import MAX_LOCK_COUNT
@@ -65,6 +65,20 @@ class SqlExecutor:
             lock_plan.add_failure_locks(parameters, self.locks)
             raise
         return result, template.target or "", view_writes
+
+    def estimate_locks(self, statements: Sequence[Statement], targets: Container[str | None]) -> LockSet:
+        """Implement `Database.estimate_locks` for the writes of `targets`."""
+        locks: LockSet = {}
+        for statement in statements:
+            try:
+                template, parameters = self.statement_cache.prepare_statement(
+                    statement.sql, statement.parameters
+                )
+            except StatementError:
+                return {}
+            if template.plan and template.target in targets:
+                template.plan[1].target_plan.add_locks(parameters, locks)
+        return dict.fromkeys(locks, EXCLUSIVE)
 
     def lock_operations(self, start: int) -> None:
         """Lock the trial's operations from index `start`. Call this before undoing them."""

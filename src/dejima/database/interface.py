@@ -190,6 +190,12 @@ class Database(CommitStore, Protocol):
     def capture_statements(self, statements: Sequence[Statement]) -> Trial:
         """Run a partial step, and return its operations as chunks. It has none if they could not be kept."""
 
+    def estimate_locks(self, statements: Sequence[Statement]) -> LockSet:
+        """Guess the EXCLUSIVE locks of the rows that `statements` write by a unique key, without running SQL.
+
+        The result omits statements that no trial has compiled, and writes that cannot change a shared table.
+        """
+
     def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet:
         """Return a set that covers `locks`, with a table lock for each table past `max_key_count` keys."""
 

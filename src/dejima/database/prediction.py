@@ -95,10 +95,10 @@ class Predictor:
         for share in shares:
             if share.delegate:
                 self._delegating_views.setdefault(share.group, []).append(views[get_sql_name(share)])
-        self._visible_tables = {
+        self.visible_tables = {
             part.table for view in views.values() for part in view.plan.branches or view.plan.dependencies
         }
-        self._visible_tables.update(views, (name for name, t in self._catalog.tables.items() if t.triggers))
+        self.visible_tables.update(views, (name for name, t in self._catalog.tables.items() if t.triggers))
         self._get_program = lru_cache(_CACHE_SIZE)(lambda view, text: Program(text, view.shared_table))
         self._get_builders = lru_cache(_CACHE_SIZE)(self._compile_builders)
         self._get_translator = cache(
@@ -150,7 +150,7 @@ class Predictor:
         writes = []
         for statement in source:
             prepared = prepare_statement(statement.sql, statement.parameters)
-            if prepared[0].target in self._visible_tables:
+            if prepared[0].target in self.visible_tables:
                 writes.append(prepared)
         if len(writes) != 1 or len(writes[0][0].sql) >= LONG_SQL_LENGTH:
             raise UnpredictableError
@@ -192,7 +192,7 @@ class Predictor:
         """Return the only visible table that the putback of `update` writes, and the update of that table."""
         get_template = self._executor.statement_cache.get_template
         templates = [get_template(statement.sql) for statement in view.putback.on_update or ()]
-        match [template for template in templates if template.target in self._visible_tables]:
+        match [template for template in templates if template.target in self.visible_tables]:
             case [Template(target=str(table), expression=tree)]:
                 return table, self._get_translator(view, table).translate_shared_update(key, update, tree)
         raise UnpredictableError

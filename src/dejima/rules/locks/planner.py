@@ -11,7 +11,7 @@ from typing import Any
 
 from dejima.changes import LockSet
 from dejima.rules.catalog import Catalog
-from dejima.rules.locks.constraints import Bound, Parameter, Term
+from dejima.rules.locks.constraints import Bound, Lookup, Parameter, Term
 from dejima.rules.locks.escalation import MAX_LOCK_COUNT, LockEscalator
 from dejima.rules.locks.reads import ReadPlan, RunLookup
 from dejima.rules.locks.rows import Image, RowPlan
@@ -19,7 +19,7 @@ from dejima.rules.locks.schema import Schema, TableSchema
 from dejima.rules.locks.scopes import Relation
 from dejima.rules.locks.writes import StatementAnalyzer
 from dejima.rules.statements.errors import StatementError
-from dejima.rules.statements.parsing import parse_statement
+from dejima.rules.statements.parsing import get_target, parse_statement
 
 RowOperation = tuple[str, Image | None, Image | None]
 """(table, old image, new image)."""
@@ -44,6 +44,20 @@ class StatementPlan:
     def tables(self) -> frozenset[str]:
         """The base tables that the statement, its constraint checks and its triggers can access."""
         return self._failure_plan.tables
+
+    @cached_property
+    def target_plan(self) -> ReadPlan:
+        """The reads of a write's target, or of a target view's tables, by a unique key that the SQL names."""
+        target = get_target(parse_statement(self._sql, self._schema.dialect)).name
+        accesses = [
+            access
+            for access in self.read_plan.accesses
+            if (access.table.name == target or target not in self._schema.tables)
+            and access.prefix
+            and access.prefix.is_unique
+            and not any(isinstance(value, Lookup) for bound in access.bounds for value in bound.values)
+        ]
+        return ReadPlan(accesses, self._schema.dialect, self._run_lookup)
 
     @cached_property
     def _failure_plan(self) -> ReadPlan:
