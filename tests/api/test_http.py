@@ -97,6 +97,7 @@ def test_invalid_body_never_reaches_the_peer(peer, http):
         {"statements": [{"sql": "x"}] * (limits.MAX_STATEMENT_COUNT + 1)},
         {"statements": [{"sql": "x", "expected_rows": 1}]},
         {"statements": [{"sql": "x", "expected_row_count": -1}]},
+        {"statements": [{"sql": "x", "expected_row_count": 2**64}]},
         create_transaction() | {"timeout_ms": limits.MAX_TIMEOUT_MS + 1},
         create_transaction(a=2**63),
         create_transaction(a={"$bytes": "!"}),

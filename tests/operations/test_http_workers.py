@@ -1,8 +1,10 @@
 """A peer whose HTTP port is served by a worker process."""
 
 import signal
+import socket
+import struct
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from itertools import islice
 from pathlib import Path
 from threading import Event
@@ -11,6 +13,7 @@ import httpx
 import psutil
 import pytest
 
+from dejima.api.limits import MAX_CONNECTION_COUNT
 from dejima.client import Client
 from tests.support.alliances import create_note_alliance
 from tests.support.clusters import TIMEOUT_SECONDS, reset_items, wait_until
@@ -18,6 +21,7 @@ from tests.support.deployments import invoke_command
 
 INCREMENT = "UPDATE item SET value = value + 1 WHERE id = 1"
 SELECT_VALUE = "SELECT value FROM ab_item WHERE id = 1"
+RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 
 
 @pytest.fixture(scope="module")
@@ -72,6 +76,36 @@ def test_values_and_stored_outcomes_cross_the_channel_unchanged(cluster):
 
     assert outcome["results"][0]["rows"] == [values]
     assert cluster.send_request("a", "GET", "/v1/transactions/key").json() == outcome
+
+
+def test_integer_that_the_channel_cannot_carry_does_not_stop_the_worker(cluster):
+    worker = get_worker(cluster)
+
+    outcome = cluster.submit_transaction("a", {"sql": INCREMENT, "expected_row_count": 2**64})
+
+    assert outcome["status"] == "invalid"
+    assert get_worker(cluster) == worker
+
+
+def test_worker_limits_the_abandoned_requests_that_wait_for_a_paused_peer(cluster):
+    url = httpx.URL(cluster.manifest.peers["a"].http_url)
+    worker = get_worker(cluster)
+    request = b"GET /health HTTP/1.1\r\n\r\n"
+    with pause_peer(cluster):
+        for _ in range(MAX_CONNECTION_COUNT // 256):
+            expected_bytes = worker.io_counters().read_chars + 256 * len(request)
+            with ExitStack() as connections:
+                for _ in range(256):
+                    connection = connections.enter_context(socket.create_connection((url.host, url.port)))
+                    connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, RESET_ON_CLOSE)
+                    connection.sendall(request)
+                wait_until(lambda minimum=expected_bytes: worker.io_counters().read_chars >= minimum)
+
+        outcome = cluster.submit_transaction("a", INCREMENT)
+
+    assert (outcome["status"], outcome["error"]["code"]) == ("overloaded", "too_many_connections")
+    wait_until(lambda: cluster.send_request("a", "GET", "/health").status_code == 200)
+    assert cluster.query_rows("a", SELECT_VALUE) == [(0,)]
 
 
 @pytest.mark.parametrize(

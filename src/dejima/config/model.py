@@ -141,7 +141,12 @@ class PeerConfig(Struct, frozen=True):
     function_tables: dict[str, tuple[str, ...]] = {}
     """The tables that a PostgreSQL function reads or writes, where its text does not show them."""
     http_workers: int = 0
-    """The number of child processes that serve the HTTP port. With 0, the peer process serves it."""
+    """The number of child processes that serve the HTTP port. With 0, the peer process serves it.
+
+    Gain: an origin's own core serves more writes, and queries do not wait for them. It is off because each
+    write costs two more process switches. Turn it on if the peer's core is saturated and another is idle
+    (journal/http-workers.md).
+    """
     http_address: str = "127.0.0.1:7480"
     """The client ports and their certificate apply to `peer run`. `cluster up` chooses its own."""
     sql_address: str | None = None

@@ -83,8 +83,8 @@ def decode_transaction(body: bytes, idempotency_key: str | None) -> TransactionR
     transaction = _decode_body(_transaction_decoder, body)
     for statement in transaction.statements:
         _decode_parameters(statement.parameters)
-        if (statement.expected_row_count or 0) < 0:
-            message = f"expected_row_count={statement.expected_row_count} is negative"
+        if not 0 <= (statement.expected_row_count or 0) < 2**63:
+            message = f"expected_row_count={statement.expected_row_count} is negative or exceeds 64 bits"
             raise InvalidRequestError("malformed_request", message)
     return TransactionRequest(transaction.statements, idempotency_key, transaction.timeout_ms / 1000)
 

@@ -66,9 +66,7 @@ class WorkerPool:
         await asyncio.wait(self._tasks)
 
     def _handle_poll(self) -> None:
-        """Send the poll's outcomes before the driver blocks in a sync, and publish a changed state."""
-        for channel in self._channels:
-            channel.flush_messages()
+        """Publish a changed state before any response that shows it. Flush before the driver syncs."""
         if not self._service.is_ready():
             self.revoke_readiness()
         elif self._readiness is None or self._rules_version != self._service.rules_version:
@@ -76,6 +74,8 @@ class WorkerPool:
             self._rules_version = self._service.rules_version
             self._readiness = PeerReady(self._shared_version[0], self._get_reader_arguments())
             self._broadcast_message(self._readiness)
+        for channel in self._channels:
+            channel.flush_messages()
 
     def _get_reader_arguments(self) -> ReaderArguments | None:
         with closing(self._service.open_reader()) as reader:

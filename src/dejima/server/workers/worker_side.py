@@ -14,6 +14,7 @@ from dejima.api.context import DataContext
 from dejima.api.http.connection import HttpConnection
 from dejima.api.http.exchange import Request, Responder
 from dejima.api.http.router import Route, Router
+from dejima.api.limits import MAX_CONNECTION_COUNT
 from dejima.api.listener import Listener
 from dejima.api.queries import QueryCounts
 from dejima.config.launch import PeerLaunch
@@ -25,7 +26,7 @@ from dejima.server.logs import configure_logging
 from dejima.server.workers import messages
 from dejima.server.workers.channel import Channel, map_shared_version
 from dejima.server.workers.messages import MessageToWorker, Write, WriteOutcome
-from dejima.transactions import Refusal, StatementResult, TransactionRequest
+from dejima.transactions import Refusal, StatementResult, Status, TransactionRequest
 
 STATISTICS_INTERVAL_SECONDS = 1.0
 
@@ -82,6 +83,10 @@ class Worker(Channel):
 
     def is_ready(self) -> bool:
         return self._shared_version[0] == self.rules_version
+
+    def count_open_requests(self) -> int:
+        """Include those whose client has disconnected: they stay in memory until the peer answers."""
+        return len(self._replies) + len(self._relayed)
 
     def relay_request(self, connection: Responder, request: Request) -> None:
         request_id = next(self._request_ids)
@@ -149,6 +154,10 @@ class _WorkerRouter(Router):
     _service: Worker
 
     def handle_request(self, connection: Responder, request: Request) -> None:
+        if self._service.count_open_requests() >= MAX_CONNECTION_COUNT:
+            message = f"too many requests wait for the peer: max_connection_count={MAX_CONNECTION_COUNT}"
+            refusal = Refusal(Status.OVERLOADED, "too_many_connections", message, self._service.name)
+            return connection.send_refusal(refusal)
         if not self._service.is_ready():
             return self._service.relay_request(connection, request)
         super().handle_request(connection, request)
