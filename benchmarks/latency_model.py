@@ -1,0 +1,232 @@
+"""Predicts gimlet's latency on separate machines: the production protocol and rules, in virtual time.
+
+Each node has one core, and an event-loop pass takes the time that `COST_SECONDS` assigns to its work. The
+costs approximate the machines of docs/performance.md. The model compares policies; it measures nothing.
+
+Usage: python -m benchmarks.latency_model [--rate 3000] [--duration 10]
+"""
+
+import argparse
+import math
+from collections import Counter, defaultdict
+from functools import partial
+from pathlib import Path
+from random import Random
+from statistics import quantiles
+from tempfile import TemporaryDirectory
+
+from dejima.bench.benchmarks import create_workload, generate_directory
+from dejima.bench.parameters import GimletParameters
+from dejima.bench.workload import LatencyClass, Shard
+from dejima.config.alliance import load_alliance
+from dejima.config.peer import load_peer
+from dejima.database.managed import ManagedDatabase
+from dejima.protocol.peer import Peer
+from dejima.protocol.witness import Witness
+from dejima.simulation.database import ReusableDatabase
+from dejima.simulation.scans import SimulatedScanRunner
+from dejima.simulation.scheduler import Scheduler
+from dejima.transactions import Statement, Status, TransactionRequest
+
+COST_SECONDS = {
+    "pass": 40e-6,
+    "event": 30e-6,
+    "frame": 50e-6,
+    "request": 120e-6,
+    "sync": 100e-6,
+    "trial": 100e-6,
+    "step": 90e-6,
+    "apply": 130e-6,
+    "operation": 12e-6,
+}
+ONE_WAY_SECONDS = 0.0025
+JITTER_SECONDS = 0.0006
+CLIENT_SECONDS = 0.003
+SYNC_SECONDS = 0.0005
+STALLS_PER_BUSY_SECOND = 100
+STALL_SECONDS = 0.003
+START_TIME = 1.8e9
+WARMUP_SECONDS = 2.0
+
+
+class CountingDatabase:
+    def __init__(self, adapter, work):
+        self._adapter, self._work = adapter, work
+
+    def __getattr__(self, name):
+        return getattr(self._adapter, name)
+
+    def run_trial(self, steps, base=()):
+        self._work.update(trial=1, step=len(steps), operation=len(base))
+        return self._adapter.run_trial(steps, base)
+
+    def apply_commits(self, commits, position, now):
+        self._work.update(apply=1, operation=sum(len(commit.operations) for commit in commits))
+        self._adapter.apply_commits(commits, position, now)
+
+    def close(self):
+        """The contents are in memory, and must outlive a reopening."""
+
+
+class Machine:
+    def __init__(self, name, model):
+        self.name, self.node = name, None
+        self.work = Counter()
+        self.busy_seconds = 0.0
+        self._model, self._scheduler = model, model.scheduler
+        self._events = []
+        self._is_running = self._needs_sync = self._is_syncing = False
+        self._record_count = 0
+        self._deadline = math.inf
+
+    def add_event(self, handler):
+        """Call `handler` with the time in the next pass."""
+        self._events.append(handler)
+        if not self._is_running:
+            self._run_pass()
+
+    def receive_frame(self, sender, messages, now):
+        for message in messages:
+            self.node.handle_message(sender, message, now)
+
+    def _run_pass(self):
+        self._is_running, now = True, START_TIME + self._scheduler.now
+        events, self._events = self._events, []
+        for handler in events:
+            handler(now)
+        effects = self.node.poll(now)
+        self.work.update({"pass": 1}, event=len(events), frame=len(effects.messages), sync=effects.needs_sync)
+        seconds = sum(COST_SECONDS[kind] * count for kind, count in self.work.items())
+        self.work.clear()
+        self.busy_seconds += seconds
+        if self._model.random.random() < seconds * STALLS_PER_BUSY_SECOND:
+            seconds += self._model.draw_delay(STALL_SECONDS)
+        self._scheduler.schedule(seconds, self._finish_pass, effects)
+
+    def _finish_pass(self, effects):
+        for name, messages in effects.messages.items():
+            self._model.send_frame(self.name, name, messages)
+        for reply, outcome in effects.replies:
+            reply(outcome)
+        self._record_count += len(effects.records)
+        self._needs_sync |= effects.needs_sync
+        if self._needs_sync and not self._is_syncing:
+            self._needs_sync, self._is_syncing = False, True
+            self._scheduler.schedule(
+                SYNC_SECONDS, self.add_event, partial(self._finish_sync, self._record_count)
+            )
+        self._is_running = False
+        if self._events or effects.is_partial:
+            self._run_pass()
+        elif (deadline := self.node.get_deadline() - START_TIME) < self._deadline:
+            self._deadline = deadline
+            self._scheduler.schedule(max(deadline - self._scheduler.now, 0), self._handle_timer, deadline)
+
+    def _finish_sync(self, record_count, now):
+        self._is_syncing = False
+        self.node.handle_durable(record_count, now)
+
+    def _handle_timer(self, deadline):
+        if deadline == self._deadline:
+            self._deadline = math.inf
+            self.add_event(lambda now: None)
+
+
+class Model:
+    def __init__(self, directory, seed):
+        self.scheduler, self.random = Scheduler(None), Random(seed)
+        self.message_counts = Counter()
+        self._arrival_times = defaultdict(float)
+        alliance = load_alliance(directory)
+        self.machines = {name: Machine(name, self) for name in (*alliance.witness_locations, *alliance.peers)}
+        for name, machine in self.machines.items():
+            if name in alliance.peers:
+                machine.node = self._create_peer(machine, alliance, load_peer(directory, alliance, name))
+            else:
+                machine.node = Witness(name, alliance, [], self.random, START_TIME)
+            self.scheduler.schedule(0, machine.add_event, lambda now: None)
+        self.scheduler.run_for(2.0)
+
+    def _create_peer(self, machine, alliance, config):
+        storage = ReusableDatabase(alliance, config)
+        database = ManagedDatabase(
+            lambda *_: CountingDatabase(storage.adapter, machine.work), alliance, config
+        )
+        scans = SimulatedScanRunner(
+            database.open_handle(),
+            lambda function: self.scheduler.schedule(0, machine.add_event, lambda now: function()),
+        )
+        return Peer(storage.files, database, scans, [], self.random, START_TIME)
+
+    def draw_delay(self, mean_seconds):
+        return self.random.expovariate(1 / mean_seconds)
+
+    def send_frame(self, sender, receiver, messages):
+        self.message_counts.update(type(message).__name__ for message in messages)
+        now, machine = self.scheduler.now, self.machines[receiver]
+        arrival_time = self._arrival_times[sender, receiver] = max(
+            self._arrival_times[sender, receiver] + 1e-7,
+            now + ONE_WAY_SECONDS + self.draw_delay(JITTER_SECONDS),
+        )
+        self.scheduler.schedule(
+            arrival_time - now, machine.add_event, partial(machine.receive_frame, sender, messages)
+        )
+
+
+def run_load(model, workload, rate, duration):
+    """Return the latencies in milliseconds by class, and those of the tariff changes."""
+    scheduler, latencies = model.scheduler, defaultdict(list)
+    start_time = scheduler.now + WARMUP_SECONDS
+
+    def handle_outcome(operation, arrival_time, outcome):
+        if outcome.status is Status.COMMITTED:
+            workload.handle_commit(operation, scheduler.now)
+        else:
+            assert workload.handle_refusal(operation, outcome.error.message, scheduler.now), outcome
+        if arrival_time >= start_time:
+            name = "tariff" if operation.kind == "tariff" else operation.latency_class
+            latencies[name].append(1000 * (scheduler.now - arrival_time + CLIENT_SECONDS))
+
+    operation_rate = rate * workload.operations_per_shared_write
+    for index in range(int(operation_rate * (WARMUP_SECONDS + duration))):
+        scheduler.run_for(model.draw_delay(1 / operation_rate))
+        operation = workload.create_operation(index, scheduler.now)
+        if operation.latency_class is not LatencyClass.READ:
+            machine = model.machines[operation.route[0]]
+            statements = [Statement(sql, operation.parameters, 1) for sql in operation.statements]
+            reply = partial(handle_outcome, operation, scheduler.now)
+            machine.work["request"] += 1
+            machine.add_event(partial(machine.node.submit, TransactionRequest(statements), reply))
+    scheduler.run_for(1.0)
+    return latencies
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rate", type=float, default=3000)
+    parser.add_argument("--duration", type=float, default=10)
+    parser.add_argument("--seed", type=int, default=0)
+    arguments = parser.parse_args()
+    parameters = GimletParameters(scale=0.005)
+    with TemporaryDirectory() as name:
+        generate_directory(parameters, Path(name))
+        model = Model(Path(name), arguments.seed)
+    latencies = run_load(
+        model, create_workload(parameters, Shard(0, 1), arguments.seed), arguments.rate, arguments.duration
+    )
+    for name, values in sorted(latencies.items()):
+        percentiles = quantiles(values, n=100, method="inclusive")
+        print(
+            f"{name:10}p50 {percentiles[49]:6.1f}  p90 {percentiles[89]:6.1f}  p99 {percentiles[98]:6.1f} ms"
+        )
+    busiest = sorted(model.machines.values(), key=lambda machine: -machine.busy_seconds)[:4]
+    seconds = WARMUP_SECONDS + arguments.duration
+    print("busy:", *(f"{machine.name} {machine.busy_seconds / seconds:.0%}" for machine in busiest))
+    print(
+        "per second:",
+        *(f"{name} {count / seconds:.0f}" for name, count in model.message_counts.most_common(12)),
+    )
+
+
+if __name__ == "__main__":
+    main()
