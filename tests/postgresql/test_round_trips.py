@@ -68,6 +68,18 @@ def test_steps_with_several_statements_share_a_round_trip(database, kind):
     assert database.trial_connection.round_trip_count == round_trip_count + 1 + lookup_count
 
 
+def test_lookup_of_a_join_view_is_learned(postgresql_url):
+    view = "SELECT cab.id, fare, max_fare FROM cab JOIN meter ON meter.id = cab.id"
+    share = define_share("pool.cab", "id, fare, max_fare", view)
+    with closing(Member(postgresql_url, SCHEMA, share)) as member:
+        for amount in range(1, 6):
+            round_trip_count = member.database.trial_connection.round_trip_count
+            trial = member.database.run_trial([build_step(add_fare(amount, key)) for key in (1, 2)])
+            expected = [(key, 10 + amount, 14) for key in (1, 2)]
+            assert [step.changes["pool"][0][3] for step in trial.steps] == expected
+        assert member.database.trial_connection.round_trip_count == round_trip_count + 1
+
+
 step_arguments = st.tuples(
     st.sampled_from(KINDS),
     st.integers(10, 12),

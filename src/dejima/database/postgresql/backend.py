@@ -74,6 +74,7 @@ class PostgresqlBackend:
 
     def prepare_rule(self, sql: str) -> Query:
         query = build_query(sql)
+        query.is_lookup = sql.startswith("SELECT")
         if not self.runner.is_in_trial:  # In a trial, its execution follows at once.
             self.runner.prefetch_trials(())
             try:

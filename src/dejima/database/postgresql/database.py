@@ -31,8 +31,8 @@ MAX_APPLY_DELAY_SECONDS = 0.25
 LARGE_STATEMENT_TIMEOUT_SECONDS = 120.0
 """The time of a statement includes that of its capture trigger for each row."""
 
-_LOCK_TIMEOUT_CODES = ("database_busy", "statement_timeout")
-"""The server can report a lock timeout as a cancellation, if it fires just as the lock is granted."""
+_RETRIED_CODES = ("database_busy", "statement_timeout", "conflict")
+"""What a running apply can cause: a lock timeout, one reported as a cancellation, and a failed replay."""
 _MIN_SERVER_VERSION = 15_00_00
 _TERMINATE_BLOCKERS_SQL = """SELECT pid, pg_terminate_backend(pid) FROM unnest(pg_blocking_pids($1)) AS pid
 WHERE pid <> pg_backend_pid() AND EXISTS (SELECT FROM pg_stat_activity AS writer
@@ -77,7 +77,7 @@ class PostgresqlDatabase(Engine):
             base = remainder
         trial = self._run_steps(steps, base)
         if (
-            any(step.refusal and step.refusal.code in _LOCK_TIMEOUT_CODES for step in trial.steps)
+            any(step.refusal and step.refusal.code in _RETRIED_CODES for step in trial.steps)
             and time.monotonic() - start_time < refusals.STATEMENT_TIMEOUT_SECONDS
         ):
             store.collect_commits(blocks=True)

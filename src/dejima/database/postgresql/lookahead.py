@@ -7,7 +7,7 @@ from dejima.changes import Row, RowChange, RowUpdate
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import Step
 from dejima.database.postgresql.prefetch import Request, StepPlan
-from dejima.database.postgresql.statements import Query
+from dejima.database.postgresql.statements import LearnedLookup, Query
 from dejima.database.postgresql.values import encode_parameters
 from dejima.database.refusals import StepError
 from dejima.database.shares import SharedView
@@ -18,6 +18,22 @@ UpdateEvaluator = Callable[[RowUpdate, Callable[[SharedView, Row], Row | None]],
 
 _MAX_STEP_INPUT_COUNT = 1024
 """Taking a prefetched result compares all earlier operations, so a larger step is not planned."""
+_MAX_LOOKUP_COUNT = 6
+_LOOKUP_USE_COUNT = 256
+"""A learned lookup expires after this many plans. It is learned again if it is still needed."""
+
+
+def learn_lookup(requests: Sequence[Request], query: Query, parameters: dict[str, Any]) -> None:
+    """Plan `query` from now on, after the last write among `requests` that has its parameter values."""
+    for request in reversed(requests):
+        keys_by_value = {request.parameters[key]: key for key in request.query.keys}
+        if not request.query.is_lookup and all(parameters[key] in keys_by_value for key in query.keys):
+            lookups = request.query.lookups
+            source_keys = {key: keys_by_value[parameters[key]] for key in query.keys}
+            lookups[query.sql] = LearnedLookup(query, source_keys, _LOOKUP_USE_COUNT)
+            if len(lookups) > _MAX_LOOKUP_COUNT:
+                del lookups[next(iter(lookups))]
+            return
 
 
 class _UnplannableError(Exception):
@@ -69,6 +85,16 @@ class Lookahead:
             self._add_incoming(step.incoming, is_shown=bool(step.statements or step.prediction))
         for sql, parameters in self._reject_checks:
             self._add_rule(sql, parameters)
+        for request in [request for request in self._requests if request.query.lookups]:
+            self._add_learned_lookups(request)
+
+    def _add_learned_lookups(self, request: Request) -> None:
+        for sql, lookup in list(request.query.lookups.items()):
+            parameters = {key: request.parameters[source] for key, source in lookup.source_keys.items()}
+            self._add_request(lookup.query, parameters)
+            lookup.remaining_count -= 1
+            if not lookup.remaining_count:
+                del request.query.lookups[sql]
 
     def _add_incoming(self, incoming: Sequence[tuple[str, Sequence[RowChange]]], *, is_shown: bool) -> None:
         """`is_shown` says that the step's own write has already made the changes."""

@@ -155,7 +155,8 @@ class Prefetcher:
                     or request.encoded_parameters == encode_parameters(query.keys, parameters)
                 )
             ):
-                del plan.results[index]
+                if start < end or not query.is_lookup:
+                    del plan.results[index]
                 operations += plan.operations[start:end]
                 if isinstance(result, ServerError):
                     raise result

@@ -27,13 +27,24 @@ _PRIVATE_NAMES = (
 )
 
 
-class Query(Struct, gc=False):
+class LearnedLookup(Struct):
+    query: "Query"
+    source_keys: dict[str, str]
+    """For each parameter, the parameter of the earlier query that had its value."""
+    remaining_count: int
+
+
+class Query(Struct):
     sql: str
     """With `$N` placeholders."""
     keys: Sequence[Any]
     """The key of each placeholder in the parameters."""
     final_count: int = 0
     """The number of consecutive executions after which its step ran no unplanned statement."""
+    is_lookup: bool = False
+    """A SELECT of a view or a rule, whose result depends only on its parameters and the rows."""
+    lookups: dict[str, LearnedLookup] = {}
+    """By SQL, those that have followed this query in a step."""
 
 
 def build_query(sql: str) -> Query:

@@ -11,7 +11,7 @@ from dejima.database.postgresql.capture import Capture
 from dejima.database.postgresql.connection import Call, Command, Connection, RowCollector
 from dejima.database.postgresql.errors import ServerError
 from dejima.database.postgresql.installation import COUNT_SETTING, TRIAL_SETTING
-from dejima.database.postgresql.lookahead import Lookahead
+from dejima.database.postgresql.lookahead import Lookahead, learn_lookup
 from dejima.database.postgresql.prefetch import Prefetcher, StepPlan
 from dejima.database.postgresql.replay import Replayer
 from dejima.database.postgresql.schema import MemberSchema
@@ -110,6 +110,8 @@ class TrialRunner:
             self._has_window = True
             prefetcher.start_plans(plans, are_independent=False, rolls_back=rolls_back)
             prefetcher.select_plan(steps[start])
+        elif plans:
+            prefetcher.current_plan = plans[0]
 
     def end_step(self) -> None:
         self.prefetcher.current_plan = None
@@ -143,6 +145,8 @@ class TrialRunner:
         if previous_query is not None:
             previous_query.final_count = 0
         type_oids, arguments = encode_parameters(query.keys, parameters)
+        if plan and query.is_lookup:
+            learn_lookup(plan.requests, query, parameters)
         prefetcher.release_connection()
         is_final = may_roll_back and query.final_count >= _MIN_FINAL_COUNT
         try:
