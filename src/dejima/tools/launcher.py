@@ -17,6 +17,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from threading import Lock
 
+from dejima.runtime.scheduling import request_long_time_slices
 from dejima.tools.manifest import ClusterError, RunDirectory
 from dejima.tools.processes import open_process_files, start_process
 
@@ -84,6 +85,8 @@ def _fork_node(run_directory: RunDirectory, name: str) -> bool:
 
 
 def _fork_nodes(run_directory: RunDirectory, names: list[str]) -> None:
+    if len(names) > len(os.sched_getaffinity(0)):
+        request_long_time_slices()
     gc.disable()
     for module in _SHARED_MODULES:
         importlib.import_module(module)
