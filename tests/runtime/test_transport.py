@@ -170,3 +170,14 @@ def test_frames_decode_equally_however_the_stream_is_split():
         decoded += decoder.decode_frames(stream[:length])
         stream = stream[length:]
     assert decoded == payloads
+
+
+@run_on_event_loop
+async def test_handshakes_on_threads_admit_only_certificates_of_the_authority(network, monkeypatch):
+    monkeypatch.setattr("dejima.runtime.connection.MAX_INLINE_HANDSHAKES", 0)
+    a, b = await network.start_endpoint("a"), await network.start_endpoint("b")
+    c = await network.start_endpoint("c", authority=create_authority("other"))
+    c.transport.send_messages("b", ["refused"])
+    assert await c.events.get() == ("b", "unreachable")
+    a.transport.send_messages("b", ["accepted"])
+    assert await b.events.get() == ("a", ["accepted"])

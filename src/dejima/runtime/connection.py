@@ -2,6 +2,7 @@
 
 import asyncio
 import ssl
+from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol, cast
 
 from dejima.protocol.interface import ProtocolViolationError
@@ -11,6 +12,11 @@ from dejima.runtime.tls import get_common_name, get_generation
 from dejima.runtime.tls_stream import TlsStream
 
 MAX_SEND_BUFFER_BYTES = 32 << 20
+MAX_INLINE_HANDSHAKES = 2
+"""With more in progress, their steps run on threads: OpenSSL releases the interpreter lock."""
+
+_handshake_executor = ThreadPoolExecutor(4, "tls-handshake")
+_handshaking_connections: set["Connection"] = set()
 
 
 class ConnectionHandler(Protocol):
@@ -53,10 +59,12 @@ class Connection(TlsStream):
         cast(asyncio.Transport, transport).set_write_buffer_limits(
             MAX_SEND_BUFFER_BYTES, MAX_SEND_BUFFER_BYTES
         )
+        _handshaking_connections.add(self)
         super().connection_made(transport)
 
     def connection_lost(self, error: Exception | None) -> None:
         super().connection_lost(error)
+        _handshaking_connections.discard(self)
         self._handler.handle_closed(self)
 
     def pause_writing(self) -> None:
@@ -65,7 +73,21 @@ class Connection(TlsStream):
     def resume_writing(self) -> None:
         self._is_congested = False
 
+    def _advance_handshake(self) -> None:
+        if len(_handshaking_connections) <= MAX_INLINE_HANDSHAKES:
+            super()._advance_handshake()
+            return
+        self._transport.pause_reading()  # The thread has the TLS buffers to itself.
+        step = asyncio.wrap_future(_handshake_executor.submit(self._run_handshake_step))
+        step.add_done_callback(self._resume_handshake)
+
+    def _resume_handshake(self, step: asyncio.Future[ssl.SSLError | None]) -> None:
+        if not self._transport.is_closing():
+            self._transport.resume_reading()
+            self._finish_handshake_step(step.result())
+
     def _handle_handshake(self) -> None:
+        _handshaking_connections.discard(self)
         common_name, self.generation = get_common_name(self._tls), get_generation(self._tls)
         try:
             self._handler.check_identity(self, common_name)

@@ -39,7 +39,7 @@ class TlsStream(asyncio.Protocol):
         self._handshake_timer = asyncio.get_running_loop().call_later(
             HANDSHAKE_TIMEOUT_SECONDS, self.abort, f"no handshake within {HANDSHAKE_TIMEOUT_SECONDS} s"
         )
-        self.data_received(b"")
+        self._finish_handshake_step(self._run_handshake_step())
 
     def connection_lost(self, error: Exception | None) -> None:
         self._handshake_timer.cancel()
@@ -47,9 +47,10 @@ class TlsStream(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         incoming = self._incoming
         incoming.write(data)
+        if not self._is_secure:
+            self._advance_handshake()
+            return
         try:
-            if not self._is_secure:
-                self._advance_handshake()
             while incoming.pending and not self.violation:
                 if not (plaintext := self._tls.read(MAX_RECORD_BYTES)):
                     self._transport.close()
@@ -61,12 +62,23 @@ class TlsStream(asyncio.Protocol):
             self.abort(str(error))
 
     def _advance_handshake(self) -> None:
+        self._finish_handshake_step(self._run_handshake_step())
+
+    def _run_handshake_step(self) -> ssl.SSLError | None:
         try:
             self._tls.do_handshake()
-        finally:
-            self._transport.write(self._outgoing.read())
-        self._is_secure = True
-        self._handle_handshake()
+        except ssl.SSLError as error:
+            return error
+        return None
+
+    def _finish_handshake_step(self, error: ssl.SSLError | None) -> None:
+        self._transport.write(self._outgoing.read())
+        if error is None:
+            self._is_secure = True
+            self._handle_handshake()
+            self.data_received(b"")
+        elif not isinstance(error, ssl.SSLWantReadError):
+            self.abort(str(error))
 
 
 class TlsTransport(TlsStream):
