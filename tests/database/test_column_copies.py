@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 
+from dejima.changes import RowUpdate
 from dejima.config.model import RejectRule
 from dejima.database.connect import MEMORY_URL
 from dejima.database.interface import Step
@@ -56,6 +57,15 @@ SHARES = {
 }
 
 
+def generate_update(random, group, row):
+    """Return a prediction that usually yields `row`."""
+    key, amount, group = (
+        other if random.random() < 0.1 else value for value, other in ((row[0], 1), (row[1], 9), (group, "b"))
+    )
+    program = '[{"amount":["parameter",0],"label":["parameter",1]},[]]'
+    return None if random.random() < 0.1 else RowUpdate(group, "item", (key,), (program, (amount, row[2])))
+
+
 def generate_steps(random, rows):
     """Return updates that mostly continue from each other, among statements on the same rows."""
     steps = []
@@ -68,6 +78,9 @@ def generate_steps(random, rows):
         elif before != after:
             incoming = [("a", [("item", (key,), before, after)])]
             steps.append(Step(incoming=incoming, is_probe=random.random() < 0.1))
+            if random.random() < 0.3:
+                steps[-1].prediction = generate_update(random, "b", after)
+                steps[-1].expected = generate_update(random, "a", after)
             rows[key] = after
     return steps
 

@@ -10,6 +10,7 @@ from dejima.changes import Row, RowChange
 from dejima.database.backend import Operation
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import Step, StepResult
+from dejima.database.prediction import Predictor
 from dejima.database.projections import TableProjections, ViewChanges
 from dejima.database.refusals import StepError
 from dejima.database.shares import SharedView
@@ -41,9 +42,10 @@ class _CopyPlan:
         self.view = view
         self._projections = projections
         self._project_image, views = projections.find_common_projection()
-        self._groups = [each.group for each in views]
         if view not in views or any(each.reject_checks for each in views if each is not view):
-            self._project_image = None
+            self._project_image, views = None, []
+        self.equal_groups = [each.group for each in views]
+        """If not empty, every view of the table shows the same rows, and these are their groups."""
 
     def compute_changes(self, old: Row, new: Row, requested: RowChange) -> dict[str, list[RowChange]] | None:
         """Return the changes by group, if they include `requested` and no other view may reject them."""
@@ -53,7 +55,7 @@ class _CopyPlan:
                 key,
                 after,
             ):
-                return dict.fromkeys(self._groups, [requested])  # noqa: RUF024
+                return dict.fromkeys(self.equal_groups, [requested])  # noqa: RUF024
             return None
         changes: ViewChanges = {}
         if self._projections.add_changes(old, new, changes) or changes.get(self.view) != [requested]:
@@ -78,8 +80,9 @@ def _may_be_rejected(view: SharedView, changes: Sequence[RowChange]) -> bool:
 
 
 class ColumnCopyRunner:
-    def __init__(self, runner: StepRunner, executor: SqlExecutor) -> None:
+    def __init__(self, runner: StepRunner, executor: SqlExecutor, predictor: Predictor) -> None:
         self._runner = runner
+        self._evaluate_update = predictor.evaluate_update
         self._executor = executor
         self._backend = executor.backend
         self._plans = {
@@ -124,8 +127,6 @@ class ColumnCopyRunner:
             len(incoming_changes) != 1
             or step.replay is not None
             or step.statements
-            or step.prediction
-            or step.expected
             or step.is_probe
             or step.is_partial
         ):
@@ -136,6 +137,10 @@ class ColumnCopyRunner:
             return None
         if plan.view.reject_checks and _may_be_rejected(plan.view, incoming_changes):
             return None
+        if step.prediction or step.expected:
+            plan = self._find_delegated_plan(step, plan, change)
+            if plan is None:
+                return None
         key = plan.get_requested_key(before)
         image_key = plan.table, key
         old = previous_image = images.get(image_key)
@@ -155,3 +160,18 @@ class ColumnCopyRunner:
         if previous_image is None or plan.changes_index:
             self._executor.add_operation_locks((operation,), self._executor.locks)
         return StepResult(None, changes, [], [], 1)
+
+    def _find_delegated_plan(self, step: Step, plan: _CopyPlan, change: RowChange) -> _CopyPlan | None:
+        """Return the plan of `step.prediction`, if both it and `step.expected` yield `change`."""
+        prediction, expected = step.prediction, step.expected
+        if not (
+            prediction
+            and expected
+            and expected.group == plan.view.group
+            and prediction.group in plan.equal_groups
+        ):
+            return None
+        for update in (prediction, expected):
+            if update.key != change[1] or self._evaluate_update(update, lambda *_: change[2]) != [change]:
+                return None
+        return self._plans.get((prediction.group, prediction.table))

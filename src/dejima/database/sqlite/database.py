@@ -33,7 +33,7 @@ class SqliteDatabase(Engine):
         self.define_named_views = backend.define_named_views
         self._sqlite = backend
         if connection.pragma("encoding") == "UTF-8":
-            self._execute_steps = ColumnCopyRunner(self._runner, self._executor).run_steps
+            self._execute_steps = ColumnCopyRunner(self._runner, self._executor, self._predictor).run_steps
 
     def capture_statements(self, statements: Sequence[Statement]) -> Trial:
         backend = self._sqlite
