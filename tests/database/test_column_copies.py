@@ -29,8 +29,9 @@ SCHEMAS = {
     "generated": f"({PLAIN}, twice AS (amount % 7 * 2) STORED)",
     "index": f"({PLAIN}); CREATE INDEX by_amount ON item (amount, label)",
     "expression_index": f"({PLAIN}); CREATE UNIQUE INDEX by_amount ON item (amount % 4)",
-    "partial_index": f"({PLAIN}); CREATE UNIQUE INDEX by_type ON item (id > 0) WHERE amount > 3",
+    "partial_index": f"({PLAIN}, kind DEFAULT 0); CREATE UNIQUE INDEX large ON item (kind) WHERE amount > 3",
     "child": f"({PLAIN}, FOREIGN KEY (amount) REFERENCES item)",
+    "composite_key": "(id INT, amount INT, label TEXT, note, kind DEFAULT 0, PRIMARY KEY (id, kind))",
     "trigger": f"""({PLAIN});
         CREATE TRIGGER mark AFTER UPDATE OF amount ON item BEGIN UPDATE item SET note = new.amount; END""",
 }
