@@ -1,11 +1,16 @@
 """A refused request changes nothing anywhere, and the peer keeps working."""
 
 import apsw
+import psycopg
 import pytest
 
-from tests.support.alliances import create_item_alliance
+from tests.support.alliances import ON_MIXED_DATABASES, create_item_alliance
+
+pytestmark = ON_MIXED_DATABASES
 
 INCREMENT = "UPDATE item SET value = value + 1 WHERE id = 1"
+POSTGRESQL_COLUMNS = """SELECT table_name, column_name FROM information_schema.columns
+WHERE table_schema = 'public' ORDER BY 1, 2"""
 
 
 @pytest.fixture(scope="module")
@@ -14,10 +19,16 @@ def module_cluster(start_module_alliance):
 
 
 @pytest.fixture
-def cluster(module_cluster):
+def cluster(module_cluster, postgresql_peers):
     def read_state():
-        sql = "SELECT * FROM item; SELECT sql FROM sqlite_schema"
-        return [module_cluster.query_database(peer, sql) for peer in "ab"]
+        return [
+            module_cluster.query_database(peer, sql)
+            for peer in "ab"
+            for sql in (
+                "SELECT * FROM item ORDER BY id",
+                POSTGRESQL_COLUMNS if peer in postgresql_peers else "SELECT sql FROM sqlite_schema",
+            )
+        ]
 
     expected_state = read_state()
     yield module_cluster
@@ -40,10 +51,14 @@ def cluster(module_cluster):
         "PRAGMA foreign_keys = OFF",
         "ATTACH ':memory:' AS other",
         "VACUUM",
+        "TRUNCATE item",
+        "SET session_replication_role = replica",
+        "SELECT set_config('session_replication_role', 'replica', false)",
+        "DO $$ BEGIN DELETE FROM item; END $$",
         "COMMIT",
         "ROLLBACK",
         "SELECT '\x00",
-        pytest.param("SELECT " + "(" * 5000 + "1" + ")" * 5000, id="deep nesting"),
+        pytest.param("SELECT " + "(1 + " * 5000 + "1" + ")" * 5000, id="deep nesting"),
         "INSERT INTO item SELECT 100 * a.id + b.id, 0 FROM item AS a, item AS b",
     ],
 )
@@ -53,13 +68,18 @@ def test_invalid_sql_is_refused(cluster, sql):
     assert cluster.send_request("a", "POST", "/v1/query", json={"sql": sql}).status_code == 400
 
 
-def test_protocol_tables_are_inaccessible(cluster):
-    tables = cluster.query_database(
-        "a", "SELECT name FROM sqlite_schema WHERE type = 'table' AND name != 'item'"
+def test_protocol_tables_are_inaccessible(cluster, postgresql_peers):
+    names_sql = (
+        """SELECT 'dejima_internal.' || tablename, '"dejima_internal".' || upper(tablename)
+        FROM pg_tables WHERE schemaname = 'dejima_internal'"""
+        if postgresql_peers
+        else """SELECT name, 'main."' || upper(name) || '"'
+        FROM sqlite_schema WHERE type = 'table' AND name != 'item'"""
     )
+    tables = cluster.query_database("a", names_sql)
     assert tables
-    for (table,) in tables:
-        for sql in (f"DELETE FROM {table}", f'SELECT count(*) FROM main."{table.upper()}"'):
+    for table, quoted_table in tables:
+        for sql in (f"DELETE FROM {table}", f"SELECT count(*) FROM {quoted_table}"):
             assert cluster.submit_transaction("a", sql)["status"] == "invalid"
             assert cluster.send_request("a", "POST", "/v1/query", json={"sql": sql}).status_code == 400
 
@@ -69,12 +89,17 @@ def test_protocol_tables_are_inaccessible(cluster):
     [
         "INSERT INTO item VALUES (2, 0)",
         "UPDATE item SET value = 'text' WHERE id = 2",
-        "UPDATE item SET value = 1.5 WHERE id = 2",
         {"sql": "UPDATE item SET value = 7 WHERE id > 5", "expected_row_count": 1},
     ],
 )
 def test_violated_constraint_type_or_row_count_is_rejected(cluster, statement):
     assert cluster.submit_transaction("a", INCREMENT, statement)["status"] == "rejected"
+
+
+def test_number_that_a_column_cannot_share_is_rejected(cluster, postgresql_peers):
+    """PostgreSQL itself rounds a fraction that a client assigns to an integer column."""
+    sql = f"UPDATE item SET value = {2**63 if postgresql_peers else 1.5} WHERE id = 2"
+    assert cluster.submit_transaction("a", INCREMENT, sql)["status"] == "rejected"
 
 
 @pytest.mark.parametrize("body", [b"", b"{", b"\xff", b'{"statements": []}', b'{"statements": [{"sql": 1}]}'])
@@ -94,5 +119,5 @@ def test_token_of_another_peer_is_unauthorized(cluster):
 
 
 def test_write_that_bypasses_the_peer_is_refused(cluster):
-    with pytest.raises(apsw.Error, match="peer"):
+    with pytest.raises((apsw.Error, psycopg.Error), match="peer"):
         cluster.query_database("a", INCREMENT)

@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from dejima.tools import postgresql
 from tests.support.alliances import AllianceBuilder
 from tests.support.proxies import record_traffic
 
@@ -43,19 +42,12 @@ INSERT INTO item (id, value) VALUES (1, 0), (2, 0);"""
 INCREMENT = "UPDATE item SET value = value + 1 WHERE id = 1"
 
 
-@pytest.fixture
-def postgresql_url(tmp_path):
-    yield postgresql.create_database(tmp_path / "postgresql", "b")
-    postgresql.stop_server(tmp_path / "postgresql")
-
-
-def create_marked_alliance(postgresql_url):
+def create_marked_alliance(postgresql_peers):
     """Peer number N refuses the values -N1 to -N4 by a constraint, a trigger, an SQL error and a rule."""
     alliance = AllianceBuilder()
     for number, peer in enumerate(PEERS, 1):
-        schema = POSTGRESQL_SCHEMA if peer == "b" else SQLITE_SCHEMA
+        schema = POSTGRESQL_SCHEMA if peer in postgresql_peers else SQLITE_SCHEMA
         alliance.add_peer(peer, schema.format(marker=f"MARKER_{peer}_", number=number))
-    alliance.peers["b"]["database"] = postgresql_url
     for group in GROUPS:
         shares = {
             peer: {
@@ -75,7 +67,7 @@ def create_marked_alliance(postgresql_url):
     return alliance
 
 
-def run_workload(cluster):
+def run_workload(cluster, sqlite_peer):
     """Yield each peer together with each response to its clients."""
     for number, peer in enumerate(PEERS, 1):
         marker = f"MARKER_{peer}_"
@@ -100,7 +92,7 @@ def run_workload(cluster):
             yield peer, (outcome, str(error.value))
     with ThreadPoolExecutor(12) as pool:
         yield from pool.map(lambda peer: (peer, cluster.commit_transaction(peer, INCREMENT)), PEERS * 30)
-    cluster.corrupt_database("c", "UPDATE item SET value = 7 WHERE id = 2")
+    cluster.corrupt_database(sqlite_peer, "UPDATE item SET value = 7 WHERE id = 2")
     for peer in PEERS:
         for path in ("/v1/verify", "/v1/status", "/metrics", "/console", "/console/overview"):
             yield peer, cluster.send_request(peer, "GET", path).raise_for_status().text
@@ -110,8 +102,9 @@ def run_workload(cluster):
     yield "a", cluster.commit_when_available("a", INCREMENT)
 
 
-def test_p6_markers_reach_exactly_the_members_that_may_see_them(postgresql_url, start_alliance):
-    cluster = start_alliance(create_marked_alliance(postgresql_url), deployed=True)
+@pytest.mark.parametrize("postgresql_peers", [("b",), ("a", "c")], ids=["relay", "ends"], indirect=True)
+def test_p6_markers_reach_exactly_the_members_that_may_see_them(postgresql_peers, start_alliance):
+    cluster = start_alliance(create_marked_alliance(postgresql_peers), deployed=True)
     messages, responses, files, logs = (defaultdict(set) for _ in range(4))
 
     def collect_markers(found, node, content):
@@ -119,7 +112,7 @@ def test_p6_markers_reach_exactly_the_members_that_may_see_them(postgresql_url, 
             found[node].add(marker.decode())
 
     with record_traffic(cluster) as traffic:
-        for peer, response in run_workload(cluster):
+        for peer, response in run_workload(cluster, max(set(PEERS) - set(postgresql_peers))):
             collect_markers(responses, peer, str(response).encode())
     for (_, receiver), content in traffic.items():
         collect_markers(messages, receiver, bytes(content))
