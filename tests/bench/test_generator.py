@@ -11,7 +11,7 @@ import pytest
 import uvloop
 
 from dejima.bench.benchmarks import create_workload
-from dejima.bench.connections import ConnectionPool
+from dejima.bench.connections import MIN_SPARE_COUNT, ConnectionPool
 from dejima.bench.generator import record_shard
 from dejima.bench.history import read_history
 from dejima.bench.parameters import ChainParameters, GimletParameters, Load
@@ -73,6 +73,28 @@ def test_arrivals_do_not_wait_for_responses(tmp_path):
         return COMMITTED
 
     assert {sample.status for sample in run_load(tmp_path, create_response)} == {Status.COMMITTED}
+
+
+def test_sequential_requests_open_spare_connections():
+    writers = []
+
+    async def serve_connection(reader, writer):
+        writers.append(writer)
+        with closing(writer), suppress(asyncio.IncompleteReadError, ConnectionError):
+            while await reader.readuntil(b"\r\n\r\n"):
+                writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+
+    async def send_requests():
+        async with await asyncio.start_server(serve_connection, "127.0.0.1", 0) as server:
+            url, responses = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}", asyncio.Queue()
+            with closing(ConnectionPool(url, "token", None)) as pool:
+                for _ in range(200):
+                    pool.post_request(b"/", b"", b"", responses.put_nowait)
+                    await responses.get()
+
+    uvloop.run(send_requests())
+
+    assert MIN_SPARE_COUNT < len(writers) <= 3 * MIN_SPARE_COUNT
 
 
 def test_arrivals_without_a_free_vehicle_keep_their_stream_and_their_scheduled_time(tmp_path):

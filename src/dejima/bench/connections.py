@@ -14,6 +14,8 @@ from dejima.runtime.tls_stream import TlsTransport
 
 MAX_CONNECTION_COUNT = 512
 MAX_CONNECTING_COUNT = 2
+MIN_SPARE_COUNT = 4
+"""This many connections and a quarter of the pool stay idle, so that a burst waits for no handshake."""
 RECONNECT_DELAY_SECONDS = 0.1
 CONNECT_TIMEOUT_SECONDS = 3.0
 KEEPALIVE_SECONDS = 5
@@ -84,12 +86,15 @@ class ConnectionPool:
         while self._idle:
             connection = self._idle.pop()
             if not connection.transport.is_closing():
-                return connection.start_exchange(exchange)
-        self._backlog.append(exchange)
-        self._grow_pool()
+                connection.start_exchange(exchange)
+                break
+        else:
+            self._backlog.append(exchange)
+        if (missing_count := MIN_SPARE_COUNT + len(self._connections) // 4 - len(self._idle)) > 0:
+            self._grow_pool(missing_count)
 
-    def _grow_pool(self) -> None:
-        limit = min(len(self._backlog), MAX_CONNECTING_COUNT, MAX_CONNECTION_COUNT - len(self._connections))
+    def _grow_pool(self, missing_count: int) -> None:
+        limit = min(missing_count, MAX_CONNECTING_COUNT, MAX_CONNECTION_COUNT - len(self._connections))
         if len(self._connecting) < limit:
             task = asyncio.create_task(self._try_connection())
             self._connecting.add(task)
@@ -103,7 +108,7 @@ class ConnectionPool:
 
     def _finish_connecting(self, task: asyncio.Task[None]) -> None:
         self._connecting.remove(task)
-        self._grow_pool()
+        self._grow_pool(len(self._backlog))
 
 
 class _Connection(asyncio.Protocol):
