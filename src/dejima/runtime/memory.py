@@ -1,4 +1,4 @@
-"""Moves the heap into huge pages, because a node starts most wake-ups with an empty TLB."""
+"""The heap settings of a node (journal/process-layout.md)."""
 
 import ctypes
 import mmap
@@ -6,11 +6,21 @@ from pathlib import Path
 
 HUGE_PAGE_BYTES = 2 << 20
 MIN_RESIDENT_FRACTION = 0.75
+MAX_FREE_HEAP_BYTES = 4 << 20
 _MADV_COLLAPSE = 25
+_M_TRIM_THRESHOLD = -1
+_M_MMAP_THRESHOLD = -3
+
+
+def retain_free_memory() -> None:
+    """Otherwise glibc may grow and shrink the heap for each SQLite statement with a temporary table."""
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        mallopt(_M_TRIM_THRESHOLD, MAX_FREE_HEAP_BYTES)
+        mallopt(_M_MMAP_THRESHOLD, MAX_FREE_HEAP_BYTES // 2)
 
 
 def collapse_heap() -> None:
-    """Convert the ranges that are mostly resident. It has no effect before Linux 6.1."""
+    """Move mostly resident ranges into huge pages, which need fewer TLB entries. Requires Linux 6.1."""
     libc = ctypes.CDLL(None)
     size = ctypes.c_size_t(HUGE_PAGE_BYTES)
     page_flags = ctypes.create_string_buffer(HUGE_PAGE_BYTES // mmap.PAGESIZE)

@@ -14,7 +14,7 @@ import uvloop
 
 from dejima.config.launch import Launch, PeerLaunch, WitnessLaunch
 from dejima.errors import DatabaseUnavailableError, DejimaError, StorageError
-from dejima.runtime.memory import collapse_heap
+from dejima.runtime.memory import collapse_heap, retain_free_memory
 from dejima.server.logs import configure_logging
 from dejima.server.process import NodeProcess
 
@@ -59,6 +59,7 @@ async def _serve(launch: Launch, reload_launch: Callable[[], Launch]) -> None:
         gc.freeze()
         gc.set_threshold(*GC_THRESHOLDS)
         gc.enable()
+        retain_free_memory()
         collapse_heap()
         try:
             return await process.run_until_stopped(reload_launch)
