@@ -69,3 +69,41 @@ largest remaining gain is therefore fewer calls, by batching trials and applies 
 | Huge pages for the heap | 7% in one run, close to the noise |
 | Debian's Python instead of a build without profile-guided optimization | 2 to 6% on batched chain writes |
 | Keep a trial open and commit it if it is applied next | Not built. It would hold the write lock while idle, and busy peers always interleave trials. |
+
+## Inside real peers
+
+On CPython 3.14 at 0013a6f, with 11 peers at 700 writes/s, trials took 11 to 22% of a peer's CPU time and applies 6%. A trial
+had 1.3 steps and took 170 to 380 µs. In `chain`, a step took 19 µs at the hub. Its `UPDATE` alone takes 1.5 µs in a loop. The rest was
+1,070 bytecodes in 24 calls, none of which exceeded a fifth of the total. Trimming single functions could not gain much.
+
+## Column copies
+
+Most putbacks of an update are `UPDATE t SET a = new.a WHERE id = old.id`. Without a trigger or a constraint on the assigned
+columns, the new row image follows from the old one. Such a step now needs one `SELECT`, and none if an earlier step changed
+the same row. It dirties no page, so the rollback no longer evicts the pages that the apply needs. Any step that this
+code cannot accept runs as SQL, so refusals still have one implementation. Column copies are 61% of the gimlet steps.
+
+Versions took turns on one core, 61 times each. The figures are median ratios of CPU time in `python -m benchmarks.engine`.
+The noise is about 2% for the chains and 4% for gimlet.
+
+| Change | Part | `chain --batch-size 100` | `chain-one-row --batch-size 100` | `gimlet --cold` |
+|---|---|---:|---:|---:|
+| Column copies (84f124c) | Trial | 0.66 | 0.46 | 0.93 |
+| | Apply | 0.82 | 0.93 | 0.99 |
+| The reader of the change feed splits a batch, not its writer | Apply | 0.93 | 0.76 | 0.97 |
+
+Two further changes were timed in a loop, in three alternating runs, in µs:
+
+| Change | Before | After |
+|---|---|---|
+| A relay evaluates delegated writes as column copies, per trial of 6 steps | 324, 300, 267 | 99, 94, 57 |
+| An apply replays its commits as one list, per apply of 40 commits. With 12 there is no gain. | 181, 165, 150 | 148, 118, 77 |
+
+| Not kept | Result |
+|---|---|
+| A page cache of 16 MB instead of 2 MB | 10% slower on `chain`. 0.5 MB made no difference. |
+| `temp_store = MEMORY` | `RETURNING` fell from 18 to 2.4 µs in a bare loop, but did not change in the engine. |
+| A shortcut for equal views in the general delta code | No measurable gain |
+| No expiry of idempotency results, as an upper bound for a cheaper one | At most 2% of the engine's time |
+| No `BEGIN IMMEDIATE` for a trial of column copies | Not built. While another connection holds the write lock, the peer would block in the apply instead of refusing. |
+| A Bloom filter of idempotency keys | Not built. A lookup is 1.5 to 3% of an origin's CPU time, and a day of keys would saturate a small filter. |

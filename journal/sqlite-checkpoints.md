@@ -17,3 +17,19 @@ A thread alone is not enough, for two reasons.
 
 A fixed threshold of 8,000 pages made restarts rare, but raised an apply from 56 to 63 µs, probably because most peers then
 append to the log instead of overwriting it. Checkpoints now start after 500 pages and 5 seconds, or after 16,000 pages.
+
+## Syncing the write-ahead log
+
+An apply is not synced ([log-syncs.md](log-syncs.md)). Only a checkpoint or the kernel's writeback limited how old a prefix a
+direct reader could see after a power loss. Three alternating runs of 1,000 one-row applies, 3 ms apart, on a loaded
+virtual machine with CPython 3.14, in µs:
+
+| | Median apply | p99 | Longest | CPU time per apply |
+|---|---|---|---|---|
+| No sync | 210, 238, 224 | 710, 810, 554 | 3,215 | 314, 347, 323 |
+| `synchronous = FULL` | 1,469, 1,115, 987 | 5,937, 4,190, 3,464 | 10,857 | 818, 678, 605 |
+| A thread syncs 0.1 s after a commit | 202, 248, 275 | 717, 645, 907 | 5,993 | 340, 369, 426 |
+| **Chosen:** a thread syncs 1 s after a commit | 203, 208, 224 | 725, 564, 692 | 5,518 | 312, 309, 325 |
+
+The kernel reports a failed write once. The thread therefore stores its error for the next `sync_commits`, which precedes
+any trimming of the peer's log. The bound was not checked with a real power loss.
