@@ -97,7 +97,7 @@ def test_trial_equals_that_of_the_sql(schema, shares, monkeypatch):
     arguments = (MEMORY_URL, f"CREATE TABLE item {SCHEMAS[schema]}; {ROWS}", *SHARES[shares])
     random = Random(f"{schema} {shares}")
     with closing(Member(*arguments)) as member:
-        monkeypatch.setattr("dejima.database.sqlite.column_copies.find_column_copy", lambda *_: None)
+        monkeypatch.setattr("dejima.database.column_copies.find_column_copy", lambda *_: None)
         with closing(Member(*arguments)) as reference:
             for _ in range(100):
                 steps = generate_steps(random, {row[0]: row for row in member.select_rows(SELECT)})

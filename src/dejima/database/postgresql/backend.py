@@ -144,6 +144,7 @@ class PostgresqlBackend:
             raise StepError(
                 "rule_failed", "a rule or a trigger writes a shared table instead of a base table"
             )
+        query.has_succeeded = True
         return rows
 
     def _name_invalid_column(

@@ -3,7 +3,7 @@
 import logging
 import time
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from typing import Any
 
 import psycopg
@@ -15,6 +15,7 @@ from dejima.database.engine import Engine
 from dejima.database.interface import Commit, Step, Trial, exclude_committed
 from dejima.database.postgresql import installation, queries
 from dejima.database.postgresql.backend import PostgresqlBackend
+from dejima.database.postgresql.column_copies import CachedCopyRunner
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.errors import ServerError
 from dejima.database.postgresql.lookahead import Lookahead
@@ -63,6 +64,7 @@ class PostgresqlDatabase(Engine):
         if self._postgresql.can_run_ahead:
             lookahead = Lookahead(self._runner.views, self._executor, self._predictor.evaluate_update)
             self._postgresql.runner.lookahead = lookahead
+        self._copies = CachedCopyRunner(self._runner, self._executor, self._predictor, schema.tables)
         self._table_oids = b"{%s}" % b",".join(b"%d" % table.oid for table in schema.tables.values())
         self._fingerprint = self._read_fingerprint()
         self._next_termination_time = 0.0
@@ -71,6 +73,11 @@ class PostgresqlDatabase(Engine):
 
     def run_trial(self, steps: Sequence[Step], base: Sequence[Any] = ()) -> Trial:
         store, start_time = self._postgresql.store, time.monotonic()
+        store.is_recovering = False
+        if not self._postgresql.has_schema_changed:
+            with suppress(refusals.StepError):
+                if trial := self._copies.run_trial(steps, base):
+                    return trial
         if base and len(remainder := exclude_committed(base, self._running_commits)) < len(base):
             store.collect_commits(blocks=True)
             self.prefetch_trials(())
@@ -87,7 +94,6 @@ class PostgresqlDatabase(Engine):
 
     def _run_steps(self, steps: Sequence[Step], base: Sequence[Any]) -> Trial:
         backend = self._postgresql
-        backend.store.is_recovering = False
         backend.remaining_statement_count = len(steps[0].statements) if len(steps) == 1 else -1
         backend.runner.announce_steps(steps)
         return super().run_trial(steps, base)
@@ -108,7 +114,12 @@ class PostgresqlDatabase(Engine):
             self.trial_connection.change_settings({name: f"{default_seconds}s"})
 
     def prefetch_trials(self, steps: Iterable[Step]) -> None:
-        self._postgresql.runner.prefetch_trials(list(steps))
+        steps = list(steps)
+        plans = list(map(self._copies.find_plan, steps))
+        if any(plans):
+            self._copies.load_rows(steps, plans)
+            steps = [step for step, plan in zip(steps, plans, strict=True) if plan is None]
+        self._postgresql.runner.prefetch_trials(steps)
 
     def start_apply(self, commits: Sequence[Commit], position: int, now: float) -> bool:
         """The totals of grouped views must change at the same moment as the rows, so they rule this out."""
@@ -128,8 +139,10 @@ class PostgresqlDatabase(Engine):
         self.prefetch_trials(())
         super().apply_commits(commits, position, now)
         self._running_commits = ()
+        self._copies.cache.add_commits(commits)
 
     def check_server(self) -> None:
+        self._copies.cache.images.clear()  # Bounds how long a change that bypasses the guards goes unnoticed.
         self._postgresql.store.collect_commits(blocks=True)
         self._postgresql.store.key_filter.sweep_range()
         self._postgresql.has_schema_changed = self._read_fingerprint() != self._fingerprint

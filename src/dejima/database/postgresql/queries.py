@@ -37,6 +37,7 @@ FROM relation r ORDER BY nspname, relname"""
 COLUMNS = f"""{_WITH_RELATION}
 SELECT root, attname, attnotnull, attidentity, attgenerated <> '' AS is_generated,
     pg_get_expr(adbin, adrelid) AS default_sql, base.oid AS type_oid, base.typtype = 'e' AS is_enum,
+    base.oid = atttypid AND (attlen > 0 OR attstorage <> 'p' AND getdatabaseencoding() = 'UTF8') AS is_plain,
     format_type(base.oid, base.modifier) AS declared_type, format_type(base.oid, -1) AS cast_type,
     (SELECT collname FROM pg_collation WHERE oid = attcollation AND collname <> 'default') AS collation_name,
     (SELECT format('%s.%I', s.relnamespace::regnamespace, s.relname) FROM pg_class s
@@ -70,7 +71,7 @@ WHERE NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = indexrelid) ORDER BY 
 
 CONSTRAINTS = f"""{_WITH_RELATION}
 SELECT root, format('%I.%I', nspname, conname) AS sql_name, contype, condeferred, confupdtype, confdeltype,
-    coalesce(pg_partition_root(confrelid)::oid, confrelid) AS parent,
+    coalesce(pg_partition_root(confrelid)::oid, confrelid) AS parent, convalidated,
     r.oid = root AND coalesce(pg_partition_root(confrelid) = confrelid, true) AND confmatchtype <> 'f'
         AND NOT EXISTS (SELECT FROM pg_index WHERE indexrelid = conindid AND indnullsnotdistinct)
         AND contype IN ('f', 'p', 'u') AS is_simple_key,

@@ -41,6 +41,7 @@ class Query(Struct):
     """The key of each placeholder in the parameters."""
     final_count: int = 0
     """The number of consecutive executions after which its step ran no unplanned statement."""
+    has_succeeded: bool = False
     is_lookup: bool = False
     """A SELECT of a view or a rule, whose result depends only on its parameters and the rows."""
     lookups: dict[str, LearnedLookup] = {}

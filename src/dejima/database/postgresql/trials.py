@@ -148,7 +148,7 @@ class TrialRunner:
         if plan and query.is_lookup:
             learn_lookup(plan.requests, query, parameters)
         prefetcher.release_connection()
-        is_final = may_roll_back and query.final_count >= _MIN_FINAL_COUNT
+        is_final = not self.is_in_trial or (may_roll_back and query.final_count >= _MIN_FINAL_COUNT)
         try:
             transaction.queue_state()
             command = connection.get_command(query.sql, type_oids)

@@ -9,11 +9,11 @@ import apsw
 
 from dejima.config.model import Alliance, PeerConfig
 from dejima.database.chunks import ChunkList
+from dejima.database.column_copies import ColumnCopyRunner
 from dejima.database.engine import Engine
 from dejima.database.interface import StepResult, Trial
 from dejima.database.refusals import TRANSACTION_TOO_LARGE
 from dejima.database.sqlite.backend import SqliteBackend
-from dejima.database.sqlite.column_copies import ColumnCopyRunner
 from dejima.database.sqlite.connection import open_writer
 from dejima.errors import ConfigurationError, StorageError
 from dejima.transactions import Statement

@@ -1,4 +1,4 @@
-"""Recognizes a SQLite putback that copies shared values into one row, with no side effect or constraint."""
+"""Recognizes a putback that copies shared values into one row, with no side effect or constraint."""
 
 from collections.abc import Callable, Iterable, Sequence
 
@@ -18,6 +18,18 @@ _STORAGE_TESTS = {
     "text": f"type({{0}}) is str and len({{0}}) <= {_MAX_TEXT_LENGTH}",
 }
 """By affinity, the values that a column of a UTF-8 database stores without a conversion or an error."""
+_POSTGRES_STORAGE_TESTS = {
+    "smallint": "type({0}) is int and {0}.bit_length() < 16",
+    "integer": "type({0}) is int and {0}.bit_length() < 32",
+    "bigint": _STORAGE_TESTS["integer"],
+    "text": _STORAGE_TESTS["text"] + r" and '\0' not in {0}",
+}
+
+
+def _get_storage_test(declared_type: str, dialect: str) -> str:
+    if dialect == "postgres":
+        return _POSTGRES_STORAGE_TESTS.get(declared_type, "")
+    return _STORAGE_TESTS.get(get_affinity(declared_type), "")
 
 
 class ColumnCopy(Struct, frozen=True):
@@ -27,6 +39,7 @@ class ColumnCopy(Struct, frozen=True):
     assignments: dict[str, Parameter]
     key: list[Parameter]
     """In the order of the primary key."""
+    dialect: str
 
     def compile_function(self, image_columns: Sequence[str]) -> Callable[[Row, Row], Row | None]:
         """Return a function from (old image, new shared row) to the new image, or None if SQL must decide."""
@@ -36,7 +49,7 @@ class ColumnCopy(Struct, frozen=True):
             if parameter := self.assignments.get(column.name):
                 value = values[column.name]
                 lines.append(f"{value} = row[{parameter.column_index}]")
-                test = _STORAGE_TESTS[get_affinity(column.declared_type)].format(value)
+                test = _get_storage_test(column.declared_type, self.dialect).format(value)
                 tests.append(f"({test} or {value} is None)" if column.is_nullable else test)
         lines.append(f"return {format_tuple(values.values())} if {' and '.join(tests)} else None")
         return build_function("image, row", lines, {})
@@ -48,6 +61,8 @@ def find_column_copy(putback: Putback, catalog: Catalog) -> ColumnCopy | None:
         return None
     [statement] = putback.on_update
     tree = parse_statement(statement.sql, catalog.dialect)
+    if catalog.dialect == "postgres":
+        tree = tree.transform(_remove_parameter_cast)
     clauses = {name for name, value in tree.args.items() if value}
     if not isinstance(tree, exp.Update) or clauses != {"this", "expressions", "where"}:
         return None
@@ -61,7 +76,13 @@ def find_column_copy(putback: Putback, catalog: Catalog) -> ColumnCopy | None:
         return None
     if not assignments.keys() <= _list_unconstrained_columns(table, catalog):
         return None
-    return ColumnCopy(table, assignments, [key[name] for name in table.primary_key])
+    return ColumnCopy(table, assignments, [key[name] for name in table.primary_key], catalog.dialect)
+
+
+def _remove_parameter_cast(node: exp.Expr) -> exp.Expr:
+    """The innermost cast of a parameter states its shared type."""
+    is_parameter = isinstance(node, exp.Cast) and isinstance(node.this, exp.Placeholder)
+    return node.this if is_parameter and node.is_type("bigint", "text") else node
 
 
 def _match_equalities(
@@ -99,7 +120,7 @@ def _list_unconstrained_columns(table: Table, catalog: Catalog) -> set[str]:
     return {
         column.name
         for column in table.columns
-        if get_affinity(column.declared_type) in _STORAGE_TESTS
+        if _get_storage_test(column.declared_type, catalog.dialect)
         and column.name not in constrained
         and column.name.isidentifier()
         and column.name.lower() not in checks

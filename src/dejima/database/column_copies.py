@@ -5,6 +5,7 @@ step that it cannot accept runs as SQL, after the operations of the earlier step
 """
 
 from collections.abc import Sequence
+from typing import Any
 
 from dejima.changes import Row, RowChange
 from dejima.database.backend import Operation
@@ -23,12 +24,13 @@ _Images = dict[tuple[str, Row], Row]
 """The latest image of each row with unwritten operations, by table and primary key."""
 
 
-class _CopyPlan:
+class CopyPlan:
     def __init__(
         self, view: SharedView, copy: ColumnCopy, columns: tuple[str, ...], projections: TableProjections
     ) -> None:
         table = copy.table
         condition = " AND ".join(f"{quote_name(name)} = ?" for name in table.primary_key)
+        self.copy = copy
         self.table = table.name
         self.lookup_sql = (
             f"SELECT {quote_names(columns)} FROM main.{quote_name(table.name)} WHERE {condition}"
@@ -89,7 +91,7 @@ class ColumnCopyRunner:
             name: plan for name, view in runner.views.items() if (plan := self._compile_plan(view))
         }
 
-    def _compile_plan(self, view: SharedView) -> _CopyPlan | None:
+    def _compile_plan(self, view: SharedView) -> CopyPlan | None:
         copy = find_column_copy(view.putback, self._backend.catalog)
         if copy is None:
             return None
@@ -99,7 +101,7 @@ class ColumnCopyRunner:
             table in each.putback.constrained_tables for each in self._runner.views.values()
         ):
             return None
-        return _CopyPlan(view, copy, self._backend.layouts[table].columns, projections)
+        return CopyPlan(view, copy, self._backend.layouts[table].columns, projections)
 
     def run_steps(self, steps: Sequence[Step]) -> list[StepResult]:
         """Like `StepRunner.run_steps`. Afterwards the trial must end, since it lacks the last operations."""
@@ -108,7 +110,8 @@ class ColumnCopyRunner:
         unwritten: list[Operation] = []
         for step in steps:
             try:
-                result = self._evaluate_step(step, images, unwritten) if len(step.incoming) == 1 else None
+                plan = self.find_plan(step) if step.incoming else None
+                result = self._evaluate_step(step, plan, images, unwritten) if plan else None
             except StepError:
                 result = None
             if result is None:
@@ -120,8 +123,10 @@ class ColumnCopyRunner:
         self._backend.operations += unwritten
         return results
 
-    def _evaluate_step(self, step: Step, images: _Images, unwritten: list[Operation]) -> StepResult | None:
-        """Return None, with no effect, unless the step is one accepted column copy."""
+    def find_plan(self, step: Step) -> CopyPlan | None:
+        """Return None unless the step is one incoming update with a column copy, which no rule rejects."""
+        if len(step.incoming) != 1:
+            return None
         [(group, incoming_changes)] = step.incoming
         if (
             len(incoming_changes) != 1
@@ -133,24 +138,27 @@ class ColumnCopyRunner:
             return None
         shared_table, _, before, after = change = incoming_changes[0]
         plan = self._plans.get((group, shared_table))
-        if plan is None or before is None or after is None:
+        if plan is None or before is None or after is None or before == after:
             return None
         if plan.view.reject_checks and _may_be_rejected(plan.view, incoming_changes):
             return None
-        if step.prediction or step.expected:
-            plan = self._find_delegated_plan(step, plan, change)
-            if plan is None:
-                return None
-        key = plan.get_requested_key(before)
+        return self._find_delegated_plan(step, plan, change) if step.prediction or step.expected else plan
+
+    def _fetch_image(self, plan: CopyPlan, key: Row) -> Row | None:
+        """Collations and affinities can match a row with another key."""
+        rows = self._backend.fetch_rows(plan.lookup_sql, key)
+        return rows[0] if len(rows) == 1 and plan.get_stored_key(rows[0]) == key else None
+
+    def _evaluate_step(
+        self, step: Step, plan: CopyPlan, images: _Images, unwritten: list[Operation]
+    ) -> StepResult | None:
+        """Return None, with no effect, unless the row accepts the copy."""
+        change: Any = step.incoming[0][1][0]
+        key, after = plan.get_requested_key(change[2]), change[3]
         image_key = plan.table, key
-        old = previous_image = images.get(image_key)
-        if old is None:
-            rows = self._backend.fetch_rows(plan.lookup_sql, key)
-            if (
-                len(rows) != 1 or plan.get_stored_key(rows[0]) != key
-            ):  # Collations and affinities match others.
-                return None
-            [old] = rows
+        previous_image = images.get(image_key)
+        if (old := previous_image or self._fetch_image(plan, key)) is None:
+            return None
         new = plan.compute_image(old, after)
         if new is None or (changes := plan.compute_changes(old, new, change)) is None:
             return None
@@ -161,7 +169,7 @@ class ColumnCopyRunner:
             self._executor.add_operation_locks((operation,), self._executor.locks)
         return StepResult(None, changes, [], [], 1)
 
-    def _find_delegated_plan(self, step: Step, plan: _CopyPlan, change: RowChange) -> _CopyPlan | None:
+    def _find_delegated_plan(self, step: Step, plan: CopyPlan, change: RowChange) -> CopyPlan | None:
         """Return the plan of `step.prediction`, if both it and `step.expected` yield `change`."""
         prediction, expected = step.prediction, step.expected
         if not (

@@ -1,0 +1,61 @@
+"""Recently used rows by primary key. The peer is the only writer, so its commits keep them current."""
+
+from collections.abc import Callable, Collection, Iterable, Sequence
+from typing import Any
+
+from msgspec import json
+
+from dejima.changes import Row
+from dejima.database.interface import Commit
+from dejima.database.postgresql.tables import StoredTable
+from dejima.rules.rows import build_index_getter
+from dejima.rules.views.text import quote_name, quote_names
+
+Images = dict[tuple[str, Row], Row | None]
+"""By table and primary key. None stands for a deleted row."""
+
+_MAX_ROW_COUNT = 4096
+
+
+class _CachedTable:
+    def __init__(self, table: StoredTable) -> None:
+        key = table.definition.primary_key
+        self.get_key = build_index_getter([table.layout.columns.index(name) for name in key])
+        self.width = len(table.columns)
+        self.padding = (None,) * len(table.sequences)
+        condition = " AND ".join(
+            f"target.{quote_name(name)} = (requested.key->>{index})::{table.columns[name].cast_type}"
+            for index, name in enumerate(key)
+        )
+        self.lookup_sql = (
+            "SELECT found.* FROM jsonb_array_elements($1) AS requested (key), LATERAL "
+            f"(SELECT {quote_names(table.columns)} FROM {table.sql_name} AS target "
+            f"WHERE {condition} LIMIT 1) AS found"
+        )
+
+
+class RowCache:
+    def __init__(self, tables: Iterable[StoredTable], fetch_rows: Callable[[str, Any], list[Row]]) -> None:
+        self.images: Images = {}
+        self._tables = {table.name: _CachedTable(table) for table in tables}
+        self._fetch_rows = fetch_rows
+
+    def load_rows(self, name: str, keys: Collection[Row]) -> None:
+        """Read the committed rows of table `name` in one round trip. No trial may be open."""
+        table = self._tables[name]
+        for row in self._fetch_rows(table.lookup_sql, [json.encode(list(keys)).decode()]):
+            self.images[name, table.get_key(row)] = row + table.padding
+
+    def add_operations(self, operations: Iterable[Any], images: Images) -> None:
+        for name, old, new in operations:
+            if table := self._tables.get(name):
+                if old:
+                    images[name, tuple(table.get_key(old))] = None
+                if new:
+                    images[name, tuple(table.get_key(new))] = tuple(new[: table.width]) + table.padding
+
+    def add_commits(self, commits: Sequence[Commit]) -> None:
+        for commit in commits:
+            self.add_operations(commit.operations, self.images)
+            if commit.chunks or len(self.images) > _MAX_ROW_COUNT:
+                self.images.clear()

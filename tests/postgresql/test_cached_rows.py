@@ -1,0 +1,99 @@
+"""A putback that is evaluated on cached rows gives the same trial as its SQL."""
+
+import re
+from contextlib import closing
+from random import Random
+
+import psycopg
+import pytest
+
+from dejima.database.interface import Commit, Step
+from tests.database.members import Member, build_step, define_share
+
+PLAIN = "id serial PRIMARY KEY, amount int NOT NULL, label text, note timestamptz DEFAULT now()"
+ROWS = "INSERT INTO item (id, amount, label) VALUES (1, 1, 'a'), (2, 2, 'b'), (3, 3, 'c')"
+TABLE = f"CREATE TABLE item ({PLAIN}); {ROWS}"
+SCHEMAS = {
+    "plain": TABLE,
+    "smallint": TABLE.replace(" int ", " smallint "),
+    "bigint": TABLE.replace(" int NOT NULL", " bigint"),
+    "varchar": TABLE.replace("text", "varchar(1)"),
+    "domain": "CREATE DOMAIN small int CHECK (VALUE < 4);" + TABLE.replace(" int ", " small "),
+    "unvalidated_check": f"{TABLE}; ALTER TABLE item ADD CHECK (id > 1) NOT VALID",
+    "row_check": f"{TABLE}; ALTER TABLE item ADD CHECK (item IS NOT NULL)",
+    "index": f"{TABLE}; CREATE INDEX ON item (label)",
+    "covering_index": f"{TABLE}; CREATE INDEX ON item (note) INCLUDE (label)",
+    "exclusion": f"{TABLE}; ALTER TABLE item ADD EXCLUDE (amount WITH =)",
+    "child": f"{TABLE}; ALTER TABLE item ADD FOREIGN KEY (amount) REFERENCES item",
+}
+SHARE = define_share("pool.item", "id, amount, label:text", "SELECT id, amount, label FROM item")
+LABELS = [*"abcd", "e ", "\0", None, Random(0).randbytes(2000).hex()]
+
+
+def build_update(before, after):
+    return Step(incoming=[("pool", [("item", before[:1], before, after)])])
+
+
+def generate_step(random, rows):
+    key = random.randrange(1, 5)
+    if random.random() < 0.25:
+        statements = (
+            f"DELETE FROM item WHERE id = {key}",
+            f"INSERT INTO item VALUES ({key}, 1, 'n', NULL)",
+            f"INSERT INTO item VALUES ({key}, 2, 'n', '2020-01-01')",
+            f"UPDATE item SET id = 5 - id, note = '2021-01-01' WHERE id = {key}",
+        )
+        return build_step(random.choice(statements))
+    after = (key, random.choice([1, 2, 3, 4, 5, 2**15, 2**31, None]), random.choice(LABELS))
+    return build_update(rows.get(key) or (key, 1, "a"), after)
+
+
+def describe_trial(trial):
+    """The text of a server error can name the location of a row version."""
+    return re.sub(r"tuple \(\d+,\d+\)", "", repr(trial.steps)), repr(trial.operations), trial.locks
+
+
+@pytest.mark.parametrize("schema", SCHEMAS)
+def test_trial_equals_that_of_the_sql(postgresql_url, schema):
+    random = Random(schema)
+    with closing(Member(postgresql_url, SCHEMAS[schema], SHARE)) as member:
+        database = member.database
+        for position in range(1, 80):
+            rows = {row[0]: row for row in member.select_rows("SELECT id, amount, label FROM item")}
+            base = []
+            for _ in range(3):
+                steps = [generate_step(random, rows)]
+                with pytest.MonkeyPatch.context() as patch:
+                    patch.setattr(database._copies, "run_trial", lambda *_: None)
+                    expected = database.run_trial(steps, base)
+                trial = database.run_trial(steps, base)
+                assert describe_trial(trial) == describe_trial(expected)
+                base += trial.operations
+                rows |= {
+                    key[0]: after for _, key, _, after in trial.steps[0].changes.get("pool", ()) if after
+                }
+            database.apply_commits([Commit("transaction", base, [])], position, 1000.0)
+
+
+@pytest.fixture
+def member(postgresql_url):
+    with closing(Member(postgresql_url, TABLE, SHARE)) as member:
+        member.apply_trial(member.database.run_trial([build_update((1, 1, "a"), (1, 5, "a"))]))
+        member.database.run_trial([build_update((9, 1, "a"), (9, 2, "a"))])  # Prepares the lookup.
+        yield member
+
+
+@pytest.mark.parametrize(("rows", "expected_count"), [([(1, 5, "a")], 0), ([(2, 2, "b"), (3, 3, "c")], 1)])
+def test_only_uncached_rows_take_a_round_trip(member, rows, expected_count):
+    round_trip_count = member.database.trial_connection.round_trip_count
+    trial = member.database.run_trial([build_update(row, (row[0], 9, "z")) for row in rows])
+    assert len(trial.operations) == len(rows)
+    assert member.database.trial_connection.round_trip_count == round_trip_count + expected_count
+
+
+def test_periodic_check_notices_a_change_that_bypasses_the_guards(member):
+    with psycopg.connect(member.url) as connection:
+        connection.execute("SET session_replication_role = replica; DELETE FROM item")
+    member.database.check_server()
+    trial = member.database.run_trial([build_update((1, 5, "a"), (1, 6, "a"))])
+    assert trial.steps[0].refusal.code == "putback_mismatch"
