@@ -9,12 +9,14 @@ pays for no HTTP, TLS, views, rules, idempotency keys or mirror, and it blocks i
 import socket
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, MutableMapping
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, contextmanager
 from functools import partial
+from multiprocessing import Manager
 from pathlib import Path
 from random import Random
+from threading import Barrier
 from typing import Annotated
 
 import psycopg
@@ -35,7 +37,7 @@ from dejima.cli.bench import LOAD, Duration, JsonFile, Seed, Warmup
 from dejima.tools.postgresql import select_unix_socket, start_server, stop_server
 
 DATABASE_COUNT = 5
-CONNECT_SECONDS_PER_CLIENT = 0.2
+CONNECT_TIMEOUT_SECONDS = 120
 
 
 class PartitionedWorkload(chain.ChainWorkload):
@@ -76,14 +78,9 @@ def run_baseline(
             create_database(server_urls[index % servers], index, parameters)
             for index in range(DATABASE_COUNT)
         ]
-        run_shard = partial(
-            run_coordinator,
-            urls,
-            directory,
-            parameters,
-            load,
-            time.time() + clients * CONNECT_SECONDS_PER_CLIENT,
-        )
+        manager = stack.enter_context(Manager())
+        wait_for_start = partial(agree_on_start_time, manager.Barrier(processes), manager.dict())
+        run_shard = partial(run_coordinator, urls, directory, parameters, load, wait_for_start)
         with ProcessPoolExecutor(processes) as executor:
             list(executor.map(run_shard, [Shard(index, processes) for index in range(processes)]))
         history = read_history(directory)
@@ -121,15 +118,26 @@ def create_database(server_url: str, index: int, parameters: ChainParameters) ->
     return url
 
 
+def agree_on_start_time(barrier: Barrier, shared_values: MutableMapping[str, float]) -> float:
+    """Wait until every coordinator has connected, and return the same Unix time in each."""
+    barrier.wait(CONNECT_TIMEOUT_SECONDS)
+    return shared_values.setdefault("start_time", time.time())
+
+
 def run_coordinator(
-    urls: list[str], directory: Path, parameters: ChainParameters, load: Load, start_time: float, shard: Shard
+    urls: list[str],
+    directory: Path,
+    parameters: ChainParameters,
+    load: Load,
+    wait_for_start: Callable[[], float],
+    shard: Shard,
 ) -> None:
     async def run_shard() -> None:
         workload = PartitionedWorkload(parameters, shard, load.seed)
         pool_size = len(range(shard.index, load.client_count, shard.count))
         coordinator = Coordinator(urls, pool_size, directory / f"decisions_{shard.index}")
         endpoints = dict.fromkeys(workload.origins, coordinator)
-        await record_shard(directory, workload, endpoints, load, shard, start_time)
+        await record_shard(directory, workload, endpoints, load, shard, wait_for_start())
 
     uvloop.run(run_shard())
 
