@@ -18,7 +18,9 @@ if __name__ == "__main__":
 
     import uvloop
 
+    from dejima.runtime.memory import retain_free_memory
     from dejima.server.workers.worker_side import run_worker
 
     gc.freeze()
+    retain_free_memory()
     uvloop.run(run_worker(*descriptors))
