@@ -1,7 +1,8 @@
 """Runs writes that arrive in one event-loop pass as the steps of one attempt.
 
 They share its messages, log records and consensus, so a write costs less the busier its origin is.
-Whatever blocks, delays or aborts the attempt makes each write run alone, so none fails because of another.
+A lock conflict halves the attempt. Whatever else delays or aborts it makes each write run alone, so none
+fails because of another.
 """
 
 from dejima.protocol.context import Context
@@ -12,7 +13,6 @@ from dejima.protocol.recent import RecentMap
 from dejima.protocol.requests import Request, RequestTable
 
 MIN_COALESCED_COUNT = 2
-_MAX_COALESCED_COUNT = 32
 _SLOW_TICKS = 3
 _SUSPENSION_SECONDS = 1.0
 
@@ -39,16 +39,17 @@ class Coalescer:
         context = self._context
         if context.now < self._suspended_until or not context.alliance.settings.coalescing:
             return requests
-        candidates: dict[bool | None, list[Request]] = {None: [], False: [], True: []}
+        candidates: dict[tuple[bool, int], list[Request]] = {}
+        remainder = []
         for request in requests:
-            is_first_attempt = request.may_queue and not request.abort_count
-            candidates[self._is_shared.get(request.get_template()) if is_first_attempt else None].append(
-                request
-            )
-        remainder = candidates.pop(None)
-        for group in candidates.values():
-            for start in range(0, len(group), _MAX_COALESCED_COUNT):
-                steps = group[start : start + _MAX_COALESCED_COUNT]
+            is_shared = self._is_shared.get(request.get_template())
+            if is_shared is None or request.abort_count or not request.may_queue:
+                remainder.append(request)
+            else:
+                candidates.setdefault((is_shared, request.max_coalesced_count), []).append(request)
+        for (_, max_count), group in candidates.items():
+            for start in range(0, len(group), max_count):
+                steps = group[start : start + max_count]
                 if len(steps) < MIN_COALESCED_COUNT:
                     remainder += steps
                     continue
@@ -69,8 +70,11 @@ class Coalescer:
     def handle_abort(self, attempt: Attempt, abort: Abort) -> None:
         del self.attempts[attempt.participation.header.number]
         if not abort.is_withdrawn:
-            for request in reversed(attempt.participation.requests.values()):
-                request.abort_count += 1
+            requests = attempt.participation.requests.values()
+            is_conflict = attempt.is_wounded or not (attempt.participation.execution or abort.failure)
+            for request in reversed(requests):
+                request.max_coalesced_count = (len(requests) + 1) // 2
+                request.abort_count += not is_conflict
                 self._requests.runnable.appendleft(request)
 
     def handle_tick(self) -> None:

@@ -73,6 +73,9 @@ class Request:
     is_repeatable: bool = True
     """False for an interactive transaction, whose client has already seen the results."""
 
+    max_coalesced_count: int = 60
+    """The most steps of an attempt that this write may share. `Vote.step_mask` has a bit for each."""
+
     # Contention queues.
     may_queue: bool = True
     is_probe: bool | None = None
