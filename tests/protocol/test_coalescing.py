@@ -1,5 +1,6 @@
 import pytest
 
+from dejima.database.engine import Engine
 from dejima.protocol.messages import Accept, Decision, Vote
 from dejima.simulation.actions import IncrementCounter, UpdateItem
 from dejima.simulation.layout import PeerLayout
@@ -66,7 +67,8 @@ def test_key_of_a_write_that_was_acknowledged_before_its_attempt_stays_committed
     scenario.heal_and_check()
 
 
-def test_lock_wait_of_one_write_does_not_hold_a_coalesced_write():
+def test_lock_wait_of_one_write_does_not_hold_a_coalesced_write(monkeypatch):
+    monkeypatch.setattr(Engine, "estimate_locks", lambda *_: {})
     scenario = create_scenario()
     scenario.hold_messages(Vote, receiver="c")
     scenario.submit_transaction("c", UpdateItem(10))
@@ -77,6 +79,34 @@ def test_lock_wait_of_one_write_does_not_hold_a_coalesced_write():
     assert (unaffected.status, blocked.status) == (Status.COMMITTED, Status.PENDING)
     assert scenario.get_counter("coalesced_writes") == 2
     scenario.heal_and_check()
+
+
+def test_write_to_a_locked_row_leaves_the_others_in_one_attempt():
+    scenario = create_scenario()
+    scenario.hold_messages(Vote, sender="c")
+    scenario.submit_transaction("a", UpdateItem(10))
+    scenario.wait_for_message(Vote, sender="c")
+    blocked, *others = [scenario.submit_transaction("a", UpdateItem(item_id)) for item_id in (10, 0, 1, 2)]
+
+    scenario.run_for(0.03)
+    assert blocked.status is Status.PENDING
+    assert {write.status for write in others} == {Status.COMMITTED}
+    assert len(scenario.list_messages(Accept, receiver="w1")) == 1
+    scenario.heal_and_check()
+
+
+def test_write_to_a_hot_row_leaves_the_others_in_one_attempt():
+    scenario = create_scenario()
+    scenario.create_contention("ac", item_id=10)
+    scenario.submit_transaction("a", UpdateItem(1))
+    scenario.wait_until_idle()
+    initial_counts = [scenario.get_counter(name) for name in ("coalesced_writes", "aborted_attempts")]
+    for item_id in (10, 0, 1, 2):
+        scenario.submit_transaction("a", UpdateItem(item_id))
+
+    scenario.heal_and_check()
+    assert scenario.get_counter("coalesced_writes") == initial_counts[0] + 3
+    assert scenario.get_counter("aborted_attempts") == initial_counts[1]
 
 
 def test_write_to_a_hot_row_does_not_hold_a_write_of_the_same_poll():

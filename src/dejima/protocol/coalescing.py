@@ -5,9 +5,11 @@ A lock conflict halves the attempt. Whatever else delays or aborts it makes each
 fails because of another.
 """
 
+from dejima.database.interface import Database
 from dejima.protocol.context import Context
 from dejima.protocol.coordinator import Abort, Attempt, Coordinator
 from dejima.protocol.delivery import Delivery
+from dejima.protocol.locks import LockTable
 from dejima.protocol.messages import COALESCED_BATCH
 from dejima.protocol.recent import RecentMap
 from dejima.protocol.requests import Request, RequestTable
@@ -19,9 +21,17 @@ _SUSPENSION_SECONDS = 1.0
 
 class Coalescer:
     def __init__(
-        self, context: Context, requests: RequestTable, coordinator: Coordinator, delivery: Delivery
+        self,
+        context: Context,
+        database: Database,
+        locks: LockTable,
+        requests: RequestTable,
+        coordinator: Coordinator,
+        delivery: Delivery,
     ) -> None:
         self._context = context
+        self._database = database
+        self._locks = locks
         self._requests = requests
         self._coordinator = coordinator
         self._delivery = delivery
@@ -43,7 +53,12 @@ class Coalescer:
         remainder = []
         for request in requests:
             is_shared = self._is_shared.get(request.get_template())
-            if is_shared is None or request.abort_count or not request.may_queue:
+            if (
+                is_shared is None
+                or request.abort_count
+                or not request.may_queue
+                or self._locks.has_conflict(self._database.estimate_locks(request.statements))
+            ):
                 remainder.append(request)
             else:
                 candidates.setdefault((is_shared, request.max_coalesced_count), []).append(request)

@@ -261,6 +261,8 @@ class Executor:
         host = self._hot_keys.find_host(trial.locks)
         if not host or not request.may_queue or not (result.changes or result.refusal):
             return False
+        if result.changes and request.statements:
+            self._hot_keys.queued_templates.put(request.get_template(), True)
         self._ledger.discard_attempt(participation)
         self._requests.contended.append((request, host))
         return True

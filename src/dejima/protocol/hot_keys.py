@@ -7,6 +7,7 @@ from itertools import islice
 from dejima.changes import EXCLUSIVE, LockKey, LockSet
 from dejima.config.model import Group
 from dejima.protocol.context import Context
+from dejima.protocol.recent import RecentMap
 
 _CONFLICTS_PER_SECOND = 4
 _HOT_SECONDS = 10.0
@@ -45,6 +46,8 @@ class HotKeys:
         self._context = context
         self.hosts: dict[LockKey, str] = {}
         """The host of each hot key, or "" until an attempt has shown which peers share it."""
+        self.queued_templates: RecentMap[int, bool] = RecentMap(512)
+        """The statement templates whose trial has changed shared rows under a hot key."""
         self._expiry_times: dict[LockKey, float] = {}
         self._conflict_counts: Counter[LockKey] = Counter()
         self._window_end = 0.0

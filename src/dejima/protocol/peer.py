@@ -90,8 +90,10 @@ class Peer:
         self._coordinator = coordinator = Coordinator(
             context, detector, view, fencing, consensus, hot_keys, ledger, participant, delivery
         )
-        self._coalescer = Coalescer(context, requests, coordinator, delivery)
-        self._scheduler = Scheduler(context, detector, locks, requests, coordinator, self._coalescer)
+        self._coalescer = Coalescer(context, database, locks, requests, coordinator, delivery)
+        self._scheduler = Scheduler(
+            context, database, detector, locks, hot_keys, requests, coordinator, self._coalescer
+        )
         self._sessions = Sessions(context, database, fencing, locks, order, self._scheduler)
         self._turns = TurnHost(context, detector, order)
         self.barrier = SnapshotBarrier(context, fencing, groups, order, applier)

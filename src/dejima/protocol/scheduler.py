@@ -2,9 +2,11 @@
 
 import math
 
+from dejima.database.interface import Database
 from dejima.protocol.coalescing import MIN_COALESCED_COUNT, Coalescer
 from dejima.protocol.context import Context, get_size_allowance
 from dejima.protocol.coordinator import Abort, Attempt, Coordinator
+from dejima.protocol.hot_keys import HotKeys
 from dejima.protocol.interface import ReplyCallback
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.locks import LockTable
@@ -23,16 +25,20 @@ class Scheduler:
     def __init__(
         self,
         context: Context,
+        database: Database,
         detector: FailureDetector,
         locks: LockTable,
+        hot_keys: HotKeys,
         requests: RequestTable,
         coordinator: Coordinator,
         coalescer: Coalescer,
     ) -> None:
         self._context = context
         self._settings = context.alliance.settings
+        self._database = database
         self._detector = detector
         self._locks = locks
+        self._hot_keys = hot_keys
         self._requests = requests
         self._coordinator = coordinator
         self._coalescer = coalescer
@@ -63,12 +69,14 @@ class Scheduler:
                 continue
             if not request.is_repeatable:
                 self._requests.refuse_overloaded(request, "conflict", CONFLICT_MESSAGE)
-            elif request.waiters:
-                requests.append(request)
-            else:
+            elif not request.waiters:
                 self._requests.refuse_overloaded(
                     request, "timeout", "the write was aborted after its timeout"
                 )
+            elif self._hot_keys.hosts and (host := self._predict_host(request)):
+                self._requests.contended.append((request, host))
+            else:
+                requests.append(request)
         if len(requests) >= MIN_COALESCED_COUNT:
             requests = self._coalescer.start_attempts(requests)
         for request in requests:
@@ -125,6 +133,12 @@ class Scheduler:
         for request in self._requests.runnable if self._get_capacity() <= 0 else ():
             if request.outcome is None and request.may_queue and not request.abort_count:
                 self._requests.refuse_if_late(request)
+
+    def _predict_host(self, request: Request) -> str:
+        """Return the queue host if the parameters name a hot key, to save the trial that would find it."""
+        if request.may_queue and self._hot_keys.queued_templates.get(request.get_template()):
+            return self._hot_keys.find_host(self._database.estimate_locks(request.statements))
+        return ""
 
     def _get_capacity(self) -> int:
         return self._settings.max_active_transactions - len(self._coordinator.collecting)
