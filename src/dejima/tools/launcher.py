@@ -11,7 +11,6 @@ import os
 import runpy
 import subprocess
 import sys
-import sysconfig
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -24,6 +23,7 @@ from dejima.tools.processes import open_process_files, start_process
 _NODE_MODULE = "dejima.server"
 _SHARED_MODULES = ("dejima.server.main", "dejima.server.peer", "dejima.database.sqlite.database")
 """Importing them must not start a thread or generate a random value."""
+_MAX_PREEMPTIVE_NODES_PER_CORE = 4
 _PR_SET_CHILD_SUBREAPER = 36
 
 _subreaper_lock = Lock()
@@ -46,12 +46,9 @@ def _format_node_arguments(run_directory: RunDirectory, name: str) -> list[str]:
 def _run_launcher(directory: Path, names: list[str]) -> None:
     # Every node shows this command line, so it must name none of them.
     arguments = [sys.executable, "-P", "-m", __name__, str(directory)]
-    environment = dict(os.environ)
-    if sysconfig.get_config_var("WITH_MIMALLOC"):
-        environment.setdefault("PYTHONMALLOC", "mimalloc")  # Its heap is contiguous, as huge pages require.
     with _adopt_orphans():
         result = subprocess.run(
-            arguments, env=environment, input="\n".join(names), capture_output=True, text=True, check=False
+            arguments, input="\n".join(names), capture_output=True, text=True, check=False
         )
     if result.returncode:
         cause = result.stderr.strip().rpartition("\n")[2] or f"exit_code={result.returncode}"
@@ -85,7 +82,7 @@ def _fork_node(run_directory: RunDirectory, name: str) -> bool:
 
 
 def _fork_nodes(run_directory: RunDirectory, names: list[str]) -> None:
-    if len(names) > len(os.sched_getaffinity(0)):
+    if len(names) > _MAX_PREEMPTIVE_NODES_PER_CORE * len(os.sched_getaffinity(0)):
         request_long_time_slices()
     gc.disable()
     for module in _SHARED_MODULES:
