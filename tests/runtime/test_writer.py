@@ -1,10 +1,13 @@
 import asyncio
+import itertools
 import os
 import threading
 from contextlib import asynccontextmanager, closing
+from types import SimpleNamespace
 
 import pytest
 import uvloop
+from caio.linux_aio import Operation
 
 from dejima.errors import StorageError
 from dejima.runtime.writer import LogWriter
@@ -34,8 +37,8 @@ def start_sync(writer):
 
 def read_records(path):
     with closing(LogDirectory(path, "node")) as copy:
-        (segment,) = copy.describe_log().segments
-        return decode_records(copy.read_segment(segment.first_sequence), str)
+        starts = [segment.first_sequence for segment in copy.describe_log().segments]
+        return decode_records(itertools.chain(*map(copy.read_segment, starts)), str)
 
 
 def test_both_copies_hold_the_records_after_the_last_checkpoint(tmp_path):
@@ -45,27 +48,57 @@ def test_both_copies_hold_the_records_after_the_last_checkpoint(tmp_path):
             for checkpoint in ("small", "large" * 2**20, "last"):
                 writer.log.append_records(["replaced" * 2**15])
                 writer.log.append_checkpoint([checkpoint])
-                writer.log.append_records(["asynchronous"])
+                writer.log.append_records(["record"])
                 assert await start_sync(writer) is None
-            writer.log.append_records(["inline"])
-            writer.sync_inline()
+            writer.log.append_records(["later"])
+            assert await start_sync(writer) is None
 
     uvloop.run(run_test())
     for name in ("local", "mirror"):
-        assert read_records(tmp_path / name) == ["last", "asynchronous", "inline"]
+        assert read_records(tmp_path / name) == ["last", "record", "later"]
 
 
 @pytest.mark.parametrize("copy_index", [0, 1])
-def test_inline_sync_fails_if_either_copy_cannot_be_synced(tmp_path, copy_index):
+def test_sync_fails_if_the_kernel_refuses_either_copy(tmp_path, copy_index):
     async def run_test(device):
         async with open_writer(tmp_path) as writer:
             writer.log.copies[copy_index].append_frame = lambda frame: device.fileno()
             writer.log.append_records(["record"])
             with pytest.raises(StorageError, match="sync"):
-                writer.sync_inline()
+                start_sync(writer)
 
     with open(os.devnull, "wb") as device:
         uvloop.run(run_test(device))
+
+
+@pytest.mark.parametrize("failing_index", range(8))
+def test_error_in_any_sync_around_a_checkpoint_is_reported_and_loses_no_record(
+    tmp_path, monkeypatch, failing_index
+):
+    """Each of two copies syncs a frame, the new segment, its directory and another frame."""
+    sync_indexes = itertools.count()
+
+    def create_sync(descriptor):
+        if next(sync_indexes) == failing_index:
+            return Operation.write(b"x", writer_descriptor, 0)  # Accepted, then completes with EPIPE.
+        return Operation.fdsync(descriptor)
+
+    async def run_test():
+        async with open_writer(tmp_path) as writer:
+            writer.log.append_records(["durable"])
+            assert await start_sync(writer) is None
+            monkeypatch.setattr("caio.linux_aio.Operation", SimpleNamespace(fdsync=create_sync))
+            writer.log.append_records(["before"])
+            writer.log.append_checkpoint(["durable", "before"])
+            writer.log.append_records(["after"])
+            assert "Broken pipe" in str(await start_sync(writer))
+
+    reader_descriptor, writer_descriptor = os.pipe()
+    os.close(reader_descriptor)
+    with open(writer_descriptor, "wb"):
+        uvloop.run(run_test())
+    for name in ("local", "mirror"):
+        assert read_records(tmp_path / name)[0] == "durable"
 
 
 def test_slow_preallocation_delays_a_checkpoint_but_not_the_event_loop(tmp_path, monkeypatch):

@@ -115,12 +115,9 @@ class Driver:
             self._needs_sync = True
         if self._needs_sync:
             self.writer.check_completion()
-        is_inline = False
         if self._needs_sync and self._syncing_count is None and not self.is_stopped:
             self._needs_sync, self._syncing_count = False, log.record_count
-            is_inline = not (effects.is_partial or effects.tasks) and self.writer.may_sync_inline()
-            if not is_inline:
-                self.writer.start_sync(self._finish_sync)
+            self.writer.start_sync(self._finish_sync)
         if self.writer.is_mirror_available:
             for destination, messages in effects.messages.items():
                 self.transport.send_messages(destination, messages)
@@ -128,10 +125,7 @@ class Driver:
             reply(outcome)
         for listener in self.poll_listeners:
             listener()
-        if is_inline:
-            self.writer.sync_inline()
-            self._finish_sync(None)
-        elif effects.tasks:
+        if effects.tasks:
             self.suspension = Suspension(effects.tasks)
             self.suspension.completion.add_done_callback(self._end_suspension)
         elif effects.is_partial and not self.is_stopped:

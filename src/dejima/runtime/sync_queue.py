@@ -6,8 +6,6 @@ from caio import AbstractOperation, linux_aio
 
 from dejima.errors import StorageError
 
-_WAIT_TIMEOUT_SECONDS = 1
-
 
 class SyncQueue:
     """Runs one batch of syncs at a time."""
@@ -26,20 +24,17 @@ class SyncQueue:
         for operation in operations:
             operation.set_callback(self._results.append)
         try:
-            accepted_count = self._context.submit(*operations) if operations else 0
+            accepted_count = self._context.submit(*operations)
         except ValueError as error:  # How caio reports EINVAL.
             raise StorageError(f"cannot sync the log: {error}") from error
         if accepted_count != len(operations):
             raise StorageError("the kernel did not accept a sync of the log")
 
-    def collect_results(self, *, may_block: bool = False) -> bool:
+    def collect_results(self) -> bool:
         """Return whether the batch is durable. Raises `OSError` if a sync has failed."""
         results = self._results
         if pending_count := len(self._operations) - len(results):
-            if may_block:
-                self._context.process_events(pending_count, pending_count, _WAIT_TIMEOUT_SECONDS)
-            else:
-                self._context.process_events(pending_count)
+            self._context.process_events(pending_count)
         if any(results):
             raise OSError(-min(results), os.strerror(-min(results)))
         return len(results) == len(self._operations)

@@ -1,4 +1,4 @@
-"""Group commit: makes the log durable, and blocks the event loop for at most a tenth of its time.
+"""Group commit: makes the log durable without blocking the event loop.
 
 All copies of a frame are written concurrently, and without a thread, which would compete with the event loop
 for the interpreter lock (journal/log-syncs.md).
@@ -6,12 +6,9 @@ for the interpreter lock (journal/log-syncs.md).
 
 import asyncio
 import logging
-import math
-import os
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import zip_longest
-from time import monotonic
 from typing import Any, Protocol, cast
 
 from dejima.errors import StorageError
@@ -21,10 +18,6 @@ from dejima.storage.interface import LogFrame, MirrorUnavailableError
 from dejima.storage.log import Log
 
 MIRROR_RETRY_SECONDS = 0.2
-MAX_BLOCKED_FRACTION = 0.1
-"""Of the event loop's time, averaged over `BURST_SECONDS`, that it may spend waiting for syncs."""
-BURST_SECONDS = 0.1
-SLOW_SYNC_SECONDS = 0.02
 
 SyncCallback = Callable[[BaseException | None], None]
 
@@ -44,37 +37,13 @@ class LogWriter:
         self._resynchronize_mirror = resynchronize_mirror
         self._directories = [copy for copy in log.copies if isinstance(copy, LogDirectory)]
         self._remote_copy = None if log.copies == self._directories else cast(_RemoteCopy, log.copies[-1])
-        self._next_inline_time = 0.0 if self._remote_copy is None else math.inf
         self._executor = ThreadPoolExecutor(1, "mirror-resynchronization")
         self._resynchronization: asyncio.Task[None] | None = None
         self._running_sync: Iterator[None] | None = None
         """Yields while it has to wait, and may be resumed at any time."""
         self._queue = SyncQueue(len(log.copies))
-        self._inline_queue = SyncQueue(len(log.copies))
-        """Its completions do not wake the event loop."""
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(self._queue.event_descriptor, self._handle_event)
-
-    def may_sync_inline(self) -> bool:
-        """Return whether the node can afford to block. That saves it up to two wake-ups."""
-        return not self.log.needs_flush and monotonic() >= self._next_inline_time
-
-    def sync_inline(self) -> None:
-        """Make all appended records durable. Requires `may_sync_inline`."""
-        self.sync_count += 1
-        start_time = monotonic()
-        local, *mirrors = self._directories
-        try:
-            for frame in self.log.take_frames():
-                self._inline_queue.submit_syncs([mirror.append_frame(frame) for mirror in mirrors])
-                os.fdatasync(local.append_frame(frame))
-                while not self._inline_queue.collect_results(may_block=True):
-                    pass
-        except OSError as error:
-            raise _create_sync_error(error) from error
-        seconds = monotonic() - start_time
-        fraction = MAX_BLOCKED_FRACTION if seconds < SLOW_SYNC_SECONDS else MAX_BLOCKED_FRACTION**3
-        self._next_inline_time = max(self._next_inline_time, start_time - BURST_SECONDS) + seconds / fraction
 
     def start_sync(self, on_finished: SyncCallback) -> None:
         """Make all appended records durable, and later call `on_finished` with None or the error.
@@ -126,7 +95,7 @@ class LogWriter:
                 if remote_write is not None:
                     yield from self._finish_remote_write(remote_write)
         except OSError as error:
-            raise _create_sync_error(error) from error
+            raise StorageError(f"cannot sync the log: {error.strerror}") from error
 
     def _start_segments(self, frame: LogFrame) -> Iterator[None]:
         for steps in zip_longest(*(copy.start_segment(frame) for copy in self._directories)):
@@ -167,7 +136,3 @@ class LogWriter:
             except MirrorUnavailableError:
                 await asyncio.sleep(MIRROR_RETRY_SECONDS)
         logger.info("mirror_available")
-
-
-def _create_sync_error(error: OSError) -> StorageError:
-    return StorageError(f"cannot sync the log: {error.strerror}")
