@@ -44,8 +44,41 @@ These are single runs on a noisy host. The expected large gain did not appear, a
 cores, because a blocked process batches more. It was kept for the deployment that matters: a peer with its own machine,
 whose mirror is on a second disk, and whose reads and pings must continue when a disk stalls.
 
-The two are now combined: a node syncs inline while that takes under a tenth of its time, and cancels its timer when it
-becomes idle. That takes a small fleet from up to seven wake-ups per transaction to two. In three alternating runs of a
+The two were then combined: a node synced inline while that took under a tenth of its time, and cancelled its timer when it
+became idle. That took a small fleet from up to seven wake-ups per transaction to two. In three alternating runs of a
 25-peer alliance at 200/s on a loaded machine, the fleets used 7.0, 6.4 and 6.4 CPU seconds before, and 6.3, 6.8 and 5.1 after.
 
-`SCHED_BATCH`, tried because senders were preempted by their receivers, gave no gain above the noise.
+The combination was a mistake, and 0b69385 removed it. The allowance was meant for idle nodes, but a busy one used all of it:
+a dispatcher was blocked for 13% of its time. Three alternating runs at 3,000/s on 32 cores (311eb50, CPython 3.14), in ms:
+
+| | Standard p50 | Standard p99 | Hot p50 |
+|---|---|---|---|
+| Combined | 17.2, 23.4, 16.9 | 36, 48, 31 | 29.2, 38.8, 28.7 |
+| AIO only | 13.8, 18.3, 15.3 | 48, 38, 28 | 23.5, 30.6, 26.3 |
+
+AIO alone uses 3% more CPU time there. On 8 cores at 2,400/s the difference was below the noise.
+
+## Concurrent copies (8d73672)
+
+An inline sync wrote the log and the mirror in turn. A checkpoint took six syncs on threads that competed for the
+interpreter lock, and delayed commits by up to 60 ms. A mirror process was written through a thread for every frame.
+
+Now a checkpoint is a generator that yields each descriptor to sync, and the writer submits the steps of all copies
+together. The event loop writes to a mirror process itself. One background thread recycles and grows segment files.
+SQLite checkpoints keep their thread too (906d817), because starting one blocked the event loop for up to 6 ms.
+
+At 1,800/s on 8 cores, three alternating runs had a standard p99 of 208, 178 and 139 ms before, and 98, 109 and 76 ms after.
+
+A review found no way to lose an acknowledged record:
+
+| Event | Why it is safe |
+|---|---|
+| Power loss during a frame | Either copy may be one frame ahead. That frame was not acknowledged. |
+| Power loss during a checkpoint | The order is: sync the spare, rename it, sync the directory, release older segments. |
+| Power loss during recycling | Segments are renamed oldest first, and each rename is synced before the file is reused. |
+| A sync fails | `caio` reports a negative result, and the node stops. A test now fails each of the eight syncs around a checkpoint. |
+| The disk is full while a spare grows | The checkpoint requests it again, and stops the node if that fails too. |
+
+The power-loss rows come from reading the code and from a test of the order of the steps.
+
+`O_DIRECT` was not tried again. It saved 14% of a sync's CPU time above, and `caio` has no aligned buffers.
