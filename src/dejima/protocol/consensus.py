@@ -8,7 +8,6 @@ without phase 1. Participants that lose their coordinator all *seal* at ballot 1
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from dejima.protocol import knobs as K
 from dejima.protocol.context import Context
 from dejima.protocol.fencing import Fencing
 from dejima.protocol.liveness import FailureDetector
@@ -155,7 +154,7 @@ class Consensus:
             request = Accept(coordinator, number, instance.ballot, record)
         else:
             request = Promise(coordinator, number, instance.ballot)
-        for witness in instance.witnesses[:2] if K.THRIFTY and self._context.tick == instance.start_tick else instance.witnesses:
+        for witness in instance.witnesses:
             self._context.send(witness, request)
 
     def _finish(self, instance: _Instance, record: CommitRecord | None) -> None:

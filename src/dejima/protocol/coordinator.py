@@ -4,7 +4,6 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
-from dejima.protocol import knobs as K
 from dejima.protocol.consensus import Consensus
 from dejima.protocol.context import Context, get_size_allowance
 from dejima.protocol.delivery import Delivery
@@ -80,7 +79,6 @@ class Attempt:
     unbalanced_groups: dict[str, None] = field(default_factory=dict)
     """Groups whose members have not all reported the same checksum."""
     floor: int = 0
-    kind: object = 0
     row_count: int = 0
     progress_tick: int = 0
     is_wounded: bool = False
@@ -119,7 +117,6 @@ class Coordinator:
         self._participant = participant
         self._delivery = delivery
         self._groups = GroupsByLabel()
-        self._durations = {}
         self.collecting: dict[int, Attempt] = {}
         """Attempts that this peer may still abort, or promise a floor for."""
         self._proposed: dict[int, Attempt] = {}
@@ -137,13 +134,10 @@ class Coordinator:
         header = Header(
             self._context.name, number, priority, incarnations, hints, batch, self._ledger.create_timestamp()
         )
-        kind = (batch.host if batch else requests[0].get_template() if requests else 0)
-        header.lead = int(1e6 * K.LEAD * (K.HOT if batch and batch.host else 1) * self._durations.get(kind, self._context.typical_seconds / 2))
         participation = self._participant.join_attempt(header, dict(enumerate(requests)))
         for request in requests:
             request.attempt_id = participation.attempt_id
         attempt = self.collecting[number] = Attempt(participation, listener)
-        attempt.kind = kind
         return attempt
 
     def handle_vote(self, sender: str, vote: Vote) -> None:
@@ -331,9 +325,6 @@ class Coordinator:
             failure = None if is_outdated else create_witness_refusal(self._context.name)
             self.abort_attempt(attempt, Abort(failure=failure))
             return
-        seconds = self._context.now - participation.start_time
-        old = self._durations.get(attempt.kind, seconds)
-        self._durations[attempt.kind] = old + (min(seconds, 2 * old + .001) - old) / 8
         self._proposed[header.number] = self.collecting.pop(header.number)
         attempt.floor = max(attempt.floor, *[vote.proposal for vote in votes.values()])
         record = CommitRecord(attempt.floor, {peer: vote.revision for peer, vote in votes.items()})

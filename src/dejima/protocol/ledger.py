@@ -79,7 +79,7 @@ class Ledger:
         record = Prepared(
             attempt_id,
             self._fencing.create_identifier(),
-            self._order.create_proposal(participation.header.timestamp + participation.header.lead),
+            self._order.create_proposal(participation.header.timestamp),
             participation.header.incarnations,
             participation.held_locks,
             commit,

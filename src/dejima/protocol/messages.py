@@ -61,8 +61,6 @@ class Header(_Message):
     batch: Batch | None = None
     timestamp: int = 0
     """When the attempt began."""
-    lead: int = 0
-    """How many microseconds later its coordinator expects to have all votes."""
 
 
 class Delta(_Message, tag=1):

@@ -6,13 +6,12 @@ timestamps predict the order in which decisions arrive, so that few commits wait
 
 import heapq
 import math
-from dejima.protocol import knobs as K
 
 from dejima.protocol.context import Context
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.messages import AttemptId, Floor, FloorRequest
 
-_SLOW_FACTOR = 1.25
+_SLOW_FACTOR = 2.0
 _SLOW_MARGIN_SECONDS = 0.002
 _FLOOR_RETRY_SECONDS = 0.1
 _MAX_FLOOR_LEAD_SECONDS = 0.1
@@ -51,7 +50,7 @@ class TimestampOrder:
 
     def create_proposal(self, start_timestamp: int) -> int:
         """Propose the attempt's start, as its other participants do, unless it has arrived late."""
-        return max(self.clock + 1, start_timestamp, self._read_time(-self._context.typical_seconds * K.LATE))
+        return max(self.clock + 1, start_timestamp, self._read_time(-self._context.typical_seconds / 2))
 
     def _read_time(self, offset_seconds: float) -> int:
         return int((self._context.now + offset_seconds) * 1e6) + self._skew
@@ -101,7 +100,7 @@ class TimestampOrder:
         if not decided:
             return ready
         lowest_bound = min((self.barrier, *self._lower_bounds.values()))
-        while decided and (K.NOORDER or decided[0][0] < lowest_bound):
+        while decided and decided[0][0] < lowest_bound:
             ready.append(heapq.heappop(decided))
         if not decided:
             self.floor_deadline = math.inf
@@ -112,7 +111,7 @@ class TimestampOrder:
     def _request_floors(self, blocked_timestamp: int) -> None:
         """Ask only about slow blockers. The others are decided sooner than a request would be answered."""
         context = self._context
-        now, slow_seconds = context.now, K.SLOW * context.typical_seconds + _SLOW_MARGIN_SECONDS
+        now, slow_seconds = context.now, _SLOW_FACTOR * context.typical_seconds + _SLOW_MARGIN_SECONDS
         self.floor_deadline, self._has_new_blockers = math.inf, False
         for attempt_id, lower_bound in self._lower_bounds.items():
             if lower_bound > blocked_timestamp:
@@ -121,11 +120,11 @@ class TimestampOrder:
             if attempt_id in self._floor_requests:
                 due_time = self._floor_requests[attempt_id][0] + _FLOOR_RETRY_SECONDS + slow_seconds
             else:
-                due_time = now if K.OWN and coordinator == context.name else slow_time
+                due_time = now if coordinator == context.name else slow_time
             if now < due_time:
                 self.floor_deadline = min(self.floor_deadline, due_time)
                 continue
-            lead_seconds = min(now - slow_time - slow_seconds * K.FL, _MAX_FLOOR_LEAD_SECONDS)
+            lead_seconds = min(now - slow_time - slow_seconds / 2, _MAX_FLOOR_LEAD_SECONDS)
             floor = max(blocked_timestamp + 1, self._read_time(lead_seconds))
             self._floor_requests[attempt_id] = now, floor
             context.send(coordinator, FloorRequest(attempt_id[1], floor))
