@@ -11,7 +11,7 @@ import pytest
 import uvloop
 
 from dejima.bench.benchmarks import create_workload
-from dejima.bench.connections import MIN_SPARE_COUNT, ConnectionPool
+from dejima.bench.connections import CONNECT_TIMEOUT_SECONDS, MIN_SPARE_COUNT, ConnectionPool
 from dejima.bench.generator import record_shard
 from dejima.bench.history import read_history
 from dejima.bench.parameters import ChainParameters, GimletParameters, Load
@@ -75,7 +75,8 @@ def test_arrivals_do_not_wait_for_responses(tmp_path):
     assert {sample.status for sample in run_load(tmp_path, create_response)} == {Status.COMMITTED}
 
 
-def test_sequential_requests_open_spare_connections():
+def send_sequential_requests(request_count):
+    """Return the number of connections that the server accepted."""
     writers = []
 
     async def serve_connection(reader, writer):
@@ -88,13 +89,39 @@ def test_sequential_requests_open_spare_connections():
         async with await asyncio.start_server(serve_connection, "127.0.0.1", 0) as server:
             url, responses = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}", asyncio.Queue()
             with closing(ConnectionPool(url, "token", None)) as pool:
-                for _ in range(200):
+                for _ in range(request_count):
                     pool.post_request(b"/", b"", b"", responses.put_nowait)
-                    await responses.get()
+                    await asyncio.wait_for(responses.get(), 20)
 
     uvloop.run(send_requests())
+    return len(writers)
 
-    assert MIN_SPARE_COUNT < len(writers) <= 3 * MIN_SPARE_COUNT
+
+def test_sequential_requests_open_spare_connections():
+    assert MIN_SPARE_COUNT < send_sequential_requests(200) <= 3 * MIN_SPARE_COUNT
+
+
+@pytest.mark.parametrize("pass_count", range(1, 9))
+def test_connect_timeout_in_any_event_loop_pass_loses_no_request(monkeypatch, pass_count):
+    create_timeout = asyncio.timeout
+
+    def expire_timeout(timeout, remaining_pass_count):
+        if remaining_pass_count:
+            asyncio.get_running_loop().call_soon(expire_timeout, timeout, remaining_pass_count - 1)
+        else:
+            with suppress(RuntimeError):  # The connection is already open.
+                timeout.reschedule(0)
+
+    def create_first_timeout(seconds):
+        if seconds != CONNECT_TIMEOUT_SECONDS:
+            return create_timeout(seconds)
+        monkeypatch.undo()
+        expire_timeout(timeout := create_timeout(seconds), pass_count)
+        return timeout
+
+    monkeypatch.setattr(asyncio, "timeout", create_first_timeout)
+
+    assert send_sequential_requests(20) > 0
 
 
 def test_arrivals_without_a_free_vehicle_keep_their_stream_and_their_scheduled_time(tmp_path):

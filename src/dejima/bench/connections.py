@@ -56,6 +56,11 @@ class ConnectionPool:
             )
         if tls and not await asyncio.shield(tls.handshake):
             raise ConnectionError(tls.violation or "closed during the TLS handshake")
+        # Not sooner: after a timeout, uvloop closes the transport without calling `connection_lost`.
+        if connection.transport.is_closing():
+            raise ConnectionError("closed before the first request")
+        self._connections.add(connection)
+        self.release_connection(connection)
 
     def close(self) -> None:
         self._backlog.clear()
@@ -64,10 +69,6 @@ class ConnectionPool:
         for connection in list(self._connections):
             connection.exchange = None
             connection.transport.abort()
-
-    def add_connection(self, connection: "_Connection") -> None:
-        self._connections.add(connection)
-        self.release_connection(connection)
 
     def release_connection(self, connection: "_Connection") -> None:
         if self._backlog:
@@ -130,7 +131,6 @@ class _Connection(asyncio.Protocol):
         tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_SECONDS)
-        self._pool.add_connection(self)
 
     def connection_lost(self, error: Exception | None) -> None:
         self._pool.remove_connection(self)
