@@ -73,6 +73,7 @@ class Machine:
         self.name, self.node = name, None
         self.work = Counter()
         self.busy_seconds = 0.0
+        self.sync_seconds = SYNC_SECONDS
         self._model, self._scheduler = model, model.scheduler
         self._events = []
         self._is_running = self._needs_sync = self._is_syncing = False
@@ -113,7 +114,7 @@ class Machine:
         if self._needs_sync and not self._is_syncing:
             self._needs_sync, self._is_syncing = False, True
             self._scheduler.schedule(
-                SYNC_SECONDS, self.add_event, partial(self._finish_sync, self._record_count)
+                self.sync_seconds, self.add_event, partial(self._finish_sync, self._record_count)
             )
         self._is_running = False
         if self._events or effects.is_partial:
@@ -174,7 +175,7 @@ class Model:
 
 
 def run_load(model, workload, rate, duration):
-    """Return the latencies in milliseconds by class, and those of the tariff changes."""
+    """Return the latencies in milliseconds by class. Writes that reach a slow node are listed separately."""
     scheduler, latencies = model.scheduler, defaultdict(list)
     start_time = scheduler.now + WARMUP_SECONDS
 
@@ -184,7 +185,8 @@ def run_load(model, workload, rate, duration):
         else:
             assert workload.handle_refusal(operation, outcome.error.message, scheduler.now), outcome
         if arrival_time >= start_time:
-            name = "tariff" if operation.kind == "tariff" else operation.latency_class
+            is_slowed = any(model.machines[peer].sync_seconds > SYNC_SECONDS for peer in operation.route)
+            name = f"slowed {operation.latency_class}" if is_slowed else operation.latency_class
             latencies[name].append(1000 * (scheduler.now - arrival_time + CLIENT_SECONDS))
 
     operation_rate = rate * workload.operations_per_shared_write
@@ -206,18 +208,22 @@ def main():
     parser.add_argument("--rate", type=float, default=3000)
     parser.add_argument("--duration", type=float, default=10)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--slow-node", help="a node whose syncs take --slow-sync-ms")
+    parser.add_argument("--slow-sync-ms", type=float, default=30)
     arguments = parser.parse_args()
     parameters = GimletParameters(scale=0.005)
     with TemporaryDirectory() as name:
         generate_directory(parameters, Path(name))
         model = Model(Path(name), arguments.seed)
+    if arguments.slow_node:
+        model.machines[arguments.slow_node].sync_seconds = arguments.slow_sync_ms / 1000
     latencies = run_load(
         model, create_workload(parameters, Shard(0, 1), arguments.seed), arguments.rate, arguments.duration
     )
     for name, values in sorted(latencies.items()):
         percentiles = quantiles(values, n=100, method="inclusive")
         print(
-            f"{name:10}p50 {percentiles[49]:6.1f}  p90 {percentiles[89]:6.1f}  p99 {percentiles[98]:6.1f} ms"
+            f"{name:16}p50 {percentiles[49]:6.1f}  p90 {percentiles[89]:6.1f}  p99 {percentiles[98]:6.1f} ms"
         )
     busiest = sorted(model.machines.values(), key=lambda machine: -machine.busy_seconds)[:4]
     seconds = WARMUP_SECONDS + arguments.duration

@@ -29,3 +29,34 @@ Safety needs only a proposal above every decided timestamp, which is unchanged. 
 The means fell to 20 and 34 ms. That run also had a longer warm-up and a cheaper TLS layer on the client port, and
 identical runs on those machines differ by 20%, so the gain of this change alone is not established. What remains at the
 largest fleet is mostly the length of its event-loop pass.
+
+## How much the order still costs
+
+At 8d73672 the 76 machines gave a p50 of 47 ms and a p99 of 83, and nearly all the latency that load added came after the
+decision. The guess was that better timestamps would lower the p99. Identical runs there differ by more than any expected
+gain, so the variants ran in `python -m benchmarks.latency_model`. It runs the production protocol in virtual time. Its two
+noise constants were fitted to those machines, so its agreement with them proves nothing.
+
+Modelled p50 and p99 in ms. The variants are in commit 4c3d5a6.
+
+| Variant | Standard | Hot | Others, when one app's syncs take 30 ms |
+|---|---|---|---|
+| **Kept:** start times, and floors after 1.25 usual decision times | 47, 81 to 84 | 96, 132 to 140 | 57, 108 |
+| No order at all, which is unsafe (one run) | 39, 81 | 97, 144 | 39, 103 |
+| Floors after 2.5 times (last column: 2) | 47, 82 to 84 | 94, 133 to 144 | 74, 133 |
+| The same, with timestamps that lead by the usual voting time of the statement, and no early floors for own attempts | 45, 80 to 83 | 97, 136 to 150 | 60, 110 |
+| Leading timestamps with the kept floors | | | 51, 109 |
+| Commit records to two of the three witnesses | 49, 81 to 85 | 99, 143 to 145 | |
+
+The first two columns are three seeds, and the last is one. The guess was wrong: the order costs 8 ms of the median and
+nothing measurable of the p99. The tail comes from stalls in the eleven or so passes on a write's own path.
+
+Later floors looked free, and cut the requests from about 8,000 to 1,300 in overloaded runs on 8 cores. They were
+landed (0c37894) and taken back once the slow member was modelled. Two witnesses would save a tenth of the frames, but a
+witness failure would then stall commits until a timeout.
+
+## Timers
+
+A blocked commit used to check for slow blockers every 2 ms, and an idle peer ran all its tick handlers as soon as it got work.
+There were 3.3 timer wake-ups per write. 90c57b7 computes the exact time of the next request, and skips the first ticks of new
+work. Its gain was not measured by itself, and the p99 on 76 machines did not change.

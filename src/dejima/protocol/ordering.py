@@ -11,7 +11,7 @@ from dejima.protocol.context import Context
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.messages import AttemptId, Floor, FloorRequest
 
-_SLOW_FACTOR = 2.0
+_SLOW_FACTOR = 1.25
 _SLOW_MARGIN_SECONDS = 0.002
 _FLOOR_RETRY_SECONDS = 0.1
 _MAX_FLOOR_LEAD_SECONDS = 0.1
