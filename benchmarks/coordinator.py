@@ -18,7 +18,8 @@ LOG_BYTES = 64 * 1024 * 1024
 class DecisionLog:
     """A preallocated log with group commit."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, is_inline: bool) -> None:
+        self._is_inline = is_inline
         path.write_bytes(bytes(LOG_BYTES))
         self._descriptor = os.open(path, os.O_WRONLY | os.O_DSYNC)
         os.fsync(self._descriptor)
@@ -35,7 +36,11 @@ class DecisionLog:
     async def _write_batches(self) -> None:
         while batch := self._waiting:
             self._waiting = {}
-            await asyncio.to_thread(os.write, self._descriptor, b"\n".join(batch) + b"\n")
+            lines = b"\n".join(batch) + b"\n"
+            if self._is_inline:
+                os.write(self._descriptor, lines)
+            else:
+                await asyncio.to_thread(os.write, self._descriptor, lines)
             for future in batch.values():
                 future.set_result(None)
         self._writer = None
@@ -80,9 +85,9 @@ class Session:
 class Coordinator:
     """Serves the load generator's requests in its own process, at most `pool_size` at a time."""
 
-    def __init__(self, urls: list[str], pool_size: int, log_path: Path) -> None:
+    def __init__(self, urls: list[str], pool_size: int, log: DecisionLog) -> None:
         self._idle_sessions = [Session(urls) for _ in range(pool_size)]
-        self._log = DecisionLog(log_path)
+        self._log = log
         self._transaction_ids = (b"%d-%d" % (os.getpid(), number) for number in itertools.count())
         self._key_locks: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._tasks: set[asyncio.Task[None]] = set()

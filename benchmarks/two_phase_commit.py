@@ -24,7 +24,7 @@ import typer
 import uvloop
 from psycopg.conninfo import make_conninfo
 
-from benchmarks.coordinator import Coordinator
+from benchmarks.coordinator import Coordinator, DecisionLog
 from dejima.bench import chain
 from dejima.bench.display import publish_report
 from dejima.bench.generator import record_shard
@@ -65,6 +65,9 @@ def run_baseline(
         int, typer.Option(min=1, max=DATABASE_COUNT, help="Servers for the five databases.")
     ] = 1,
     processes: Annotated[int, typer.Option(min=1, help="Coordinator processes; uniform keys only.")] = 1,
+    inline_log: Annotated[
+        bool, typer.Option(help="Sync decisions without a thread; for few clients.")
+    ] = False,
 ) -> None:
     """Run the chain workload on PostgreSQL with two-phase commit, and verify the result."""
     if processes > 1 and keys is not KeyDistribution.UNIFORM:
@@ -80,7 +83,7 @@ def run_baseline(
         ]
         manager = stack.enter_context(Manager())
         wait_for_start = partial(agree_on_start_time, manager.Barrier(processes), manager.dict())
-        run_shard = partial(run_coordinator, urls, directory, parameters, load, wait_for_start)
+        run_shard = partial(run_coordinator, urls, directory, parameters, load, inline_log, wait_for_start)
         with ProcessPoolExecutor(processes) as executor:
             list(executor.map(run_shard, [Shard(index, processes) for index in range(processes)]))
         history = read_history(directory)
@@ -129,13 +132,15 @@ def run_coordinator(
     directory: Path,
     parameters: ChainParameters,
     load: Load,
+    is_log_inline: bool,
     wait_for_start: Callable[[], float],
     shard: Shard,
 ) -> None:
     async def run_shard() -> None:
         workload = PartitionedWorkload(parameters, shard, load.seed)
         pool_size = len(range(shard.index, load.client_count, shard.count))
-        coordinator = Coordinator(urls, pool_size, directory / f"decisions_{shard.index}")
+        log = DecisionLog(directory / f"decisions_{shard.index}", is_log_inline)
+        coordinator = Coordinator(urls, pool_size, log)
         endpoints = dict.fromkeys(workload.origins, coordinator)
         await record_shard(directory, workload, endpoints, load, shard, wait_for_start())
 
