@@ -92,6 +92,14 @@ The noise is about 2% for the chains and 4% for gimlet.
 | | Apply | 0.82 | 0.93 | 0.99 |
 | The reader of the change feed splits a batch, not its writer | Apply | 0.93 | 0.76 | 0.97 |
 
+Column copies alone in `dejima bench chain --keys KEYS --clients 512 --duration 10 --warmup 3`, on 8 cores with CPython 3.14.
+These are the commits per second of three alternating, verified runs.
+
+| Keys | 48176df | 84f124c |
+|---|---|---|
+| `uniform` | 6,330, 5,711, 6,135 | 6,314, 6,444, 6,932 |
+| `one-row` | 4,034, 4,521, 5,127 | 5,374, 5,388, 6,151 |
+
 Two further changes were timed in a loop, in three alternating runs, in µs:
 
 | Change | Before | After |
