@@ -8,7 +8,11 @@ from pathlib import Path
 
 import pytest
 
+from dejima.bench.parameters import GimletParameters
+from dejima.bench.runs import create_cluster, start_all_nodes
+from dejima.history.faults.diagnosis import diagnose_failure
 from dejima.history.markers import format_marker
+from dejima.history.records import HistoryError
 from dejima.tools.cluster import start_nodes, stop_cluster, wait_until_ready
 from dejima.tools.manifest import read_manifest
 from dejima.tools.ports import allocate_ports
@@ -61,6 +65,46 @@ def test_gimlet_keeps_every_promise_through_random_faults(tmp_path):
     assert sum(report["faults"].values()) == 12
     assert all(report["evidence"].values())
     assert report["evidence"]["members_with_markers"] == 6
+
+
+def test_gimlet_keeps_every_promise_while_http_workers_are_killed(tmp_path):
+    template, directory = tmp_path / "template", tmp_path / "gimlet"
+    run_command(
+        "bench", "gimlet", *SMALL_GIMLET, "--http-workers=1", "--generate-only", "--directory", template
+    )
+    options = [
+        "--faults=6",
+        "--kind=kill-worker",
+        "--rate=20",
+        "--template",
+        template,
+        "--directory",
+        directory,
+    ]
+    report = run_history(tmp_path, "run", *options)
+    assert report["faults"]["kill-worker"] >= 2
+    assert report["evidence"]["committed_writes"] > 0
+    log_files = [Path(peer.log_file) for peer in read_manifest(directory).peers.values()]
+    assert any("http_worker_exited" in file.read_text() for file in log_files)
+
+
+def test_failure_prints_the_state_of_the_cluster(tmp_path, capsys):
+    parameters = GimletParameters(
+        scale=0.0003, app_count=1, dispatcher_count=2, fleet_count=1, http_worker_count=1
+    )
+    with create_cluster(parameters, tmp_path / "gimlet") as cluster:
+        start_all_nodes(cluster)
+        with cluster.kill_worker("app_1"):
+            wait_until_ready(cluster.directory)
+        with (
+            pytest.raises(HistoryError, match="fleet_1 exited"),
+            diagnose_failure(cluster),
+            cluster.stop_nodes(["fleet_1"]),
+        ):
+            cluster.get_pid("fleet_1")
+    output = capsys.readouterr().out
+    assert "diagnosis: fleet_1 gives no status" in output
+    assert "http_worker_exited=1" in output
 
 
 def test_histories_of_several_hosts_merge_and_reveal_tampering(tmp_path, client_directory):

@@ -24,22 +24,26 @@ MANIFEST = Manifest(
 
 def draw_rounds(seed):
     random = Random(seed)
-    return [draw_round(MANIFEST, random) for _ in range(500)]
+    return [draw_round(MANIFEST, random, worker_peers=["app"]) for _ in range(500)]
 
 
 def test_seed_fixes_a_schedule_with_every_kind_and_no_double_loss():
     rounds = draw_rounds(seed=1)
     assert rounds == draw_rounds(seed=1) != draw_rounds(seed=2)
     assert {kind for faults in rounds for kind, _ in faults} == set(FaultKind)
+    assert {node for faults in rounds for kind, node in faults if kind is FaultKind.KILL_WORKER} == {"app"}
     for faults in rounds:
         owners = [node[:3] for kind, node in faults if kind in DATA_LOSS_KINDS]
         assert len(owners) == len(set(owners))
 
 
-def test_one_way_partition_withholds_data_and_disconnection_until_it_ends():
+@pytest.mark.parametrize("links_per_process", [1, 2])
+def test_one_way_partition_withholds_data_and_disconnection_until_it_ends(links_per_process, monkeypatch):
+    monkeypatch.setattr("dejima.history.faults.proxy.LINKS_PER_PROCESS", links_per_process)
+    links = [("fleet", "app"), ("app", "fleet")]
     with (
         socket.create_server(("127.0.0.1", 0)) as listener,
-        closing(Proxy({("app", "fleet"): listener.getsockname()[1]})) as proxy,
+        closing(Proxy(dict.fromkeys(links, listener.getsockname()[1]))) as proxy,
         socket.create_connection(parse_address(proxy.addresses["app", "fleet"])) as app,
         listener.accept()[0] as fleet,
     ):

@@ -16,6 +16,7 @@ from dejima.bench.report import Report, summarize_violations
 from dejima.bench.runs import create_cluster, list_shards, start_all_nodes
 from dejima.bench.workload import SHARED_CLASSES, LatencyClass
 from dejima.history.checks.promises import check_promises, compute_boundary_order, count_evidence
+from dejima.history.faults.diagnosis import diagnose_failure
 from dejima.history.faults.kinds import FaultKind
 from dejima.history.faults.schedule import run_random_rounds
 from dejima.history.files import open_recorder, read_observations
@@ -105,6 +106,7 @@ def run_random_faults(
         with (
             run_shards(cluster.directory, history_directory, load, list_shards(load)) as running_load,
             open_recorder(history_directory) as record,
+            diagnose_failure(cluster),
         ):
             log_step = partial(_log_step, running_load.start_time)
             for faults in run_random_rounds(cluster, load.seed, fault_count, required_kind, record, log_step):

@@ -4,19 +4,24 @@ import os
 import signal
 from collections import Counter
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import permutations
 from pathlib import Path
 
 import msgspec
+import psutil
 
 from dejima.config.launch import Launch
+from dejima.config.peer import load_peer
 from dejima.history.faults.proxy import Link, Proxy
 from dejima.history.records import HistoryError
+from dejima.tools.alliance_cache import load_cached_alliance
 from dejima.tools.cluster import prepare_cluster, start_prepared_nodes, stop_cluster
 from dejima.tools.manifest import RunDirectory, write_generated_file
 from dejima.tools.plan import read_plan
 from dejima.tools.processes import get_running_pid, stop_processes
+
+WORKER_MODULE = "dejima.server.workers"
 
 
 class LocalCluster:
@@ -28,6 +33,20 @@ class LocalCluster:
         """The nodes that a partition can separate."""
         self._proxy: Proxy | None = None
         self._blocked_links: Counter[Link] = Counter()
+
+    def list_worker_peers(self) -> list[str]:
+        """Return the peers that have HTTP workers."""
+        alliance = load_cached_alliance(self.directory)
+        return [
+            name for name in self.manifest.peers if load_peer(self.directory, alliance, name).http_workers
+        ]
+
+    def list_process_names(self) -> dict[int, str]:
+        """Return the name of each running node and proxy process, by pid."""
+        pids = {name: get_running_pid(self.run_directory.get_pid_file(name)) for name in self.manifest.nodes}
+        if self._proxy is not None:
+            pids |= {f"proxy/{process.pid}": process.pid for process in self._proxy.processes}
+        return {pid: name for name, pid in pids.items() if pid is not None}
 
     def insert_proxy(self, nodes: Collection[str]) -> None:
         """Relay every link of `nodes`, so that `block_links` can stop it. No node may be running yet."""
@@ -71,6 +90,19 @@ class LocalCluster:
         stop_processes(map(self.run_directory.get_pid_file, names), signal_number)
         yield
         self.start_nodes(names)
+
+    @contextmanager
+    def kill_worker(self, name: str) -> Iterator[None]:
+        """Kill the oldest HTTP worker of `name`: a peer exits if a worker dies while it starts."""
+        start_times = {}
+        for child in psutil.Process(self.get_pid(name)).children():
+            with suppress(psutil.NoSuchProcess):
+                if WORKER_MODULE in child.cmdline():
+                    start_times[child] = child.create_time()
+        if not start_times:
+            raise HistoryError(f"{name} has no HTTP worker to kill")
+        min(start_times, key=start_times.__getitem__).kill()
+        yield
 
     @contextmanager
     def pause_node(self, name: str) -> Iterator[None]:

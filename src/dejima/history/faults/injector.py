@@ -29,7 +29,7 @@ def list_targets(kind: FaultKind, manifest: Manifest) -> list[str]:
         return [
             name for name, peer in manifest.peers.items() if not peer.database_url.startswith(SQLITE_PREFIX)
         ]
-    if kind in MIRROR_KINDS:
+    if kind in (*MIRROR_KINDS, FaultKind.KILL_WORKER):
         return list(manifest.peers)
     if kind in (*PARTITION_KINDS, *DATA_LOSS_KINDS):
         return [*manifest.witnesses, *manifest.peers]
@@ -60,6 +60,8 @@ class FaultInjector:
                 return cluster.stop_nodes(cluster.manifest.nodes)
             case FaultKind.KILL_DATABASE:
                 return self._crash_database_server(node)
+            case FaultKind.KILL_WORKER:
+                return cluster.kill_worker(node)
             case FaultKind.TERMINATE:
                 return cluster.stop_nodes([node], signal.SIGTERM)
             case _:

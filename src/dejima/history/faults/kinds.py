@@ -11,6 +11,8 @@ class FaultKind(StrEnum):
     KILL_ALL = "kill-all"
     KILL_DATABASE = "kill-database"
     """Crashes the PostgreSQL server of the peer, which all members on this machine share."""
+    KILL_WORKER = "kill-worker"
+    """Kills an HTTP worker, which its peer must replace."""
     PAUSE = "pause"
     PARTITION = "partition"
     PARTITION_INBOUND = "partition-inbound"

@@ -1,10 +1,11 @@
-"""A process that relays the connections between nodes, and can silently stop each direction of each link.
+"""Processes that relay the connections between nodes, and can silently stop each direction of each link.
 
 A blocked direction delivers neither data nor a disconnection. What was sent arrives after the partition ends,
 as it does when TCP retransmits.
 """
 
 import asyncio
+import math
 import multiprocessing
 import resource
 import signal
@@ -13,12 +14,14 @@ from collections.abc import Collection
 from contextlib import closing, suppress
 from functools import partial
 from multiprocessing.connection import Connection
+from multiprocessing.process import BaseProcess
 
 import uvloop
 
 from dejima.tools.ports import LOOPBACK
 
 CHUNK_BYTES = 1 << 16
+LINKS_PER_PROCESS = 1000
 
 Link = tuple[str, str]
 """(sender, receiver)."""
@@ -28,20 +31,30 @@ class Proxy:
     def __init__(self, target_ports: dict[Link, int]) -> None:
         """Relay each link to the loopback port of its receiver."""
         context = multiprocessing.get_context("spawn")
-        self._pipe, child_pipe = context.Pipe()
-        self._process = context.Process(target=_run_process, args=(target_ports, child_pipe), daemon=True)
-        self._process.start()
-        child_pipe.close()
-        self.addresses: dict[Link, str] = self._pipe.recv()
+        entries, process_count = list(target_ports.items()), math.ceil(len(target_ports) / LINKS_PER_PROCESS)
+        self.processes: list[BaseProcess] = []
+        self._pipes: list[Connection] = []
+        for index in range(process_count):
+            pipe, child_pipe = context.Pipe()
+            arguments = (dict(entries[index::process_count]), child_pipe)
+            process = context.Process(target=_run_process, args=arguments, daemon=True)
+            process.start()
+            child_pipe.close()
+            self.processes.append(process)
+            self._pipes.append(pipe)
+        self.addresses: dict[Link, str] = dict(entry for pipe in self._pipes for entry in pipe.recv().items())
         """What the sender of each link must use as the address of its receiver."""
 
     def set_blocked_links(self, links: Collection[Link]) -> None:
-        self._pipe.send(set(links))
-        self._pipe.recv()
+        for pipe in self._pipes:
+            pipe.send(set(links))
+        for pipe in self._pipes:
+            pipe.recv()
 
     def close(self) -> None:
-        self._process.kill()
-        self._process.join()
+        for process in self.processes:
+            process.kill()
+            process.join()
 
 
 def _run_process(target_ports: dict[Link, int], pipe: Connection) -> None:

@@ -1,7 +1,7 @@
 """Random rounds of overlapping faults, each within what an alliance tolerates without an operator."""
 
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import ExitStack
 from random import Random
 
@@ -29,18 +29,28 @@ ROUNDS_PER_SCAN = 10
 Round = list[tuple[FaultKind, str]]
 
 
-def draw_round(manifest: Manifest, random: Random, required_kind: FaultKind | None = None) -> Round:
+def draw_round(
+    manifest: Manifest,
+    random: Random,
+    required_kind: FaultKind | None = None,
+    worker_peers: Collection[str] = (),
+) -> Round:
+    targets = {kind: list_targets(kind, manifest) for kind in FaultKind}
+    if worker_peers:
+        targets[FaultKind.KILL_WORKER] = list(worker_peers)
+    else:
+        del targets[FaultKind.KILL_WORKER]
     faults: Round = []
     if required_kind is not None:
-        if not (targets := list_targets(required_kind, manifest)):
+        if not targets.get(required_kind):
             raise HistoryError(f"no node of this alliance can have a fault of kind={required_kind}")
-        faults.append((required_kind, random.choice(targets)))
+        faults.append((required_kind, random.choice(targets[required_kind])))
     fault_count = random.randint(1, MAX_OVERLAPPING_FAULT_COUNT)
     roles = [nodes for nodes in (manifest.peers, manifest.peers, manifest.witnesses, manifest.nodes) if nodes]
     while len(faults) < fault_count:
-        fault = random.choice(list(FaultKind)), random.choice(list(random.choice(roles)))
-        if _is_valid_round([*faults, fault], manifest):
-            faults.append(fault)
+        kind, node = random.choice(list(targets)), random.choice(list(random.choice(roles)))
+        if node in targets[kind] and _is_valid_round([*faults, (kind, node)], manifest):
+            faults.append((kind, node))
     return faults
 
 
@@ -48,8 +58,7 @@ def _is_valid_round(faults: Round, manifest: Manifest) -> bool:
     """A member or a witness has one fault besides partitions, and at most one witness loses its disk."""
     owners = [node.removesuffix(MIRROR_SUFFIX) for kind, node in faults if kind not in PARTITION_KINDS]
     return (
-        all(node in list_targets(kind, manifest) for kind, node in faults)
-        and len(owners) == len(set(owners))
+        len(owners) == len(set(owners))
         and (len(owners) == 1 or all(kind not in MULTI_NODE_KINDS for kind, _ in faults))
         and sum(kind in DATA_LOSS_KINDS and node in manifest.witnesses for kind, node in faults) <= 1
     )
@@ -71,8 +80,8 @@ def run_random_rounds(
     injector = FaultInjector(cluster, random)
     for node in cluster.linked_nodes:
         injector.save_disks(node)
-    round_count = 0
-    while faults := draw_round(cluster.manifest, random, required_kind)[:fault_count]:
+    round_count, worker_peers = 0, cluster.list_worker_peers()
+    while faults := draw_round(cluster.manifest, random, required_kind, worker_peers)[:fault_count]:
         injector.save_disks(random.choice(cluster.linked_nodes))
         _run_round(injector, faults, random, log_step)
         wait_until_ready(cluster.directory, timeout_seconds=RECOVERY_TIMEOUT_SECONDS)
