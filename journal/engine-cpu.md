@@ -90,7 +90,6 @@ The noise is about 2% for the chains and 4% for gimlet.
 |---|---|---:|---:|---:|
 | Column copies (84f124c) | Trial | 0.66 | 0.46 | 0.93 |
 | | Apply | 0.82 | 0.93 | 0.99 |
-| The reader of the change feed splits a batch, not its writer | Apply | 0.93 | 0.76 | 0.97 |
 
 Column copies alone in `dejima bench chain --keys KEYS --clients 512 --duration 10 --warmup 3`, on 8 cores with CPython 3.14.
 These are the commits per second of three alternating, verified runs.
@@ -112,6 +111,7 @@ Two further changes were timed in a loop, in three alternating runs, in µs:
 | A page cache of 16 MB instead of 2 MB | 10% slower on `chain`. 0.5 MB made no difference. |
 | `temp_store = MEMORY` | `RETURNING` fell from 18 to 2.4 µs in a bare loop, but did not change in the engine. |
 | A shortcut for equal views in the general delta code | No measurable gain |
+| The reader of the change feed splits a batch, not its writer (fc7d52d) | 1 µs per write and peer: 7% of an apply on `chain`, 24% on one row. Reverted, because an earlier release with the same format version could not read the feed. |
 | No expiry of idempotency results, as an upper bound for a cheaper one | At most 2% of the engine's time |
 | No `BEGIN IMMEDIATE` for a trial of column copies | Not built. While another connection holds the write lock, the peer would block in the apply instead of refusing. |
 | A Bloom filter of idempotency keys | Not built. A lookup is 1.5 to 3% of an origin's CPU time, and a day of keys would saturate a small filter. |

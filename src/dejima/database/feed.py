@@ -17,21 +17,15 @@ MAX_FEED_ROW_COUNT = 100_000
 """A reader expands a whole commit in memory, so the feed does not retain a larger one."""
 _ROW_OVERHEAD_BYTES = 32
 
-_Entry = dict[str, Operations] | tuple[str, Operations, dict[int, int]]
-"""One commit: its operations by transaction id, or the id, operations and step sizes of a batch."""
-
 
 def encode_batch(commits: Sequence[Commit]) -> tuple[bytes, int]:
     """Return the feed entry of `commits`, and the number of bytes that it counts toward retention."""
-    entries: list[_Entry] = []
+    entries = []
     for commit in commits:
         operations = commit.operations
         if commit.chunks:
             operations = list(islice(chain.from_iterable(iterate_operations(commit)), MAX_FEED_ROW_COUNT + 1))
-        if commit.step_sizes is None:
-            entries.append({commit.transaction_id: operations})
-        else:
-            entries.append((commit.transaction_id, operations, commit.step_sizes))
+        entries.append(_split_operations(commit, operations))
         if len(operations) > MAX_FEED_ROW_COUNT:
             entries.clear()
     feed = msgpack.encode(entries)
@@ -48,9 +42,8 @@ def decode_batches(batches: Iterable[Any], position: int, catalog: Catalog) -> I
         if skipped_count < 0:
             message = f"the changes after position={position} are no longer retained"
             raise StepError("cursor_expired", message, status=Status.INVALID)
-        for entry in commits[skipped_count:]:
+        for transactions in commits[skipped_count:]:
             position += 1
-            transactions = entry if isinstance(entry, dict) else _split_operations(*entry)
             for transaction_id, operations in transactions.items():
                 transactions[transaction_id] = [
                     (name, _name_values(tables[name], old), _name_values(tables[name], new))
@@ -60,12 +53,15 @@ def decode_batches(batches: Iterable[Any], position: int, catalog: Catalog) -> I
             yield CommittedChanges(position, transactions)
 
 
-def _split_operations(
-    batch_id: str, operations: Operations, step_sizes: dict[int, int]
-) -> dict[str, Operations]:
-    """Return the `operations` of a batch by transaction id."""
-    commit, remaining = Commit(batch_id, operations, [], step_sizes=step_sizes), iter(operations)
-    return {commit.format_step_id(index): list(islice(remaining, size)) for index, size in step_sizes.items()}
+def _split_operations(commit: Commit, operations: Operations) -> dict[str, Operations]:
+    """Return the `operations` of `commit` by transaction id."""
+    if commit.step_sizes is None:
+        return {commit.transaction_id: operations}
+    remaining = iter(operations)
+    return {
+        commit.format_step_id(index): list(islice(remaining, size))
+        for index, size in commit.step_sizes.items()
+    }
 
 
 def _name_values(table: Table, image: list[Any] | None) -> dict[str, Any] | None:
