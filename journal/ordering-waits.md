@@ -17,7 +17,7 @@ its *first*. So each commit also waited for attempts that began up to two hops a
 | Propose a learned lead into the future | On paper: the maximum of noisy estimates feeds back and grows. |
 | **Chosen:** every participant proposes the attempt's start time | The bound equals the final timestamp, so a commit waits only for attempts that began before it. |
 
-Safety needs only a proposal above every decided timestamp, which is unchanged. Three details matter for speed:
+Safety seemed to need only a proposal above every decided timestamp; see "A violation" below. Three details matter for speed:
 
 - An attempt that arrives late, such as a pipelined batch, proposes the present minus half the usual decision time.
   Its start time would block everything behind it.
@@ -60,3 +60,13 @@ witness failure would then stall commits until a timeout.
 A blocked commit used to check for slow blockers every 2 ms, and an idle peer ran all its tick handlers as soon as it got work.
 There were 3.3 timer wake-ups per write. 90c57b7 computes the exact time of the next request, and skips the first ticks of new
 work. Its gain was not measured by itself, and the p99 on 76 machines did not change.
+
+## A violation
+
+At e16ed92 the history checker found two peers that applied two commits in opposite orders. It needed no fault, and
+d01b78e has the same bug. A late attempt proposes the present minus half the usual decision time. A burst of slow decisions
+raised that estimate between two revisions, so the second proposed 214 us less than the first, and committed there. The peer
+still took the first proposal as the lower bound, and had released another commit below it. Two of 107,346 prepare records had such a proposal.
+
+A revision now proposes at least what the earlier ones did. The Spin model has no such estimate, so its proposals never
+decrease. 100,000 simulator seeds missed it, because the simulator looked only for the inversion itself. It now checks every vote.

@@ -80,3 +80,19 @@ def test_writes_that_read_each_others_rows_are_serializable():
 
     scenario.heal_and_check()
     assert sorted(scenario.get_values("a") + scenario.get_values("a", item_id=10)) == [2, 4]
+
+
+def test_later_revision_does_not_commit_below_the_first_proposal_after_slow_decisions():
+    scenario = LayoutScenario("ab:0 bc:0 ac:1")
+    short_path, long_path = (scenario.hold_messages(Delta, sender=name, receiver="c") for name in "ab")
+    scenario.submit_transaction("a", UpdateItem(0), UpdateItem(10))
+    scenario.run_for(0.03)
+    scenario.release_messages(short_path)
+    scenario.wait_for_message(Vote, sender="c", verdict=Verdict.YES)
+    scenario.nodes["c"].node._context.typical_seconds = 0.05
+    scenario.release_messages(long_path)
+    scenario.wait_for_message(Decision, receiver="c")
+
+    first_vote = scenario.list_messages(Vote, sender="c")[0]
+    assert scenario.list_messages(Decision)[0].timestamp >= first_vote.proposal
+    scenario.heal_and_check()

@@ -76,10 +76,13 @@ class Ledger:
         attempt_id = participation.attempt_id
         self._order.observe_timestamp(participation.header.timestamp)
         commit, outcomes = self._build_commit(participation, attempt_id)
+        proposal = self._order.create_proposal(participation.header.timestamp)
+        for earlier in participation.revisions.values():
+            proposal = max(proposal, earlier.record.proposal)  # Commits below it may have been released.
         record = Prepared(
             attempt_id,
             self._fencing.create_identifier(),
-            self._order.create_proposal(participation.header.timestamp),
+            proposal,
             participation.header.incarnations,
             participation.held_locks,
             commit,

@@ -1,7 +1,8 @@
 """The global commit order: Skeen's timestamp agreement, with floors.
 
-Safety needs only that a proposal exceeds every decided timestamp that its peer has seen. The rest makes
-timestamps predict the order in which decisions arrive, so that few commits wait (journal/ordering-waits.md).
+Safety needs that a proposal exceeds every decided timestamp that its peer has seen, and is not below that of
+an earlier revision. The rest makes timestamps predict the order in which decisions arrive, so that few
+commits wait (journal/ordering-waits.md).
 """
 
 import heapq

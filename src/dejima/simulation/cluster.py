@@ -7,6 +7,7 @@ from typing import Any
 from dejima.config.model import Alliance
 from dejima.simulation.database import ReusableDatabase
 from dejima.simulation.network import Network, Packet
+from dejima.simulation.orders import ProposalChecker
 from dejima.simulation.process import Environment, NodeProcess, PeerProcess, WitnessProcess
 from dejima.simulation.scheduler import Scheduler, TraceWriter
 
@@ -25,6 +26,7 @@ class Cluster:
         self.random = Random(seed)
         self.scheduler = Scheduler(write_trace)
         self.network = Network(self.scheduler, self.random, self._deliver_packet)
+        self.network.observers.append(ProposalChecker().check_packet)
         self.refuses_connections = False
         """Whether a sender learns that the receiver is down (a killed process) or not (a power loss)."""
         environment = Environment(alliance, self.scheduler, self.network, self.random)

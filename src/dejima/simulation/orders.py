@@ -1,13 +1,30 @@
-"""Merges the orders that the peers observed into one serial order."""
+"""Checks that the orders that the peers observe fit one serial order."""
 
 from collections import defaultdict
 from collections.abc import Hashable, Iterable, Sequence
 from graphlib import CycleError, TopologicalSorter
 from typing import TypeVar
 
+from dejima.protocol.messages import BOOT_SHIFT, Verdict, Vote
+from dejima.simulation.network import Packet
 from dejima.simulation.scheduler import ViolationError
 
 Element = TypeVar("Element", bound=Hashable)
+
+
+class ProposalChecker:
+    """A proposal that decreases inverts two commits only if another timestamp falls into the gap."""
+
+    def __init__(self) -> None:
+        self._proposals: dict[tuple[str, int, str, int], int] = {}
+
+    def check_packet(self, packet: Packet) -> None:
+        vote = packet.message
+        if isinstance(vote, Vote) and vote.verdict is Verdict.YES:
+            key = (packet.sender, vote.revision >> BOOT_SHIFT, packet.receiver, vote.number)
+            if vote.proposal < self._proposals.get(key, 0):
+                raise ViolationError(f"P3: {packet.sender} lowers its proposal in {vote}")
+            self._proposals[key] = vote.proposal
 
 
 def merge_orders(sequences: Iterable[Sequence[Element]], gap: Element | None = None) -> list[Element]:
