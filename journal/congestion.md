@@ -30,3 +30,10 @@ late. The mean would not do: a dead participant makes some writes very slow with
 The same runs reported vehicles assigned twice. The workload let a driver go off duty while already off duty, and two
 breaks of one vehicle overlapped only once the generator had run out of free vehicles. The statement now requires the free
 state.
+
+## A backlog of revoked writes
+
+After a pause of the queue host, the history checker saw no commit for 60 s. The host held 2,000 delegated writes whose origins had
+taken them back. Each turn should have discarded 255 as probes. But it filled its last slot with another revoked write, ran that
+first as a real step, and its refusal voided the probes. New writes now join as probes while others wait as probes. An earlier
+run that failed with the same symptom left no data, so this is only its likely cause.

@@ -51,3 +51,18 @@ def test_silent_coordinator_stalls_unrelated_commits_for_under_150_ms():
     assert scenario.wait_for_status(scenario.submit_transaction("b", UpdateItem(10))) is Status.COMMITTED
     assert scenario.cluster.scheduler.now - start_time < 0.15
     scenario.heal_and_check()
+
+
+def test_queue_discards_a_backlog_of_revoked_writes_in_a_few_turns():
+    scenario = LayoutScenario("ab bc cd de", PeerLayout(delegates=True))
+    scenario.create_contention("bd")
+    scenario.cluster.network.conditions = Conditions(0.0025, 0.003, is_ordered=True)
+    scenario.nodes["c"].pause()
+    revoked = [scenario.submit_transaction(origin, UpdateItem(0)) for origin in "bd" * 200]
+    assert {scenario.wait_for_status(transaction) for transaction in revoked} == {Status.UNAVAILABLE}
+    scenario.nodes["c"].resume()
+    scenario.run_for(0.1)
+
+    assert scenario.wait_for_status(scenario.submit_transaction("b", UpdateItem(0))) is Status.COMMITTED
+    assert scenario.nodes["c"].get_status().counters["turns"] < 20
+    scenario.heal_and_check()

@@ -76,10 +76,12 @@ class BatchQueue:
                 return
         self._grant = None
         requests: list[Request] = []
+        # A new write that ran before the probes could void their results again, in every turn.
+        has_probes = any(request.is_probe for request in self._waiting)
         while self._waiting and len(requests) < MAX_BATCH_SIZE:
             request = self._waiting.popleft()
             if request.outcome is None and request.is_probe is None:
-                request.is_probe = self._refusal_ratio > _PROBE_FIRST_RATIO
+                request.is_probe = has_probes or self._refusal_ratio > _PROBE_FIRST_RATIO
                 if len(self._waiting) > MAX_BATCH_SIZE and not self._is_failing:
                     self._requests.refuse_if_late(request)
             if request.outcome is None:
