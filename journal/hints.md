@@ -25,7 +25,7 @@ Counts of deltas depend on the schedule.
 - The peer withholds only changes of that shape. Everything else flows, so two waiting peers rarely wait for each other.
 - A partial sum has the shape of the complete one. Its hint also holds the number of cells that the complete result changes.
   If that proves insufficient, the peer waits until the coordinator releases it.
-- Other peers see a digest under a key of the peer's boot. The earlier hints showed group names to every participant.
+- Other peers see digests of the shape and the number, under a key of the peer's boot. The earlier hints showed group names to every participant.
 - A peer with contradicting deltas forwards each maximal accepted subset, so that the culprit learns of its error. Two gaps
   are closed. Subsets now grow from every pair of deltas: growing from one could add a wrong wide delta before the second narrow one. And the peer's own
   outputs count as candidates, because a neighbour does not repeat them (seed 15369).

@@ -1,7 +1,7 @@
 """Hints: how a peer that sent a change too early avoids that in the next attempt.
 
 A hint names a *shape*: the group, the table and the changed columns. Unlike values and the order of deltas,
-shapes are equal in every attempt. Other peers see only a keyed digest of one (journal/hints.md).
+shapes are equal in every attempt. Other peers see only keyed digests (journal/hints.md).
 """
 
 from collections.abc import Iterable, Iterator
@@ -13,8 +13,9 @@ from dejima.changes import RowChange
 from dejima.protocol.cascade import Results
 from dejima.protocol.context import Context
 from dejima.protocol.messages import Hint
+from dejima.protocol.recent import RecentMap
 
-UNTIL_RELEASED = 2**62
+_UNTIL_RELEASED = 2**62
 """A cell count that no result reaches, so that only the coordinator ends the wait."""
 
 
@@ -40,6 +41,8 @@ class HintCodec:
     def __init__(self, context: Context) -> None:
         self._name = context.name
         self._key = context.random.randbytes(16)
+        self._cell_counts: RecentMap[int, int] = RecentMap(4096)
+        """By the digest that stands for each in a hint."""
 
     def create_hints(
         self, withdrawn: Iterable[tuple[str, RowChange]], results: Results, earlier_hints: Iterable[Hint]
@@ -47,15 +50,17 @@ class HintCodec:
         """Yield the hints that withhold the `withdrawn` changes, but none of the changes of `results`."""
         final_shapes = {self._compute_shape(*entry) for entry in _iterate_changes(results)}
         cell_count = _count_cells(results)
-        ineffective_shapes = {shape for _, shape, count in earlier_hints if count >= cell_count}
+        ineffective_shapes = self._select_shapes(earlier_hints, cell_count)
         for shape in dict.fromkeys(self._compute_shape(*entry) for entry in withdrawn):
             needs_count = shape in final_shapes and shape not in ineffective_shapes
-            yield self._name, shape, cell_count if needs_count else UNTIL_RELEASED
+            threshold = cell_count if needs_count else _UNTIL_RELEASED
+            digest = self._compute_digest((shape, threshold))
+            self._cell_counts.put(digest, threshold)
+            yield self._name, shape, digest
 
     def remove_withheld(self, results: Results, hints: Iterable[Hint]) -> Results:
         """Return `results` without the changes that `hints` mark as premature."""
-        cell_count = _count_cells(results)
-        shapes = {shape for _, shape, count in hints if cell_count < count}
+        shapes = self._select_shapes(hints, _count_cells(results) + 1)
         return {
             index: structs.replace(
                 result,
@@ -67,7 +72,13 @@ class HintCodec:
             for index, result in results.items()
         }
 
+    def _select_shapes(self, hints: Iterable[Hint], min_cell_count: int) -> set[str]:
+        return {shape for _, shape, digest in hints if (self._cell_counts.get(digest) or 0) >= min_cell_count}
+
     def _compute_shape(self, group: str, change: RowChange) -> str:
         table, _, before, after = change
         shape = (group, table, before is None, after is None, _list_changed_columns(change))
-        return blake2b(repr(shape).encode(), digest_size=8, key=self._key).hexdigest()
+        return f"{self._compute_digest(shape):x}"
+
+    def _compute_digest(self, value: object) -> int:
+        return int.from_bytes(blake2b(repr(value).encode(), digest_size=7, key=self._key).digest())

@@ -17,7 +17,7 @@ AttemptId = tuple[str, int]
 """(coordinator, number)."""
 
 Hint = tuple[str, str, int]
-"""(peer, shape, cell_count): the peer withholds changes of that shape until it changes that many cells."""
+"""A peer, and its digests of a shape to withhold and of the count of changed cells that ends the wait."""
 
 BOOT_SHIFT = 40
 """Attempt numbers and vote identifiers are `boot << BOOT_SHIFT | counter`, so they never decrease."""
