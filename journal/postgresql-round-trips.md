@@ -50,7 +50,9 @@ kept. The row-count check costs 31 us and stays: without it a missing row would 
 | 1 to 3, `--batch-size 16` | 5.00 | 443 + 481 us | 1.31 |
 | With 4 (trials) and 5 (other), `--batch-size 16` | 0.31 | 260 + 247 us | 0.31 |
 
-## What remains
+## What remained
+
+[postgresql-throughput.md](postgresql-throughput.md) continues from here.
 
 The same command for `gimlet`, with no batching at all, takes 8.45 trial and 6.11 apply round trips per shared write, and
 3.7 ms of client and 6.2 ms of server CPU time. Only the first statement of a step is prefetched, so a putback of two

@@ -21,25 +21,32 @@ from dejima.database.postgresql.errors import ServerError
 from dejima.database.postgresql.lookahead import Lookahead
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.store import PostgresqlStore
-from dejima.database.postgresql.trials import FIRST_LOCK_TIMEOUT_SECONDS
+from dejima.database.postgresql.trials import LOCK_TIMEOUT_SECONDS
 from dejima.errors import ConfigurationError
 from dejima.transactions import Statement
 
-LOCK_TIMEOUT_SECONDS = 0.1
+FIRST_LOCK_TIMEOUT_SECONDS = 0.003
+"""It ends a trial's deadlock with a running apply, which the server would detect only after a second."""
+
 MAX_APPLY_DELAY_SECONDS = 0.25
 """A session that blocks a decided commit for this long is terminated, as on a hot standby."""
 
 LARGE_STATEMENT_TIMEOUT_SECONDS = 120.0
 """The time of a statement includes that of its capture trigger for each row."""
 
-_RETRIED_CODES = ("database_busy", "statement_timeout", "conflict")
-"""What a running apply can cause: a lock timeout, one reported as a cancellation, and a failed replay."""
 _MIN_SERVER_VERSION = 15_00_00
 _TERMINATE_BLOCKERS_SQL = """SELECT pid, pg_terminate_backend(pid) FROM unnest(pg_blocking_pids($1)) AS pid
 WHERE pid <> pg_backend_pid() AND EXISTS (SELECT FROM pg_stat_activity AS writer
     WHERE writer.pid = $1 AND wait_event IN ('relation', 'transactionid', 'tuple'))"""
 
 logger = logging.getLogger(__name__)
+
+
+def _may_be_caused_by_apply(code: str, start_time: float) -> bool:
+    """These are a lock timeout, a failed replay, and a cancellation before the statement timeout is due."""
+    if code == "statement_timeout":
+        return time.monotonic() - start_time < refusals.STATEMENT_TIMEOUT_SECONDS
+    return code in ("database_busy", "conflict")
 
 
 class PostgresqlDatabase(Engine):
@@ -70,6 +77,7 @@ class PostgresqlDatabase(Engine):
         self._next_termination_time = 0.0
         self._running_commits: Sequence[Commit] = ()
         self.apply_connection.on_wait = self._terminate_blockers
+        self.trial_connection.change_settings({"lock_timeout": f"{FIRST_LOCK_TIMEOUT_SECONDS}s"})
 
     def run_trial(self, steps: Sequence[Step], base: Sequence[Any] = ()) -> Trial:
         store, start_time = self._postgresql.store, time.monotonic()
@@ -83,9 +91,8 @@ class PostgresqlDatabase(Engine):
             self.prefetch_trials(())
             base = remainder
         trial = self._run_steps(steps, base)
-        if (
-            any(step.refusal and step.refusal.code in _RETRIED_CODES for step in trial.steps)
-            and time.monotonic() - start_time < refusals.STATEMENT_TIMEOUT_SECONDS
+        if any(
+            step.refusal and _may_be_caused_by_apply(step.refusal.code, start_time) for step in trial.steps
         ):
             store.collect_commits(blocks=True)
             with self._change_timeout("lock_timeout", LOCK_TIMEOUT_SECONDS, FIRST_LOCK_TIMEOUT_SECONDS):

@@ -19,8 +19,7 @@ from dejima.database.postgresql.statements import Query
 from dejima.database.postgresql.transaction import TrialTransaction
 from dejima.database.postgresql.values import encode_parameters
 
-FIRST_LOCK_TIMEOUT_SECONDS = 0.003
-"""It ends a deadlock with a running apply, which the server would detect only after a second."""
+LOCK_TIMEOUT_SECONDS = 0.1
 _MIN_FINAL_COUNT = 3
 """After this many steps in a row with no unplanned statement behind it, a statement is presumed final."""
 _MAX_WINDOW_STEP_COUNT = 256
@@ -39,7 +38,7 @@ class TrialRunner:
                 TRIAL_SETTING: "on",
                 COUNT_SETTING: "0",
                 "enable_seqscan": "off",  # Rolled-back trials fill even a tiny table with dead rows.
-                "lock_timeout": f"{FIRST_LOCK_TIMEOUT_SECONDS}s",
+                "lock_timeout": f"{LOCK_TIMEOUT_SECONDS}s",
                 "session_replication_role": "origin",
                 "statement_timeout": f"{refusals.STATEMENT_TIMEOUT_SECONDS}s",
                 "synchronous_commit": "off",
