@@ -23,6 +23,7 @@ shared memory, which the worker compares before and after each query. On a misma
 - It used `os.memfd_create`, which conda-forge's build lacks, so the peer did not start.
 - `expected_row_count = 2**64` passed validation, failed in the channel's encoder, and stopped the worker with all its connections.
 - While the peer was paused, the requests of disconnected clients accumulated in the worker without a limit.
+- One SIGKILL of a worker during its start stopped the peer.
 - The peer flushed a poll's responses before it revoked its readiness, so a status could show `fenced` just before a last read.
 
 ## What each change gains
@@ -52,7 +53,7 @@ one in seven attempts of 32 steps meets a lock.
 
 - **Tuning the HTTP code.** Parser callbacks, routing and JSON are about 6% of a `gimlet` app's CPU time, and the generator 6% of the whole machine's.
   The largest item in a worker and in the generator is the socket write, at 29% of each. They were left unchanged.
-- **Turns of 512 writes.** 7,917 against 7,851/s with 16 origins, and 12,365/s with 2,048 clients against 13,891/s with two.
+- **Turns of 512 writes.** With 16 origins, 7,917 against 7,851/s. With two origins and twice the clients, 12,365 against 13,891/s.
 - **Delegation with two origins.** 8,067/s: the host's turns do not overlap each other.
 
 ## The load generator

@@ -199,6 +199,17 @@ def test_killed_peer_ends_even_a_paused_worker_and_refuses_nothing(cluster):
     assert cluster.query_rows("a", SELECT_VALUE) == [(1,)]
 
 
+def test_worker_that_is_killed_during_its_start_is_replaced(cluster):
+    peer, worker = psutil.Process(cluster.manifest.peers["a"].pid), get_worker(cluster)
+    worker.kill()
+    wait_until(lambda: peer.children() not in ([], [worker]))
+
+    get_worker(cluster).kill()
+
+    cluster.commit_transaction("a", INCREMENT)
+    assert cluster.query_rows("a", SELECT_VALUE) == [(1,)]
+
+
 def test_worker_that_cannot_start_stops_the_peer(start_alliance):
     cluster = start_alliance(
         create_note_alliance("ab", http_workers=1, client_certificate_file="node.pem"), deployed=True

@@ -18,6 +18,8 @@ from dejima.server.workers.channel import create_shared_version, map_shared_vers
 from dejima.server.workers.messages import Credentials, Drain, MessageToWorker, PeerReady
 from dejima.server.workers.peer_side import ChannelToWorker
 
+MAX_FAILED_START_COUNT = 3
+
 logger = logging.getLogger(__name__)
 
 
@@ -87,13 +89,18 @@ class WorkerPool:
             channel.flush_messages()
 
     async def _supervise_worker(self) -> None:
+        failed_start_count = 0
         try:
             while not self._is_draining:
-                await self._run_worker()
+                if failed_start_count == MAX_FAILED_START_COUNT:
+                    name = self._launch.name
+                    raise DejimaError(f"an HTTP worker of {name} failed to start {failed_start_count} times")
+                failed_start_count = 0 if await self._run_worker() else failed_start_count + 1
         except Exception as error:
             self._driver.report_failure(error)
 
-    async def _run_worker(self) -> None:
+    async def _run_worker(self) -> bool:
+        """Wait for the exit of a new worker, and return whether it had started to serve."""
         peer_socket, worker_socket = socket.socketpair()
         channel = ChannelToWorker(self._apis, peer_socket)
         with worker_socket:
@@ -110,11 +117,9 @@ class WorkerPool:
             self._channels.discard(channel)
             process.kill()
             exit_code = process.wait()
-        if self._is_draining:
-            return
-        if not channel.has_started:
-            raise DejimaError(f"an HTTP worker of {self._launch.name} failed to start: {exit_code=}")
-        logger.error("http_worker_exited", extra={"pid": process.pid, "exit_code": exit_code})
+        if not self._is_draining:
+            logger.error("http_worker_exited", extra={"pid": process.pid, "exit_code": exit_code})
+        return channel.has_started
 
     def _start_process(self, worker_socket: socket.socket) -> subprocess.Popen[bytes]:
         sockets = [worker_socket, *self._apis.http_sockets]
