@@ -74,3 +74,84 @@ Shares of the main thread's samples in `py-spy record --nonblocking`, during a s
 **One slow member of the hot rows' groups delays the whole alliance.** For several minutes the machine of `app_5` had 155 to 193% of a
 core of steal time. The cluster of the third row above then took 61/135, 59/145 and 55/116, and hot writes 125/246, 114/278 and 104/198.
 That machine was replaced before the runs of 3aee05b.
+
+## Later commits at `--scale 0.01`
+
+Each pair of rows alternated, and every load was verified. The load at 200/s is a single run.
+
+| Commit | Standard | Hot | At 200/s: standard, hot |
+|---|---|---|---|
+| f0af298 | 45/78, 46/86, 53/104 | 83/127, 83/125, 98/157 | |
+| 3aee05b | 54/100, 48/84, 47/82 | 100/152, 83/130, 82/122 | |
+| f0af298 | 52/101, 45/84, 46/82 | 94/148, 79/126, 80/133 | 32/46, 54/87 |
+| 0405c89 | 49/86, 45/85, 46/82 | 82/125, 80/126, 77/127 | 33/48, 49/82 |
+
+These commits reduce the engine's CPU time, and 0405c89 no longer blocks the event loop for a sync. No difference at 3,000/s exceeds the
+range of the runs. In each load with a standard p99 near 100, `dispatcher_1` or `dispatcher_2` had about 55% of a core of steal time.
+The main thread of `fleet_1` used 69 to 76% of a core in all twelve loads.
+
+## Full size
+
+`--scale 1` has 200,000 vehicles and 40 million rides. At a73fa41 its first start timed out, and its report had not finished after
+six minutes (`measurements.md`).
+
+| Problem | Change | Result at full size |
+|---|---|---|
+| `cluster up` saw only its own host's CPU time, and gave up while other hosts loaded. | d79ce7c waits for neighbours that report no status yet. | Both starts succeeded. `dispatcher_2` was ready after 170 and 151 s. |
+| A member served one verification at a time, so only two scanners ran in the alliance. | 81c6f84 runs four per member. | The report of a 20 s load, with all 215 groups, took 48 s. |
+| The history was uncompressed, and the report's steps ran in sequence. | d306151 compresses it and runs them concurrently. | 30 minutes take 605 MiB. The report of 13.6 million operations took 180 s, and its machine used at most 5.9 GB. |
+
+Of the 151 s, loading the rows and the mirror's snapshot took about 22. The rest is the first digest of each shared table, which the
+dispatcher computes on its main thread, where it cannot answer a status request. Scanner processes would shorten that. It happens
+once per alliance, and was left as it is.
+
+### Against 1% of the size
+
+One report verified all loads of a full-size cluster together.
+
+| Commit | Scale | Standard | Hot | Ratio of the median p99s |
+|---|---|---|---|---|
+| 3aee05b | 1 | 54/102, 47/84, 46/83 | 100/150, 88/133, 82/121 | **1.01 and 1.03** |
+| 3aee05b | 0.01 | 54/100, 48/84, 47/82 | 100/152, 83/130, 82/122 | |
+| f0af298, with the slow `app_5` | 1 | 65/164, 62/154, 58/156 | 132/381, 127/260, 116/292 | 1.16 and 1.18 |
+| 8d73672, with the slow `app_5` | 0.01 | 61/135, 59/145, 55/116 | 125/246, 114/278, 104/198 | |
+
+Both comparisons meet the target of 1.25. The databases fit in the page cache, so no run measured reads from a cold disk.
+
+### 30 minutes at 3,000/s: 3aee05b
+
+One verified run of 12.6 million operations, with 2,990 commits/s. None timed out or was refused without cause. Steal time was 2.7%.
+
+| Class | p50 | p99 | p99.9 | Maximum | p99 of each tenth |
+|---|---|---|---|---|---|
+| Standard | 46 | 86 | 114 | 1,786 | 98, 88, 84, 85, 83, 82, 85, 80, 82, 87 |
+| Hot | 89 | 154 | 209 | 498 | 173, 152, 161, 166, 134, 150, 168, 123, 131, 130 |
+| Local | 5.9 | 23 | 35 | 138 | 21 to 25 |
+| Read | 3.4 | 11 | 19 | 1,533 | 9 to 14 |
+
+The two maxima above 1 s fell in the same second, and the write came from `fleet_4`. Under 1% of that second's standard writes were
+affected, and the cause is unknown. No other second had a standard write above 347 ms.
+
+| Resident MB | Idle, before the first load | Median of the last tenth | Peak | Target |
+|---|---|---|---|---|
+| Peer without workers | 71 to 85 | 76 to 89 | 176 at a dispatcher | 60 idle, 256 at peak |
+| Peer with 2 workers | 69 to 75, without them | 162 to 169 | 247 | The same |
+| Witness | 43 | 51 at `witness_1` | 52 | |
+
+The last two measured columns include child processes, count shared pages once for each, and come from one sample per second.
+
+- **The idle target is missed.** On this Python, importing a peer's modules alone takes 57 MB, of which sqlglot has 13.
+- Memory is flat. `fleet_1` went from 167.7 to 168.3 MB, and `dispatcher_2` stayed at 87.3. The largest growth between the
+  two halves was 3.2 MB, at `fleet_39`.
+- No log exceeded 33.6 MB, mirror included. The busy peers had that size throughout, and small fleets grew up to it.
+- The largest SQLite write-ahead log went from 8.9 to 10.3 MB, and stayed there in the second half.
+
+### Restart: 3aee05b
+
+After the 30 minutes, the two peers below got SIGKILL under a load of 3,000/s, and were started 1 s later with a warm page cache.
+The report above verified this load too. The target is 5 s.
+
+| Peer | Database, MiB | Seconds from the start to the first read | Until all its groups take writes |
+|---|---|---|---|
+| `dispatcher_2` | 572 | 1.75, 1.86, 1.86 | 1.77, 1.88, 1.87 |
+| `fleet_1` | 640 | 1.68 | 1.72 |
