@@ -1,14 +1,21 @@
 """Trials, lookups and the change feed while the server applies a commit."""
 
+import asyncio
+import multiprocessing
+import os
 import select
+import socket
 import threading
 from contextlib import closing
+from types import SimpleNamespace
 
 import psycopg
 import pytest
+import uvloop
 
 from dejima.database.interface import Commit
 from dejima.errors import DatabaseUnavailableError, StorageError
+from dejima.server.apply_watcher import ApplyWatcher
 from tests.database.members import Member, build_step
 
 SCHEMA = """CREATE TABLE cab (id int PRIMARY KEY, fare int);
@@ -101,3 +108,24 @@ def test_failed_apply_is_never_reported_as_applied(member, connection, sql, erro
         wait_for_apply(database)
     with pytest.raises(error_type):
         database.apply_commits(commits, 1, 1000.0)
+
+
+def close_watched_socket():
+    async def run_loop():
+        descriptor = socket.socket().detach()
+        database = SimpleNamespace(get_apply_socket=lambda: descriptor, is_apply_running=lambda: True)
+        is_polled = asyncio.Event()
+        driver = SimpleNamespace(poll_listeners=[], schedule_poll=is_polled.set)
+        with closing(ApplyWatcher(database, driver)):
+            driver.poll_listeners[0]()
+            os.close(descriptor)
+            await asyncio.wait_for(is_polled.wait(), 60)
+
+    uvloop.run(run_loop())
+
+
+def test_event_loop_survives_when_libpq_closes_the_watched_socket():
+    process = multiprocessing.get_context("spawn").Process(target=close_watched_socket)
+    process.start()
+    process.join()
+    assert process.exitcode == 0

@@ -1,6 +1,7 @@
 """Polls a peer when its database server has finished applying commits."""
 
 import asyncio
+import os
 
 from dejima.database.interface import Database
 from dejima.runtime.driver import Driver
@@ -12,6 +13,7 @@ class ApplyWatcher:
         self._driver = driver
         self._loop = asyncio.get_running_loop()
         self._socket: int | None = None
+        self._duplicate = -1
         driver.poll_listeners.append(self._handle_poll)
 
     def _handle_poll(self) -> None:
@@ -25,11 +27,15 @@ class ApplyWatcher:
         self._driver.schedule_poll()
 
     def _watch_socket(self, socket: int | None) -> None:
+        """Watch a duplicate: libpq closes a lost connection, and libuv aborts on a closed descriptor."""
         if socket != self._socket:
             if self._socket is not None:
-                self._loop.remove_reader(self._socket)
+                self._loop.remove_reader(self._duplicate)
+                os.close(self._duplicate)
+                self._socket = None
             if socket is not None:
-                self._loop.add_reader(socket, self._handle_readable)
+                self._duplicate = os.dup(socket)
+                self._loop.add_reader(self._duplicate, self._handle_readable)
             self._socket = socket
 
     def close(self) -> None:
