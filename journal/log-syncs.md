@@ -68,6 +68,7 @@ together. The event loop writes to a mirror process itself. One background threa
 SQLite checkpoints keep their thread too (906d817), because starting one blocked the event loop for up to 6 ms.
 
 At 1,800/s on 8 cores, three alternating runs had a standard p99 of 208, 178 and 139 ms before, and 98, 109 and 76 ms after.
+The load generator was probably not confined to those cores ([process-layout.md](process-layout.md)).
 
 A review found no way to lose an acknowledged record:
 

@@ -22,6 +22,10 @@ Kernel threads, which run the syncs, add 10%. At 600/s (8d73672) a write caused 
 No function is expensive. But a fleet at a low rate needs about ten times as long for a transaction as the engine
 does in a loop. That suggested cold caches, TLBs and branch predictors.
 
+The comparisons on 8 cores in the next two sections pinned the processes after their start. That probably missed the
+load generator in most runs: it used 2.2 s of CPU time at 1,800/s, against 1.4 s under `taskset`. They compare variants,
+but their latencies are too low for 8 cores. The last section has no such error.
+
 ## What helped
 
 A noisy machine hides gains of 10%. The first two changes were therefore applied to the even-numbered nodes of one
@@ -70,3 +74,23 @@ slowest tariff change took 54 to 71 ms with threads or without.
 
 Other suspects were negligible. All 76 nodes together ran two garbage collections in 15 s, of 2 and 5 ms. The first
 use of a statement took at most 11 ms.
+
+## Result
+
+`taskset -c CORES dejima bench gimlet --scale 0.01 --rate RATE --warmup 4 --duration 5`, three alternating verified
+runs, in ms. 7797e5c also includes changes to the protocol, the engine and the load generator.
+
+| Cores | Rate | Commit | Commits/s | Standard p99 | Hot p99 |
+|---|---|---|---|---|---|
+| 8 | 1,800 | 8d73672 | All | 360, 194, 179 | 534, 253, 241 |
+| | | 7797e5c | All | 171, 111, 161 | 228, 192, 218 |
+| 8 | 3,000 | 8d73672 | 1,591, 2,391, 2,311 | Overloaded | Overloaded |
+| | | 7797e5c | 2,425, 2,668, 2,467 | Overloaded | Overloaded |
+| 32 | 3,000 | 8d73672 | All | 52, 41, 46 | 83, 65, 77 |
+| | | 7797e5c | All | 32, 33, 38 | 50, 57, 57 |
+| 32 | 10,000 | 8d73672 | 8,912, 9,627, 10,366 | Infinite, 1,269, 741 | Infinite, 760, 606 |
+| | | 7797e5c | 9,851, 9,983, 9,683 | 316, 265, 812 | 457, 406, 658 |
+
+Both goals are missed. At 3,000/s on 8 cores, the one generator process gets 0.4 cores and falls 0.8 to 1.7 s behind;
+more processes were not tried. At 10,000/s the machine is 82 to 84% busy, and at least 16,000 arrivals per run waited for one
+of the 2,000 vehicles; a larger `--scale` was not tried. The last run there had 9.5% steal time.
