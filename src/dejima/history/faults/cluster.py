@@ -93,15 +93,13 @@ class LocalCluster:
 
     @contextmanager
     def kill_worker(self, name: str) -> Iterator[None]:
-        """Kill the oldest HTTP worker of `name`: a peer exits if a worker dies while it starts."""
-        start_times = {}
         for child in psutil.Process(self.get_pid(name)).children():
             with suppress(psutil.NoSuchProcess):
                 if WORKER_MODULE in child.cmdline():
-                    start_times[child] = child.create_time()
-        if not start_times:
+                    child.kill()
+                    break
+        else:
             raise HistoryError(f"{name} has no HTTP worker to kill")
-        min(start_times, key=start_times.__getitem__).kill()
         yield
 
     @contextmanager
