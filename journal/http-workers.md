@@ -80,3 +80,24 @@ without a thread, the one-row baseline is over a third faster.
 | | 2 clients, `--inline-log`, with steal time | 375 |
 | | 3 clients, five servers | 546 |
 | | 2 clients, five servers, `--inline-log` | 593, 623 |
+
+## Result: 6f6a05a
+
+`C` is `dejima bench chain --warmup 1.5 --duration 5 --processes 1`, and `P` is `python -m benchmarks.two_phase_commit --warmup 1.5 --duration 5`.
+Three alternating runs under `taskset -c 0-7`, all verified and without a refusal. Latencies are the medians of the runs, in ms.
+
+| Command | Commits/s | Median | Against `P` | p50, p99 |
+|---|---|---|---|---|
+| `P --clients 32 --processes 2` | 2,625, 2,519, 2,340 | 2,519 | | 12, 22 |
+| `C --clients 1024 --http-workers 1` | 11,289, 11,362, 10,113 | 11,289 | 4.5x | 88, 146 |
+| `C --clients 1024` | 8,539, 9,570, 8,355 | 8,539 | 3.4x | 119, 190 |
+| `C` (48 clients) | 3,175, 3,511, 3,347 | 3,347 | 1.3x | 14, 23 |
+| `C --keys zipf` | 2,704, 2,863, 2,470 | 2,704 | | 16, 35 |
+| `P --keys one-row --clients 2 --servers 5 --inline-log` | 679, 631, 631 | 631 | | 3, 4 |
+| `C --keys one-row --clients 1024 --http-workers 1` | 14,996, 13,056, 12,654 | 13,056 | 20.7x | 78, 105 |
+| `C --keys one-row --clients 1024` | 13,705, 11,066, 11,806 | 11,806 | 18.7x | 87, 119 |
+| `C --keys one-row` | 3,815, 2,890, 2,909 | 2,909 | 4.6x | 16, 23 |
+| `C --keys one-row --clients 1024 --origins 16 --delegation`, 32 cores | 7,834, 8,343, 8,038 | 8,038 | | 126, 164 |
+
+With 48 clients, one row has 87% of the uniform rate. The commit counts of the 16 origins differ by under 2%. The goals of 4x and 20x need a worker and the
+large batches of 1,024 clients. At the baseline's latency an attempt carries about four writes, and its fixed cost dominates.
