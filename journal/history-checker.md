@@ -62,6 +62,53 @@ then left a slow queue and competed with its batches, which a2075ab ended among 
 The run with seed 5 found a direct read that lacked an acknowledged write after a PostgreSQL crash. The peer applies
 without synchronous commit, so the database shows an older prefix until the peer has replayed its log.
 
+## The changes after d01b78e
+
+These runs had HTTP workers at the busy peers, on 8 shared cores. The `chain` runs had 4 origins and 5% rejected writes.
+
+| Alliance | Seed | Commit | Faults | Commits | Result |
+|---|---|---|---|---|---|
+| Default, mixed, 80/s | 11 | 0c37894 | 80 | 11,922 | No violation |
+| Default, 2 workers, `--kind kill-worker`, 300/s | 12 | e16ed92 | 120 | 53,238 | **P3**, bug 1 |
+| | 12 | 0405c89 | | | **A peer exited**, bug 4 |
+| | 12 | 61f4f2d | 120 | 52,827 | No violation |
+| `chain`, 10 Zipf rows, delegation, PostgreSQL, 150/s | 13 | e16ed92 | 73 | | **No progress**, bug 2 |
+| | 13 | 58cbf11 | 4 | | **No progress**: overload, see below |
+| | 13 | 58cbf11 | 100 | 14,207 | No violation, with no other run beside it |
+| Default, mixed, `--kind kill-database`, 150/s | 14 | e16ed92 | | | **A peer exited**, bug 3, in both of two runs |
+| | 14 | 58cbf11 | 60 | 17,052 | No violation |
+| `chain`, one row, mixed, 100/s | 16 | e16ed92 | | | **Two peers exited**, bug 3 |
+| | 16 | 58cbf11 | 60 | 5,629 | No violation |
+| `chain`, one row, `--kind pause`, 400/s | 17 | 61f4f2d | 120 | 37,896 | No violation |
+
+| Bug | Evidence | Fix |
+|---|---|---|
+| 1. Two peers applied two commits in opposite orders. | The log showed a second revision with a lower proposal than the first. 2 of 107,346 prepare records had one, and 0 of 108,399 after the fix. d01b78e has the same code. | 638d516 |
+| 2. A contention queue stopped committing after its host was paused. | The machine was 23% idle. The host had 2,043 open writes, and each turn of 256 steps discarded one. | 03f8e9e |
+| 3. A peer died without a log entry when its PostgreSQL server crashed. | `PYTHONFAULTHANDLER=1` showed SIGABRT in the event loop. libuv aborts if a watched descriptor is closed. | c9466d1 |
+| 4. A peer exited if its worker was killed while starting. | Two kills, 0.15 s apart | 61f4f2d |
+| 5. d01b78e could not read a newer change feed of the same format version. | The upgrade test below | a02f810 |
+| 6. A hint disclosed a count of changed cells. | Reading the code | 9cf0cc7 |
+
+The second failure of seed 13 had other symptoms than bug 2: no idle CPU time, no mispredictions, and 50 to 100 commits per second
+until the end. One control run on the same commit, begun on an idle machine, passed. So `no progress in 60 s` has had
+two causes, which is why a failed run now prints a diagnosis.
+
+Other checks:
+
+- **Upgrade.** A mixed cluster of d01b78e was killed at 150 writes/s. One SQLite peer then lost its disk, and another was
+  restored from a backup of d01b78e. 0c37894 and 0405c89 opened it with equal copies, complete feeds and the stored
+  idempotency results. The checker reported only the nine commits that the test had made outside the load. A third of the nodes then
+  returned to d01b78e, which showed bug 5. With 0405c89 that mixed cluster passed a second load. Mixed releases were not tested on
+  rules designed to need hints.
+- **Column copies against SQL.** 13 PostgreSQL and 10 SQLite schemas, each with 5 sets of shares and up to 100 random trials, covered
+  triggers, domains, collations, affinities and deferred or exclusion constraints. Results, locks and rows were equal, with one exception. After
+  `ADD COLUMN x REAL DEFAULT 3`, SQLite's preupdate hook reports the old value as 3, and a column copy as 3.0. Four views
+  over that column still had the right changes.
+- **Reference cycles and merged replay.** On 250 random SQLite schemas, no accepted putback left an orphan, and
+  commits applied together gave the same rows as commits applied one by one.
+- **Forked nodes.** SQLite's `random()` differed at all peers. A sampled peer, worker and witness had only their own files open.
+
 ## Wrong guesses
 
 - *Ready means recovered.* The first driver began the next round as soon as every node was ready. A later restart could
