@@ -100,3 +100,13 @@ At a73fa41 only 85865 fails. Three of its four peers share one row through two w
 
 Review and the model found the witness recovery bugs in [model-checking.md](model-checking.md). They were fixed before any
 long sweep, and they need several exactly timed faults, so a passing sweep says little about that part of the protocol.
+
+## The sweep at 557bd9e
+
+One of 100,000 seeds failed, and two of 3,000 with `--reconfigure`. All 6,000 layouts of `tests/protocol/test_hints.py` passed.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 31274 | A witness acknowledged a trim, lost its disk, and copied the aborted records from a witness that had missed the trim. They stayed until the coordinator's next attempt. | A repeated trim goes to all witnesses. |
+| 556 with `--reconfigure` | A peer crashed before its record of a group's first start was durable, and restarted with files that added a member. On that member's offer it took itself for a joiner too, so its view became private, while the third member counted on it. **Its writes made the copies differ.** | It becomes a joiner only on the word of a member, or of all parties. |
+| 2341 with `--reconfigure` | A peer was resynchronizing from a member that was then evicted. It installs no files until the resynchronization ends. | The manual says to restart it, and the simulated operator now does. |

@@ -29,6 +29,7 @@ ONCE_FAILED_SEEDS = [
     56308,
     15369,
     85865,
+    31274,
 ]
 """A change of the protocol changes what a seed does, so each protocol bug also has a scripted test."""
 

@@ -153,6 +153,7 @@ class Delivery:
         retained = frozenset([*undecided, *self.unconfirmed])
         self._watermark = self._fencing.create_identifier()
         trim = Trim(self._watermark, retained, self._positions.copy())
+        # A witness that has trimmed may lose its disk, and copy the records of one that has not.
+        self._untrimmed_witnesses.update(self._view.home_witnesses)
         for witness in self._view.home_witnesses:
-            if witness in self._untrimmed_witnesses:
-                self._context.send(witness, trim)
+            self._context.send(witness, trim)

@@ -130,6 +130,7 @@ class Negotiator:
         """The first member by name compares with all the others, and they with it."""
         assert proposal.copy is not None
         own, hub = proposal.offer, proposal.parties[0]
+        receivers = proposal.parties if hub == proposal.peer else (hub,)
         if own.checksum is None:
             if (checksum := proposal.copy.compute_checksum()) is None:
                 return
@@ -142,11 +143,15 @@ class Negotiator:
             own = replace(own, stage=Stage.STARTED, is_requested=False)
             del self.proposals[name], self._groups.expected[name]
         elif any(offer.stage is not Stage.INITIAL for offer in matching):
-            stage = Stage.SUSPENDED if any(offer.is_receiver_member for offer in matching) else Stage.JOINING
-            self._groups.set_stage(name, stage)
-            own = replace(own, stage=stage, checksum=None)
-            del self._groups.expected[name]
-        self._send_offer(proposal, own, proposal.parties if hub == proposal.peer else (hub,))
+            receivers = proposal.parties
+            # A party that has not answered may have started the group with this peer as a member.
+            if len(matching) == len(offers) or any(offer.stage in MEMBER_STAGES for offer in matching):
+                is_member = any(offer.is_receiver_member for offer in matching)
+                stage = Stage.SUSPENDED if is_member else Stage.JOINING
+                self._groups.set_stage(name, stage)
+                own = replace(own, stage=stage, checksum=None)
+                del self._groups.expected[name]
+        self._send_offer(proposal, own, receivers)
 
     def _advance_change(self, name: str, proposal: Proposal) -> None:
         own, leader = replace(proposal.offer), proposal.find_leader()
