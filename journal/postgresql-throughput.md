@@ -52,3 +52,36 @@ The unchanged apply became 21% cheaper on the server over the same three runs, s
 | Filling a new 16 MB WAL segment stalls all members | With 1 MB segments: 312 and 451 ms. |
 | Capture in the trigger's body, or pass records to the function | 48 and 51 us against 56. The former loses the order of nested writes. Not kept. |
 | Commit asynchronously, and confirm after a separate flush | Not built: a direct reader could see a commit disappear in a server crash. |
+
+## What went wrong
+
+The event loop first watched libpq's own descriptor. libpq closes it when the server crashes, and libuv then aborted the peer
+without a log line. A history run with 40 faults found this; two shorter ones had not. The loop now watches a duplicate (c9466d1).
+
+## Result
+
+CPython 3.14 and PostgreSQL 15, all runs verified. The protocol and the runtime changed over the same commits, so these
+figures do not isolate the adapter, and changes 1 and 2 were not timed apart.
+
+`dejima bench gimlet --database postgresql --duration 10` on 32 cores, one run each:
+
+| Commit | `--scale` | `--rate` | Commits/s | Standard p50, p99 | Hot p50, p99 | Busy |
+|---|---|---|---|---|---|---|
+| 48176df, 8 s, profiled | 0.01 | 2,500 | 2,542 | 88, 335 | 262, 553 | 67% |
+| a02f810 | 0.01 | 3,000 | 3,037 | 71, 304 | 163, 421 | 73% |
+| c9466d1 | 0.1 | 3,000 | 3,001 | 77, 254 | 179, 403 | 71% |
+| c9466d1 | 0.01 | 1,000 | 999 | 18, 35 | 31, 53 | 46% |
+
+`dejima bench chain --database postgresql --clients 1024` alternating with `python -m benchmarks.two_phase_commit`, for 4 s on
+8 cores. The first run is at a02f810, the others at c9466d1.
+
+| Keys | Two-phase commit | dejima | Ratio of medians | p50 of each |
+|---|---|---|---|---|
+| Uniform (baseline: 48 clients, 3 processes) | 2,888, 2,580, 2,686 | 5,710, 5,274, 5,520 | 2.06x | 17, 180 ms |
+| One row (baseline: 2 clients) | 539, 503, 407 | 8,448, 8,625, 7,808 | 16.8x | 4, 118 ms |
+
+## What remains
+
+The p99 at 3,000/s misses 100 ms by 3x to 4x, and its cause is not established. The nodes use 15 cores, and the server about 7
+by subtraction. The largest fleet spends 29% of its time in trials, mostly waiting. Not tried: queries without a thread
+or in the HTTP workers, and cached rows for a batch that also has SQL steps.
