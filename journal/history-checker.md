@@ -109,6 +109,32 @@ Other checks:
   commits applied together gave the same rows as commits applied one by one.
 - **Forked nodes.** SQLite's `random()` differed at all peers. A sampled peer, worker and witness had only their own files open.
 
+## 73 peers at 3,000/s: c142f68
+
+On 32 cores with CPython 3.14 and SQLite. No run was repeated. The fault counts were chosen to fit a total time limit.
+
+```sh
+dejima bench gimlet --scale 0.01 --http-workers 1 --generate-only --directory gimlet
+dejima history run --template gimlet --rate 3000 --faults FAULTS --seed SEED
+```
+
+| Seed | Faults | Committed writes, with local ones | Longest round, s | Steal time, s | Result |
+|---|---|---|---|---|---|
+| 21 | 34 | 285,100 | 12 | 8 | No violation |
+| 22 | 45 | 318,971 | 14 | 28 | No violation |
+| 23 | 45 | 547,015 | 22 | 41 | No violation |
+| 24 | 33 | 443,448 | 27 | 134 | No violation |
+| 25 | 27 | | 54 | 322 | **No verdict.** All rounds recovered, but an outer timeout of 300 s ended the run before its check had finished. |
+| 26 | 6 | 77,431 | 14 | 6 | No violation |
+
+Three rounds of seed 25, with one fault each, took 41, 50 and 54 s, and the limit for progress is 60 s. The longest round grows with steal time,
+which suggests overload. That is unconfirmed, because a round that recovers prints no diagnosis.
+
+No checked run drew `kill-worker`: only 11 of the 73 peers have workers. Peers were killed with their workers.
+
+The six proxy processes used about 1.7 cores together. Earlier runs had one, which may explain why admission control refused
+9 to 14% of their writes. Here it refused at most 0.2% in a checked run.
+
 ## Wrong guesses
 
 - *Ready means recovered.* The first driver began the next round as soon as every node was ready. A later restart could
