@@ -90,6 +90,30 @@ These commits reduce the engine's CPU time, and 0405c89 no longer blocks the eve
 range of the runs. In each load with a standard p99 near 100, `dispatcher_1` or `dispatcher_2` had about 55% of a core of steal time.
 The main thread of `fleet_1` used 69 to 76% of a core in all twelve loads.
 
+## Round trips and delegation: c46e395
+
+These loads ran in the order of the rows, on new machines at `--scale 0.01`. Every load was verified, and none had an infinite latency.
+The load without delegation was the first of its cluster, and had a 15 s warm-up. A floor uses the medians of the five 3-core machines.
+
+| Round trip | Client round trip, sync | Floor | Delegation | Standard | Hot | Read p99 | Generator lag p99 |
+|---|---|---|---|---|---|---|---|
+| 5.3 | 2.3, 0.42 | 22 | On | 50/125, 42/97, 45/138 | 104/228, 83/155, 90/190 | 14, 52, 90 | 2, 11, 29 |
+| 2.3 | 1.9, 0.56 | 11 | On | 41/127, 38/113 | 92/226, 93/190 | 76, 71 | 21, 20 |
+| 20.4 | 1.8, 0.51 | 75 | On | 101/200, 97/190 | 187/277, 178/262 | 87, 81 | 24, 25 |
+| As in the first row | | 22 | Off | 44/144 | 315/1,137 | 98 | 30 |
+
+**Steal time disturbed every load, so these p99s are not comparable with those above, and do not rule out a regression.**
+
+- The machine of `app_3`, a member of the hot rows' groups, had 63 to 148% of a core of steal time. At 2.3 ms the airport's also had 80 to 99%.
+- From the second load on, one of the six load machines had 36 to 50% steal time on its two cores. The read p99 rose with the generator's lag,
+  although a read involves no second peer.
+
+No load ran after the slow machines were excluded. Two differences exceed the range of the runs. The additional 15 ms of round trip add about
+54 ms to the standard p50, against 53 ms to the floor, and about 92 ms to the hot p50. Without delegation, the hot p50 is 3.5 times as high and
+the hot p99 6 times, in a single run.
+
+Five concurrent reports of one cluster exceeded a dispatcher's `max_queued_verification_count` of 8. The four that failed were repeated in sequence.
+
 ## Full size
 
 `--scale 1` has 200,000 vehicles and 40 million rides. At a73fa41 its first start timed out, and its report had not finished after
