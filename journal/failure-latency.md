@@ -30,3 +30,10 @@ Step masks per group in every vote would let the coordinator decide alone, but w
 A participant began to ping a coordinator three ticks after its attempt counted as slow, although its request for a floor
 had gone unanswered long before. The ping now travels with that request. The stall of an unrelated commit fell from 174 to
 134 virtual ms, with the same timeout for the answer.
+
+## On real processes
+
+At c142f68 and 3,000/s the slowest refusal took 770 ms, and the stall behind a silent 68-member coordinator 183 and 206 ms. Single writes that
+avoid the failed node still took 620 to 665 ms in three runs. Isolating an app in the latency model reproduced one such write in three seeds: a booking waited
+for the lock of a tariff change, which needed that app. The real runs were not traced. Aborting a holder as soon as its participant is
+suspected would shorten the wait; it was not built.

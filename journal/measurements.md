@@ -209,3 +209,30 @@ run were not kept. In the passing runs, admission control refused 9 to 14% of th
 The first start failed: most hosts gave up after 120 s while the dispatchers were still loading. A second start with `--no-wait`
 had all groups ready in about a minute. The report of a 20 s load at 3,000/s had not finished after six minutes, so this run has no
 verified figure either.
+
+## Rates and faults: c142f68
+
+CPython 3.14, `--warmup 4 --duration 8`, all verified. docs/performance.md has the p99s and the fault matrix.
+
+| Cores | Rate | Standard p50 | Hot p50 | Busy | Steal |
+|---|---|---|---|---|---|
+| 8 | 800 | 10 | 19 | 78% | 0 |
+| 8 | 1,200 | 24, 25, 15 | 48, 51, 27 | 82 to 89% | 0 |
+| 8 | 3,000 | 103 | 183 | 96% | 0 |
+| 32 | 5,000 | 24 | 41 | 66% | 0.1% |
+| 32 | 6,000 | 33, 88, 27 | 55, 158, 45 | 72 to 75% | 0.3%, 6.7%, 0.1% |
+| 32 | 8,000 | 94, 75 | 167, 139 | 78% | 2.8%, 0.2% |
+
+A slower 8-core machine gave p99s of 117 and 239 ms at 600/s, and was overloaded at 1,500/s. Three clusters at once on
+separate cores of one machine overloaded each other at 2,400/s, so that cannot shorten a comparison.
+
+## 76 machines: 3a922e1 against 0405c89
+
+Three alternating 20 s loads at 3,000/s and a 5 ms round trip, as in full-size.md, with 2% steal time. The floor was 21.5 ms.
+
+| Commit | Standard p50/p99 | Hot p50/p99 |
+|---|---|---|
+| 0405c89 | 38/64, 38/65, 40/67 | 71/104, 70/104, 75/107 |
+| 3a922e1 | 43/82, 39/66, 40/67 | 79/130, 72/103, 73/102 |
+
+The median p99s differ by +3.6% and -0.7%. 0405c89 had 85 ms on the previous set of machines, so the machines matter more than these commits.

@@ -255,7 +255,11 @@ class ReconfigurationRun:
             self._faults.disks.resynchronize_peer(peer)
         elif peer.has_state("ready") and peer.database.storage.files != files:
             peer.install_files(files)
-        elif peer.has_state("resynchronizing") and "peer.toml" in peer.get_status().changes:
+        elif (
+            "c" not in self._edition.peers
+            and peer.has_state("resynchronizing")
+            and "peer.toml" in peer.get_status().changes
+        ):
             peer.crash()
             peer.start()
 
