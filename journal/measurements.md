@@ -8,8 +8,6 @@ mirrors on. Python was 3.11.7 unless stated. Latencies are p50/p99 in millisecon
 
 The runs are short, and the machine shared its host: a p99 varied by more than a factor of two between repeated runs.
 Steal time is the time that its cores waited for the host, summed. Only alternating runs support a close comparison.
-docs/latency.svg shows the 32-core runs of ad32f3f with the default settings.
-
 ## Sending votes before running trials: 4b9681f against 75073e8
 
 Three alternating runs each, all verified. No difference exceeds the range of the runs.
@@ -213,6 +211,7 @@ verified figure either.
 ## Rates and faults: c142f68
 
 CPython 3.14, `--warmup 4 --duration 8`, all verified. docs/performance.md has the p99s and the fault matrix.
+docs/latency.svg shows the 32-core runs up to 10,000/s: the median of three, or the worse of two.
 
 | Cores | Rate | Standard p50 | Hot p50 | Busy | Steal |
 |---|---|---|---|---|---|
