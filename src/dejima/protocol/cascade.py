@@ -77,11 +77,6 @@ class Cascade:
     def list_derived_inputs(self, tag: int) -> list[int]:
         return [index for index, (_, _, tags) in enumerate(self._inputs) if tag in tags]
 
-    def _select_inputs(self, excluded: Container[int]) -> list[_Input]:
-        if not excluded:
-            return self._inputs
-        return [entry for index, entry in enumerate(self._inputs) if index not in excluded]
-
     def add_delta(self, delta: Delta) -> bool:
         """Consume `delta`, or return False for a duplicate. Changes that its group knows are no input."""
         group, told = delta.group, self._told
@@ -112,7 +107,9 @@ class Cascade:
     def build_steps(self, excluded: Container[int] = ()) -> dict[int, Step]:
         """Return a step for each index that has input, leaving out the inputs with `excluded` indexes."""
         steps: dict[int, Step] = {}
-        for group, changes_by_step, _ in self._select_inputs(excluded):
+        for input_index, (group, changes_by_step, _) in enumerate(self._inputs):
+            if input_index in excluded:
+                continue
             for index, changes in changes_by_step.items():
                 if index in steps:
                     steps[index].incoming = [*steps[index].incoming, (group, changes)]

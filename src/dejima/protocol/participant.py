@@ -207,14 +207,17 @@ class Participant:
         if coordinator != self._context.name and self._detector.is_suspected(coordinator, allowance):
             self._seal_attempt(participation)
         elif age_ticks >= _NEIGHBOUR_PROBE_TICKS and participation.verdict is not Verdict.ABORTED:
-            # The coordinator cannot see a broken link between two participants.
-            for output in participation.cascade.outputs:
-                for group, steps in output.groups.items():
-                    for member in self._groups.states[group].others:
-                        self._detector.probe_node(member)
-                        if self._detector.is_unreachable(member, allowance):
-                            participation.failed_steps += tuple(steps)
-                            self._abort(participation, create_unreachable_refusal(member))
+            self._check_receivers(participation, allowance)
+
+    def _check_receivers(self, participation: Participation, allowance_ticks: int) -> None:
+        """The coordinator cannot see a broken link between two participants."""
+        outputs = participation.cascade.outputs
+        for group, steps in (entry for output in outputs for entry in output.groups.items()):
+            for member in self._groups.states[group].others:
+                self._detector.probe_node(member)
+                if self._detector.is_unreachable(member, allowance_ticks):
+                    participation.failed_steps += tuple(steps)
+                    self._abort(participation, create_unreachable_refusal(member))
 
     def _seal_attempt(self, participation: Participation) -> None:
         attempt_id = participation.attempt_id

@@ -68,7 +68,7 @@ class WorkerPool:
         await asyncio.wait(self._tasks)
 
     def _handle_poll(self) -> None:
-        """Publish a changed state before any response that shows it. Flush before the driver syncs."""
+        """Publish a changed state before any response that shows it."""
         if not self._service.is_ready():
             self.revoke_readiness()
         elif self._readiness is None or self._rules_version != self._service.rules_version:
