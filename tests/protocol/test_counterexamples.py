@@ -175,7 +175,7 @@ def test_record_that_a_recovering_witness_accepts_against_a_lost_promise_is_no_v
     scenario.wait_for_message(Accept, sender="b")
     second_merge = scenario.hold_messages(Recover, receiver="w2")
     restart_with_empty_disk(scenario, "w1")
-    scenario.wait_until(scenario.nodes["w1"].node.is_ready)
+    scenario.wait_until(scenario.nodes["w1"].node.is_serving)
     scenario.release_messages(proposal)
     scenario.wait_for_message(BallotReply, sender="w1", accepted=0)
 

@@ -142,8 +142,7 @@ class Peer:
             **self.reconfiguration.create_handlers(),
             messages.VerifyRequest: self.barrier.handle_message,
             messages.VerifyReply: self.barrier.handle_message,
-            messages.Ping: lambda sender, _: self._context.send(sender, messages.Pong()),
-            messages.Pong: lambda sender, _: self._detector.handle_pong(sender),
+            **self._create_liveness_handlers(),
         }
 
     def _create_witness_handlers(self) -> _Handlers:
@@ -156,6 +155,12 @@ class Peer:
             messages.Trimmed: self._delivery.handle_trimmed,
             messages.RegisterReply: self._fencing.handle_register_reply,
             messages.Enlisted: self._fencing.handle_enlisted,
+            **self._create_liveness_handlers(),
+        }
+
+    def _create_liveness_handlers(self) -> _Handlers:
+        return {
+            messages.Ping: lambda sender, _: self._context.send(sender, messages.Pong()),
             messages.Pong: lambda sender, _: self._detector.handle_pong(sender),
         }
 

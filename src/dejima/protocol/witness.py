@@ -15,7 +15,9 @@ from dejima.protocol.messages import BOOT_SHIFT, BallotReply, Message, PeerMark,
 from dejima.protocol.records import BallotCast, IncarnationsSeen, LogTrimmed, PeerMarked, Record
 from dejima.protocol.witness_store import WitnessStore, is_forgotten
 
-_RECOVERY_RETRY_TICKS = 5
+_RETRY_TICKS = 5
+_READY_TIMEOUT_TICKS = 150
+"""After this long, a node that has not answered no longer delays readiness."""
 
 
 class Witness:
@@ -41,6 +43,9 @@ class Witness:
                 self.store.add_record(record)
         self._merged_from: dict[str, bool] = {}
         """For each member whose state was merged, whether it had finished its own recovery."""
+        self._notified_peers: set[str] = set()
+        """Peers that have answered this process or are down. Any other may still deem it unreachable."""
+        self._is_starting = True
         self._peer_handlers: dict[type, Callable[[str, Any], None]] = {
             messages.Accept: self._handle_accept,
             messages.Promise: self._handle_promise,
@@ -48,6 +53,7 @@ class Witness:
             messages.Register: self._handle_register,
             messages.Enlist: self._handle_enlist,
             messages.Ping: self._handle_ping,
+            messages.Pong: lambda sender, _: self._notified_peers.add(sender),
         }
         self._start_incarnation()
 
@@ -55,8 +61,14 @@ class Witness:
     def is_recovering(self) -> bool:
         return self._stamp.is_recovering
 
-    def is_ready(self) -> bool:
+    def is_serving(self) -> bool:
         return len(self._merged_from) + 1 >= self._majority
+
+    def is_ready(self) -> bool:
+        """Return whether a rolling restart may stop the next witness, provided that all nodes are up."""
+        if self._context.tick >= _READY_TIMEOUT_TICKS:
+            return self.is_serving()
+        return not self._is_starting
 
     def reload_alliance(self, alliance: Alliance) -> None:
         """Serve the peers of `alliance`, which must have the same witness sets."""
@@ -65,7 +77,7 @@ class Witness:
     def handle_message(self, sender: str, message: Any, now: float) -> None:
         handler = self._peer_handlers.get(type(message))
         if handler is not None and sender in self._context.alliance.peers:
-            if self.is_ready():
+            if self.is_serving():
                 handler(sender, message)
         elif sender in self._members and isinstance(message, messages.Recover):
             self._handle_recover(sender, message)
@@ -78,19 +90,22 @@ class Witness:
         self._context.handle_durable(record_count)
 
     def handle_unreachable(self, node: str, now: float) -> None:
-        """A witness retries on a timer and waits for no peer, so it ignores connection failures."""
+        self._notified_peers.add(node)
 
     def poll(self, now: float) -> Effects:
         context = self._context
-        if self._stamp.is_recovering:
+        if self._is_starting:
             context.set_time(now)
-            if context.advance_tick() and context.tick % _RECOVERY_RETRY_TICKS == 0:
-                self._request_states()
+            if context.advance_tick() and context.tick % _RETRY_TICKS == 0:
+                if self._stamp.is_recovering:
+                    self._request_states()
+                self._ping_peers()
+            self._is_starting = self._stamp.is_recovering or bool(self._list_awaited_peers())
         return context.take_effects()
 
     def get_deadline(self) -> float:
         context = self._context
-        return context.convert_to_wall_time(context.next_tick_time) if self._stamp.is_recovering else math.inf
+        return context.convert_to_wall_time(context.next_tick_time) if self._is_starting else math.inf
 
     def create_checkpoint(self) -> list[Any]:
         return [self.store.create_checkpoint(), IncarnationsSeen(self._stamp.incarnations)]
@@ -228,7 +243,20 @@ class Witness:
         merged = self._merged_from
         is_recovered = sum(merged.values()) >= self._majority or len(merged) == len(self._members) - 1
         self._stamp = replace(self._stamp, is_recovering=not is_recovered)
-        if self.is_ready():
-            for peer in self.store.marks:
-                if peer in self._context.alliance.peers:
-                    self._send_when_durable(peer, self._stamp)
+        self._is_starting = True
+        if self.is_serving():
+            for peer in self._list_peers():
+                self._send_when_durable(peer, self._stamp)
+            self._ping_peers()
+
+    def _list_peers(self) -> list[str]:
+        return [peer for peer in self.store.marks if peer in self._context.alliance.peers]
+
+    def _list_awaited_peers(self) -> list[str]:
+        if self._stamp.is_recovering or self._context.tick >= _READY_TIMEOUT_TICKS:
+            return []
+        return [peer for peer in self._list_peers() if peer not in self._notified_peers]
+
+    def _ping_peers(self) -> None:
+        for peer in self._list_awaited_peers():
+            self._send_when_durable(peer, messages.Ping())

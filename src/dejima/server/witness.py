@@ -1,16 +1,20 @@
 """Assembles a witness process."""
 
+import asyncio
+import logging
 import time
 from contextlib import closing
 from random import SystemRandom
 
 from dejima.config.launch import WitnessLaunch
-from dejima.protocol.single_log.selection import create_witness
+from dejima.protocol.single_log.selection import WitnessNode, create_witness
 from dejima.runtime.writer import LogWriter
 from dejima.server.node import read_current_records, start_driver
-from dejima.server.process import NodeProcess
+from dejima.server.process import READY_CHECK_SECONDS, NodeProcess
 from dejima.storage.directory import LogDirectory
 from dejima.storage.log import Log
+
+logger = logging.getLogger(__name__)
 
 
 async def start_witness(process: NodeProcess, launch: WitnessLaunch) -> None:
@@ -20,3 +24,10 @@ async def start_witness(process: NodeProcess, launch: WitnessLaunch) -> None:
     )
     process.reload_hooks.append(lambda new_launch: witness.reload_alliance(new_launch.alliance))
     await start_driver(process, witness, LogWriter(Log(local)))
+    process.resources.callback(asyncio.create_task(_log_recovery(witness)).cancel)
+
+
+async def _log_recovery(witness: WitnessNode) -> None:
+    while witness.is_recovering:
+        await asyncio.sleep(READY_CHECK_SECONDS)
+    logger.info("recovered")
