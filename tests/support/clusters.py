@@ -1,6 +1,7 @@
 """Drives real node processes through their public interfaces."""
 
 import json
+import logging
 import os
 import signal
 import ssl
@@ -19,6 +20,8 @@ from dejima.tools.manifest import RunDirectory, read_manifest
 from dejima.tools.processes import get_running_pid
 
 TIMEOUT_SECONDS = 60
+
+logger = logging.getLogger(__name__)
 
 
 def wait_until(predicate, timeout_seconds=TIMEOUT_SECONDS):
@@ -61,9 +64,13 @@ class RunningCluster:
         )
 
     def send_request(self, peer, method, path, headers=(), **options):
+        """Return the response. Log a refusal, which pytest shows if the test fails."""
         entry = self.manifest.peers[peer]
         headers = {"Authorization": f"Bearer {entry.token}", **dict(headers)}
-        return self.http.request(method, entry.http_url + path, headers=headers, **options)
+        response = self.http.request(method, entry.http_url + path, headers=headers, **options)
+        if response.is_error:
+            logger.warning("%s %s at %s: %d %.500s", method, path, peer, response.status_code, response.text)
+        return response
 
     def submit_transaction(self, peer, *statements, idempotency_key=None, timeout_ms=1000 * TIMEOUT_SECONDS):
         """Return the response body, whatever its status. A statement is SQL text or its JSON object."""

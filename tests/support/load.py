@@ -7,6 +7,18 @@ from contextlib import contextmanager
 from tests.support.clusters import wait_until
 
 
+class OutcomeStatus(str):
+    """The status of an outcome. Its repr adds the error, so a failed assertion shows the code and message."""
+
+    def __new__(cls, outcome):
+        status = super().__new__(cls, outcome["status"])
+        status.error = outcome.get("error")
+        return status
+
+    def __repr__(self):
+        return f"{super().__repr__()} {self.error}" if self.error else super().__repr__()
+
+
 @contextmanager
 def submit_continuously(cluster, origins, sql):
     """Submit `sql` in a loop at each of `origins`, from before the block until after it.
@@ -17,7 +29,7 @@ def submit_continuously(cluster, origins, sql):
 
     def submit_repeatedly(origin):
         while not is_finished.wait(0.005):
-            statuses.append(cluster.submit_transaction(origin, sql)["status"])
+            statuses.append(OutcomeStatus(cluster.submit_transaction(origin, sql)))
 
     def wait_for_outcomes():
         expected_count = len(statuses) + 2 * len(origins)
