@@ -2,8 +2,8 @@
 
 import pytest
 
-from dejima.protocol.messages import Accept
-from dejima.simulation.actions import UpdateItem
+from dejima.protocol.messages import Accept, Vote
+from dejima.simulation.actions import AnnotateItem, UpdateItem
 from dejima.simulation.layout import PeerLayout
 from dejima.simulation.network import Conditions
 from dejima.transactions import Status
@@ -50,6 +50,26 @@ def test_silent_coordinator_stalls_unrelated_commits_for_under_150_ms():
 
     assert scenario.wait_for_status(scenario.submit_transaction("b", UpdateItem(10))) is Status.COMMITTED
     assert scenario.cluster.scheduler.now - start_time < 0.15
+    scenario.heal_and_check()
+
+
+@pytest.mark.parametrize(
+    ("pause_seconds", "expected_status"), [(0.1, Status.COMMITTED), (1.0, Status.UNAVAILABLE)]
+)
+def test_write_that_needs_a_silent_member_yields_its_locks_within_250_ms(pause_seconds, expected_status):
+    scenario = LayoutScenario("ab bc")
+    scenario.cluster.network.conditions = Conditions(0.0025, 0.003, is_ordered=True)
+    scenario.nodes["c"].pause()
+    start_time = scenario.cluster.scheduler.now
+    holder = scenario.submit_transaction("a", UpdateItem(0))
+    scenario.wait_for_message(Vote, sender="b")
+
+    assert scenario.wait_for_status(scenario.submit_transaction("b", AnnotateItem(0))) is Status.COMMITTED
+    assert scenario.get_counter("lock_waits") == 1
+    assert scenario.cluster.scheduler.now - start_time < 0.25
+    scenario.run_for(pause_seconds)
+    scenario.nodes["c"].resume()
+    assert scenario.wait_for_status(holder) is expected_status
     scenario.heal_and_check()
 
 

@@ -50,6 +50,7 @@ REQUIRED_COVERAGE = [
     "peer.seals",
     "peer.turns",
     "peer.wounded_attempts",
+    "peer.yielded_attempts",
     "session.committed",
 ]
 

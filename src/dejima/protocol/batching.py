@@ -179,7 +179,7 @@ class BatchQueue:
         return retries
 
     def _update_refusal_ratio(self, attempt: Attempt, refusals: dict[int, Refusal]) -> None:
-        local_count = len(attempt.participation.refusals or ())
+        local_count = len(attempt.votes[self._context.name].refusals or ())
         ratio = (len(refusals) - local_count) / len(attempt.participation.requests)
         self._refusal_ratio += (ratio - self._refusal_ratio) / 4
 

@@ -17,6 +17,7 @@ from dejima.protocol.liveness import FailureDetector, create_unreachable_refusal
 from dejima.protocol.messages import (
     AttemptId,
     Batch,
+    Blocking,
     CommitRecord,
     Finished,
     Floor,
@@ -58,6 +59,8 @@ class Abort(NamedTuple):
     refusals: dict[int, Refusal] | None = None
     """By step index, at quiescence."""
     hints: tuple[Hint, ...] = ()
+    suspect: str = ""
+    """Another attempt is useless until this peer answers."""
 
 
 class AttemptListener(Protocol):
@@ -82,6 +85,9 @@ class Attempt:
     row_count: int = 0
     progress_tick: int = 0
     is_wounded: bool = False
+    may_yield: bool = False
+    """Whether to abort, for the sake of the transactions that it blocks, when a peer is only suspected."""
+    is_blocking: bool = False
     is_rechecking: bool = False
     proceeded: tuple[str, ...] = ()
     """Peers that were told to stop withholding changes."""
@@ -172,6 +178,10 @@ class Coordinator:
             attempt.is_wounded = True
             self._evaluate(attempt)
 
+    def handle_blocking(self, sender: str, message: Blocking) -> None:
+        if (attempt := self.collecting.get(message.number)) is not None:
+            attempt.is_blocking = True
+
     def handle_query(self, sender: str, query: Query) -> None:
         self._delivery.answer_query(sender, query.number)
         consensus = self._consensus
@@ -211,7 +221,7 @@ class Coordinator:
                 (entry.abort_count for entry in participation.requests.values()), default=0
             )
             is_expired = min(age_ticks, tick - attempt.progress_tick) > timeout_ticks
-            if not self._abort_if_unreachable(attempt) and is_expired:
+            if not (self._abort_if_unreachable(attempt) or self._yield_if_suspected(attempt)) and is_expired:
                 self._context.counters["vote_timeouts"] += 1
                 self.abort_attempt(attempt, Abort())
 
@@ -363,6 +373,14 @@ class Coordinator:
         timeout_ticks = self._detector.timeout_ticks + 2 * context.slack_ticks + _REPORT_MARGIN_TICKS
         is_recent = age_ticks < timeout_ticks and self._detector.probe_node(peer) < 2 * timeout_ticks
         return batch is not None and bool(batch.host) and is_recent
+
+    def _yield_if_suspected(self, attempt: Attempt) -> bool:
+        for peer in self._list_awaited_peers(attempt) if attempt.is_blocking and attempt.may_yield else ():
+            if self._detector.is_suspected(peer, get_size_allowance(attempt.row_count)):
+                self._context.counters["yielded_attempts"] += 1
+                self.abort_attempt(attempt, Abort(suspect=peer))
+                return True
+        return False
 
     def _abort_if_unreachable(self, attempt: Attempt) -> bool:
         detector, allowance = self._detector, get_size_allowance(attempt.row_count)

@@ -168,6 +168,12 @@ class Wound(_Message, tag=7):
     number: int
 
 
+class Blocking(_Message, tag=26):
+    """This attempt is slow, and another transaction waits for one of its locks."""
+
+    number: int
+
+
 class Proceed(_Message, tag=8):
     """Stop withholding changes."""
 
@@ -599,6 +605,7 @@ Message = (
     | Finished
     | Query
     | Wound
+    | Blocking
     | Proceed
     | FloorRequest
     | Floor

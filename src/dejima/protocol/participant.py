@@ -13,6 +13,7 @@ from dejima.protocol.ledger import Ledger
 from dejima.protocol.liveness import FailureDetector, create_unreachable_refusal
 from dejima.protocol.messages import (
     AttemptId,
+    Blocking,
     CommitRecord,
     Delta,
     GapReply,
@@ -204,6 +205,9 @@ class Participant:
         allowance = get_size_allowance(participation.cascade.get_row_count())
         if participation.is_speculative():
             self._send_vote(participation, is_overdue=True)
+        if participation.waiters and participation.header.batch is None and not participation.is_blocking:
+            participation.is_blocking = True
+            self._context.send(coordinator, Blocking(participation.header.number))
         if coordinator != self._context.name and self._detector.is_suspected(coordinator, allowance):
             self._seal_attempt(participation)
         elif age_ticks >= _NEIGHBOUR_PROBE_TICKS and participation.verdict is not Verdict.ABORTED:

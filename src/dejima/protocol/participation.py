@@ -39,6 +39,7 @@ class Participation(LockOwner):
         "header",
         "hints",
         "is_applied",
+        "is_blocking",
         "is_decided",
         "is_rechecked",
         "predecessors",
@@ -72,6 +73,7 @@ class Participation(LockOwner):
         self.failed_steps: tuple[int, ...] = ()
         self.hints: tuple[Hint, ...] = ()
         self.is_rechecked = False
+        self.is_blocking = False
 
         self.revisions: dict[int, Revision] = {}
         self.revision: Revision | None = None

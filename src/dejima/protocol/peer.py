@@ -126,6 +126,7 @@ class Peer:
             messages.Vote: self._coordinator.handle_vote,
             messages.QueueHost: self._coordinator.handle_queue_host,
             messages.Wound: self._coordinator.handle_wound,
+            messages.Blocking: self._coordinator.handle_blocking,
             messages.FloorRequest: self._coordinator.handle_floor_request,
             messages.Floor: self._order.handle_floor,
             messages.Decision: self._ledger.handle_decision,

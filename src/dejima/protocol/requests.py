@@ -72,6 +72,8 @@ class Request:
     """What an interactive transaction has executed, in place of `statements`."""
     is_repeatable: bool = True
     """False for an interactive transaction, whose client has already seen the results."""
+    has_yielded: bool = False
+    """A write yields once, because its own trial may be what keeps the suspect from answering."""
 
     max_coalesced_count: int = 60
     """The most steps of an attempt that this write may share. `Vote.step_mask` has a bit for each."""

@@ -8,7 +8,7 @@ from dejima.protocol.context import Context, get_size_allowance
 from dejima.protocol.coordinator import Abort, Attempt, Coordinator
 from dejima.protocol.hot_keys import HotKeys
 from dejima.protocol.interface import ReplyCallback
-from dejima.protocol.liveness import FailureDetector
+from dejima.protocol.liveness import FailureDetector, create_unreachable_refusal
 from dejima.protocol.locks import LockTable
 from dejima.protocol.messages import Hint
 from dejima.protocol.participation import Participation
@@ -44,6 +44,8 @@ class Scheduler:
         self._coalescer = coalescer
         self._next_deadline = math.inf
         self._hints: RecentMap[int, tuple[Hint, ...]] = RecentMap(512)
+        self._suspects: dict[Request, str] = {}
+        """For each write that has yielded its locks, the peer whose answer it waits for."""
 
     def admit_request(self, request: Request, deadline: float, reply: ReplyCallback) -> bool:
         """Open `request` and return True, unless its key has a request or a result, or the queue is full."""
@@ -86,6 +88,7 @@ class Scheduler:
         if self._hints and not hints:
             hints = self._hints.get(request.get_template()) or ()
         attempt = self._coordinator.start_attempt([request], request.priority, self, hints)
+        attempt.may_yield = request.is_repeatable and not request.has_yielded
         if request.session_work is not None:
             # Its previous owner released these locks in this same call, so nobody has taken them.
             self._locks.grant(attempt.participation, request.session_work[1])
@@ -117,12 +120,17 @@ class Scheduler:
             self._hints.put(request.get_template(), hints[-_MAX_CACHED_HINTS:])
             self._context.counters["hinted_retries"] += 1
             self.start_request(request, hints)
+        elif abort.suspect:
+            request.has_yielded = True
+            self._suspects[request] = abort.suspect
         else:
             request.abort_count += 1
             self._requests.runnable.appendleft(request)
 
     def handle_tick(self) -> None:
         now = self._context.now
+        if self._suspects:
+            self._resume_yielded()
         if self._next_deadline <= now:
             open_requests = self._requests.open_requests
             for request in list(open_requests):
@@ -133,6 +141,18 @@ class Scheduler:
         for request in self._requests.runnable if self._get_capacity() <= 0 else ():
             if request.outcome is None and request.may_queue and not request.abort_count:
                 self._requests.refuse_if_late(request)
+
+    def _resume_yielded(self) -> None:
+        suspects, self._suspects = self._suspects, {}
+        for request, peer in suspects.items():
+            if request.outcome is not None:
+                continue
+            if self._detector.is_unreachable(peer):
+                self._requests.refuse_request(request, create_unreachable_refusal(peer))
+            elif self._detector.is_suspected(peer):
+                self._suspects[request] = peer
+            else:
+                self._requests.runnable.appendleft(request)
 
     def _predict_host(self, request: Request) -> str:
         """Return the queue host if the parameters name a hot key, to save the trial that would find it."""
