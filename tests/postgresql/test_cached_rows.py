@@ -48,13 +48,25 @@ def generate_step(random, rows):
     return build_update(rows.get(key) or (key, 1, "a"), after)
 
 
+def generate_steps(random, rows):
+    steps = []
+    for _ in range(random.choice([1, 1, 2, 4])):
+        steps.append(step := generate_step(random, rows))
+        step.is_probe = random.random() < 0.2
+        if step.incoming and not step.is_probe:
+            after = step.incoming[0][1][0][3]
+            rows[after[0]] = after
+    return steps
+
+
 def describe_trial(trial):
     """The text of a server error can name the location of a row version."""
     return re.sub(r"tuple \(\d+,\d+\)", "", repr(trial.steps)), repr(trial.operations), trial.locks
 
 
 @pytest.mark.parametrize("schema", SCHEMAS)
-def test_trial_equals_that_of_the_sql(postgresql_url, schema):
+def test_trial_equals_that_of_the_sql(postgresql_url, schema, monkeypatch):
+    monkeypatch.setattr("dejima.database.postgresql.column_copies._COPIES_PER_ROUND_TRIP", 0)
     random = Random(schema)
     with closing(Member(postgresql_url, SCHEMAS[schema], SHARE)) as member:
         database = member.database
@@ -62,16 +74,14 @@ def test_trial_equals_that_of_the_sql(postgresql_url, schema):
             rows = {row[0]: row for row in member.select_rows("SELECT id, amount, label FROM item")}
             base = []
             for _ in range(3):
-                steps = [generate_step(random, rows)]
+                steps = generate_steps(random, dict(rows))
                 with pytest.MonkeyPatch.context() as patch:
-                    patch.setattr(database._copies, "run_trial", lambda *_: None)
+                    patch.setattr(database._copies, "find_plan", lambda step: None)
                     expected = database.run_trial(steps, base)
                 trial = database.run_trial(steps, base)
                 assert describe_trial(trial) == describe_trial(expected)
                 base += trial.operations
-                rows |= {
-                    key[0]: after for _, key, _, after in trial.steps[0].changes.get("pool", ()) if after
-                }
+                rows |= {new[0]: new[:3] for _, _, new in trial.operations if new}
             database.apply_commits([Commit("transaction", base, [])], position, 1000.0)
 
 
@@ -89,6 +99,15 @@ def test_only_uncached_rows_take_a_round_trip(member, rows, expected_count):
     trial = member.database.run_trial([build_update(row, (row[0], 9, "z")) for row in rows])
     assert len(trial.operations) == len(rows)
     assert member.database.trial_connection.round_trip_count == round_trip_count + expected_count
+
+
+def test_copy_before_a_statement_keeps_a_private_change_that_is_being_applied(member):
+    database = member.database
+    base = member.run_statements("UPDATE item SET note = NULL WHERE id = 1").operations
+    assert database.start_apply([Commit("transaction", base, [])], 2, 1000.0)
+    steps = [build_update((1, 5, "a"), (1, 6, "a")), build_step("UPDATE item SET label = 'z' WHERE id = 1")]
+    images = [new[:4] for _, _, new in database.run_trial(steps, base).operations]
+    assert images == [(1, 6, "a", None), (1, 6, "z", None)]
 
 
 def test_periodic_check_notices_a_change_that_bypasses_the_guards(member):

@@ -1,10 +1,12 @@
 """Planned statements share a round trip, and a wrong plan changes no result."""
 
 from contextlib import closing
+from unittest.mock import Mock
 
 import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from dejima.config.model import RejectRule
 from dejima.database.interface import Step
@@ -66,6 +68,73 @@ def test_steps_with_several_statements_share_a_round_trip(database, kind):
         assert [step.changes["pool"][0][3] for step in trial.steps] == [(1, 11), (1, 12), (1, 13)]
     lookup_count = kind == "queue_host"
     assert database.trial_connection.round_trip_count == round_trip_count + 1 + lookup_count
+
+
+def group_by_write(executions):
+    """Return each write in order, with the set of lookups between it and the next one."""
+    groups = [(None, set())]
+    for query, parameters in executions:
+        call = query.sql, tuple(parameters[key] for key in query.keys)
+        if query.is_lookup:
+            groups[-1][1].add(call)
+        else:
+            groups.append((call, set()))
+    return groups
+
+
+def test_lookahead_plans_exactly_the_statements_that_the_engine_runs(database, monkeypatch):
+    """`Lookahead` restates the order of `StepRunner` and `run_putbacks`, so it must change with them."""
+    _, [first] = build_incoming("pool", 10)
+    _, [second] = build_incoming("pool", 10, key=2)
+    steps = build_steps(database, 10) | {
+        "two_rows": Step(incoming=[("pool", [second, first])]),
+        "one_row_per_group": Step(incoming=[("rank", [first]), ("pool", [first, second])]),
+        "insert_and_delete": Step(
+            incoming=[("pool", [("cab", (3,), None, (3, 10)), ("cab", (2,), (2, 10), None)])]
+        ),
+        "echo": build_step(add_fare(1), incoming=[("pool", [first])]),
+    }
+    runner = database._postgresql.runner
+    lookahead, execute_query = runner.lookahead, Mock(wraps=runner.execute_query)
+    monkeypatch.setattr(runner, "lookahead", None)  # Learned lookups would conceal a difference.
+    monkeypatch.setattr(runner, "execute_query", execute_query)
+    for kind, step in steps.items():
+        execute_query.reset_mock()
+        assert database.run_trial([step]).steps[0].refusal is None
+        expected = group_by_write(call.args[:2] for call in execute_query.call_args_list)
+        [plan] = lookahead.plan_steps([step], are_independent=False)
+        assert group_by_write((each.query, each.parameters) for each in plan.requests) == expected, kind
+
+
+def count_round_trips(database, steps):
+    """Return the trial of `steps` and its round trips, once its statements are prepared."""
+    for _ in range(5):
+        round_trip_count = database.trial_connection.round_trip_count
+        trial = database.run_trial(steps)
+    return trial, database.trial_connection.round_trip_count - round_trip_count
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_probes_share_a_round_trip(database, kind):
+    steps = [build_steps(database, 10)[kind]]
+    steps += [replace(build_steps(database, 11, amount)[kind], is_probe=True) for amount in (1, 2, 3) * 10]
+    trial, round_trip_count = count_round_trips(database, steps)
+    assert [step.changes["pool"][0][3][1] for step in trial.steps] == [11, *(12, 13, 14) * 10]
+    assert round_trip_count == 1 + (kind == "queue_host")
+
+
+def test_rejected_probes_share_a_round_trip(database):
+    steps = [Step(incoming=[build_incoming("pool", 10, amount)], is_probe=True) for amount in (1, 9) * 15]
+    trial, round_trip_count = count_round_trips(database, steps)
+    assert [step.refusal and step.refusal.code for step in trial.steps] == [None, "rule_rejected"] * 15
+    assert round_trip_count == 1
+
+
+def test_steps_that_build_on_a_refused_one_share_round_trips(database):
+    steps = [Step(incoming=[build_incoming("pool", fare)]) for fare in range(10, 138)]
+    trial, round_trip_count = count_round_trips(database, steps)
+    assert [step.refusal is None for step in trial.steps] == [True] * 4 + [False] * 124
+    assert round_trip_count < 10
 
 
 def test_lookup_of_a_join_view_is_learned(postgresql_url):

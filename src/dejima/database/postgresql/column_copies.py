@@ -1,25 +1,34 @@
-"""Runs a trial whose steps are all column copies on cached rows, with no write on the server."""
+"""Runs the steps that are column copies on cached rows, with no write on the server."""
 
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
+from itertools import groupby
 from typing import Any
+
+from msgspec import structs
 
 from dejima.changes import Row
 from dejima.database.column_copies import ColumnCopyRunner, CopyPlan
 from dejima.database.execution import SqlExecutor
-from dejima.database.interface import Step, Trial
+from dejima.database.interface import Step, StepResult, Trial
 from dejima.database.postgresql.functions import split_words
 from dejima.database.postgresql.row_cache import Images, RowCache
 from dejima.database.postgresql.tables import StoredTable
+from dejima.database.postgresql.trials import TrialRunner
 from dejima.database.prediction import Predictor
 from dejima.database.refusals import StepError
 from dejima.database.shares import SharedView
 from dejima.database.steps import StepRunner
 from dejima.rules.putbacks.column_copies import ColumnCopy
 
+_Plans = Sequence[CopyPlan | None]
+"""The result of `find_plan` for each step."""
+
 _KEY_TYPES = ("smallint", "integer", "bigint", "text", "character varying")
 _MAX_COLUMN_COUNT = 100
 """A row with more columns can exceed the page size."""
+_COPIES_PER_ROUND_TRIP = 8
+"""Copies between SQL steps cost a round trip, so a trial with fewer of them runs entirely as SQL."""
 
 
 def _cannot_fail(copy: ColumnCopy, table: StoredTable) -> bool:
@@ -42,6 +51,7 @@ class CachedCopyRunner(ColumnCopyRunner):
         executor: SqlExecutor,
         predictor: Predictor,
         tables: Mapping[str, StoredTable],
+        trials: TrialRunner,
     ) -> None:
         self._tables = tables
         super().__init__(runner, executor, predictor)
@@ -51,7 +61,8 @@ class CachedCopyRunner(ColumnCopyRunner):
             for plan in self._plans.values()
             for statement in plan.view.prepared_putback.on_update or ()
         }
-        self._base_images: Images = {}
+        self._trials = trials
+        self._trial_images: Images = {}
 
     def _compile_plan(self, view: SharedView) -> CopyPlan | None:
         plan = super()._compile_plan(view)
@@ -60,12 +71,12 @@ class CachedCopyRunner(ColumnCopyRunner):
     def find_plan(self, step: Step) -> CopyPlan | None:
         """The first execution is left to the server, which checks privileges and the replica identity."""
         try:
-            plan = super().find_plan(step)
+            plan = super().find_plan(structs.replace(step, is_probe=False) if step.is_probe else step)
         except StepError:
             return None
         return plan if plan and self._queries[plan].has_succeeded else None
 
-    def load_rows(self, steps: Sequence[Step], plans: Sequence[CopyPlan | None]) -> None:
+    def load_rows(self, steps: Sequence[Step], plans: _Plans) -> None:
         """Cache the row of each step that has a plan. After a failure, the step runs as SQL."""
         missing_keys: dict[str, set[Row]] = {}
         for step, plan in zip(steps, plans, strict=True):
@@ -77,25 +88,64 @@ class CachedCopyRunner(ColumnCopyRunner):
             for table, keys in missing_keys.items():
                 self.cache.load_rows(table, keys)
 
-    def run_trial(self, steps: Sequence[Step], base: Sequence[Any]) -> Trial | None:
+    def run_trial(self, steps: Sequence[Step], plans: _Plans, base: Sequence[Any]) -> Trial | None:
         """Return None unless every step is an accepted column copy."""
-        plans = []
-        for step in steps:
-            if (plan := self.find_plan(step)) is None:
-                return None
-            plans.append(plan)
+        if not all(plans):
+            return None
         self.load_rows(steps, plans)
-        self._base_images = {}
-        self.cache.add_operations(base, self._base_images)
-        trial, images = Trial([], [], {}), dict[tuple[str, Row], Row]()
+        self._reset_images(base)
+        trial = Trial([], [], {})
         self._executor.locks = trial.locks
-        for step, plan in zip(steps, plans, strict=True):
-            if (result := self._evaluate_step(step, plan, images, trial.operations)) is None:
-                return None
-            trial.steps.append(result)
+        trial.steps = self._evaluate_steps(steps, plans, trial.operations)
         self._executor.add_intention_locks(trial.locks)
-        return trial
+        return trial if len(trial.steps) == len(steps) else None
+
+    def run_mixed_steps(self, steps: Sequence[Step], plans: _Plans, base: Sequence[Any]) -> list[StepResult]:
+        """Run `steps` in the open trial. The server gets only the net changes of the copies.
+
+        `base` must include the operations of a running apply, which the cache still lacks.
+        """
+        operations = self._backend.operations
+        if not any(plans):
+            return self._run_sql(steps, ends_trial=True)
+        run_lengths = [len(list(run)) for is_copy, run in groupby(plans, bool) if not is_copy]
+        if len(steps) - sum(run_lengths) < _COPIES_PER_ROUND_TRIP * (len(run_lengths) - 1):
+            return self._run_sql(steps, ends_trial=True)
+        self._reset_images(base)
+        results: list[StepResult] = []
+        while (start := len(results)) < len(steps):
+            operation_count = len(operations)
+            if plans[start] is None:
+                end = start + run_lengths.pop(0)
+                results += self._run_sql(steps[start:end], ends_trial=not run_lengths)
+            else:
+                accepted = self._evaluate_steps(steps[start:], plans[start:], operations)
+                results += accepted or self._run_sql(steps[start:], ends_trial=True)
+            self.cache.add_operations(operations[operation_count:], self._trial_images)
+        return results
+
+    def _run_sql(self, steps: Sequence[Step], *, ends_trial: bool) -> list[StepResult]:
+        self._trials.announce_steps(steps, ends_trial=ends_trial)
+        return self._runner.run_steps(steps)
+
+    def _reset_images(self, base: Sequence[Any]) -> None:
+        self._trial_images = {}
+        self.cache.add_operations(base, self._trial_images)
+
+    def _evaluate_steps(
+        self, steps: Sequence[Step], plans: _Plans, operations: list[Any]
+    ) -> list[StepResult]:
+        """Stop at the first step that is not an accepted column copy."""
+        results, images = [], dict[tuple[str, Row], Row]()
+        for step, plan in zip(steps, plans, strict=True):
+            state = (images.copy(), []) if step.is_probe else (images, operations)
+            if plan is None or (result := self._evaluate_step(step, plan, *state)) is None:
+                break
+            if step.is_probe:
+                result.operation_count = 0
+            results.append(result)
+        return results
 
     def _fetch_image(self, plan: CopyPlan, key: Row) -> Row | None:
         image_key = plan.table, key
-        return (self._base_images if image_key in self._base_images else self.cache.images).get(image_key)
+        return (self._trial_images if image_key in self._trial_images else self.cache.images).get(image_key)

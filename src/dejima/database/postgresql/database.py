@@ -4,6 +4,7 @@ import logging
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import partial
 from typing import Any
 
 import psycopg
@@ -71,7 +72,9 @@ class PostgresqlDatabase(Engine):
         if self._postgresql.can_run_ahead:
             lookahead = Lookahead(self._runner.views, self._executor, self._predictor.evaluate_update)
             self._postgresql.runner.lookahead = lookahead
-        self._copies = CachedCopyRunner(self._runner, self._executor, self._predictor, schema.tables)
+        self._copies = CachedCopyRunner(
+            self._runner, self._executor, self._predictor, schema.tables, self._postgresql.runner
+        )
         self._table_oids = b"{%s}" % b",".join(b"%d" % table.oid for table in schema.tables.values())
         self._fingerprint = self._read_fingerprint()
         self._next_termination_time = 0.0
@@ -82,10 +85,12 @@ class PostgresqlDatabase(Engine):
     def run_trial(self, steps: Sequence[Step], base: Sequence[Any] = ()) -> Trial:
         store, start_time = self._postgresql.store, time.monotonic()
         store.is_recovering = False
+        plans = list(map(self._copies.find_plan, steps))
         if not self._postgresql.has_schema_changed:
             with suppress(refusals.StepError):
-                if trial := self._copies.run_trial(steps, base):
+                if trial := self._copies.run_trial(steps, plans, base):
                     return trial
+        self._execute_steps = partial(self._copies.run_mixed_steps, plans=plans, base=base)
         if base and len(remainder := exclude_committed(base, self._running_commits)) < len(base):
             store.collect_commits(blocks=True)
             self.prefetch_trials(())
@@ -102,7 +107,6 @@ class PostgresqlDatabase(Engine):
     def _run_steps(self, steps: Sequence[Step], base: Sequence[Any]) -> Trial:
         backend = self._postgresql
         backend.remaining_statement_count = len(steps[0].statements) if len(steps) == 1 else -1
-        backend.runner.announce_steps(steps)
         return super().run_trial(steps, base)
 
     def capture_statements(self, statements: Sequence[Statement]) -> Trial:

@@ -1,4 +1,8 @@
-"""Guesses the statements of steps before they run. A wrong guess costs only time."""
+"""Guesses the statements of steps before they run. A wrong guess costs only time.
+
+`StepRunner` cannot yield the guess, because its control flow depends on each statement's captured operations.
+tests/postgresql/test_round_trips.py fails if the two orders differ.
+"""
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
@@ -36,6 +40,10 @@ def learn_lookup(requests: Sequence[Request], query: Query, parameters: dict[str
             return
 
 
+def _list_keys(step: Step) -> Iterator[tuple[str, Row]]:
+    return (change[:2] for _, changes in step.incoming for change in changes)
+
+
 class _UnplannableError(Exception):
     pass
 
@@ -51,40 +59,63 @@ class Lookahead:
         self._executor = executor
         self._evaluate_update = evaluate_update
         self._requests: list[Request] = []
-        self._reject_checks: list[tuple[str, Any]] = []
         self._rows: dict[tuple[str, Row], Row | None] = {}
         """The presumed shared rows by table and key. Tables of one name are presumed equal in all groups."""
+        self._read_rows: dict[tuple[str, Row], Row | None] = {}
+        """Those that were read from the server, before all planned steps."""
+        self.diverged_keys: set[tuple[str, Row]] = set()
+        """The rows whose last incoming change the open trial has refused. It will refuse the next one too."""
 
     def plan_steps(self, steps: Iterable[Step], *, are_independent: bool) -> Iterator[StepPlan]:
         """Yield a plan for each step. It has no requests if they cannot be guessed."""
-        self._rows = {}
+        rows: dict[tuple[str, Row], Row | None] = {}
+        self._read_rows = {}
         for step in steps:
-            self._requests, self._reject_checks = [], []
-            if are_independent:
-                self._rows = {}
+            self._requests = []
+            is_refused = bool(self.diverged_keys) and not self.diverged_keys.isdisjoint(_list_keys(step))
+            is_undone = are_independent or is_refused or step.is_probe
+            self._rows = rows.copy() if is_undone else rows
             try:
+                if is_refused or step.is_probe:
+                    self._add_incoming_lookups(step)  # A refusal locks the rows by reading them.
                 self._plan_step(step)
+                if is_refused:
+                    self._add_incoming_lookups(step)  # They determine the refusal's code.
             except (_UnplannableError, StepError, StatementError, RefusalError, LookupError):
                 self._requests = []
-            yield StepPlan(step, self._requests)
+            yield StepPlan(step, self._requests, is_undone)
+
+    def record_outcome(self, step: Step, *, has_operations: bool) -> None:
+        if not (has_operations or step.is_probe):
+            self.diverged_keys.update(_list_keys(step))
+        elif has_operations and self.diverged_keys:
+            self.diverged_keys.difference_update(_list_keys(step))
+
+    def _add_incoming_lookups(self, step: Step) -> None:
+        for group, changes in step.incoming:
+            for table, key, _, _ in changes[:_MAX_STEP_INPUT_COUNT]:
+                self._add_lookup(self._views[group, table], key)
 
     def _plan_step(self, step: Step) -> None:
         if step.replay is not None or step.is_partial or len(step.statements) > _MAX_STEP_INPUT_COUNT:
-            return
+            raise _UnplannableError
         if step.expected:
             self._add_lookup(self._views[step.expected.group, step.expected.table], step.expected.key)
         for statement in step.statements:
             self._add_client_statement(statement)
+        requested_changes = list(step.incoming)
         if step.prediction:
             for _, changes in step.incoming:
                 self._rows.update({change[:2]: change[2] for change in changes})
             view = self._views[step.prediction.group, step.prediction.table]
             self._add_lookup(view, step.prediction.key)
-            self._add_putback(view, self._evaluate_update(step.prediction, self._guess_row))
+            changes = self._evaluate_update(step.prediction, self._guess_row)
+            self._add_putback(view, changes)
+            requested_changes.append((view.group, changes))
         if step.incoming:
             self._add_incoming(step.incoming, is_shown=bool(step.statements or step.prediction))
-        for sql, parameters in self._reject_checks:
-            self._add_rule(sql, parameters)
+        for group, changes in () if step.statements else requested_changes:
+            self._add_reject_checks(group, changes)
         for request in [request for request in self._requests if request.query.lookups]:
             self._add_learned_lookups(request)
 
@@ -114,7 +145,12 @@ class Lookahead:
                     changed_tables |= view.base_tables
 
     def _guess_row(self, view: SharedView, key: Row) -> Row | None:
-        return self._rows[view.table, key] if (view.table, key) in self._rows else view.read_row(key)
+        row_key = view.table, key
+        if row_key in self._rows:
+            return self._rows[row_key]
+        if row_key not in self._read_rows:
+            self._read_rows[row_key] = view.read_row(key)
+        return self._read_rows[row_key]
 
     def _add_client_statement(self, statement: Statement) -> None:
         prepare_statement = self._executor.statement_cache.prepare_statement
@@ -128,11 +164,14 @@ class Lookahead:
         if putback.program is not None:
             raise _UnplannableError
         putback.apply_changes([change[2:] for change in changes], self._add_rule)
-        for table, key, old, new in changes:
+        for table, key, _, new in changes:
             self._rows[table, key] = new
-            for is_refuted, statement, _ in view.reject_checks:
+
+    def _add_reject_checks(self, group: str, changes: Sequence[RowChange]) -> None:
+        for table, _, old, new in changes:
+            for is_refuted, statement, _ in self._views[group, table].reject_checks:
                 if not is_refuted(old, new):
-                    self._reject_checks.append((statement.sql, statement.bind_parameters(old, new)))
+                    self._add_rule(statement.sql, statement.bind_parameters(old, new))
 
     def _add_lookup(self, view: SharedView, key: Row) -> None:
         parameters = {f"k{index}": value for index, value in enumerate(key)}

@@ -30,6 +30,8 @@ class Request(Struct, gc=False):
 class StepPlan(Struct):
     step: Step
     requests: list[Request]
+    is_undone: bool
+    """The next plan runs on the state before this one."""
     operations: list[Operation] = []
     """Those of the server transaction that ran the requests."""
     results: list[tuple[Request, int, int, Result | ServerError]] = []
@@ -53,7 +55,10 @@ class Prefetcher:
         self._connection = connection
         self._transaction = transaction
         self._capture = capture
-        self._restart: Call = (connection.prepare_command("ROLLBACK AND CHAIN"), None)
+        self._restart, self._save, self._restore = (
+            (connection.prepare_command(sql), None)
+            for sql in ("ROLLBACK AND CHAIN", "SAVEPOINT plan", "ROLLBACK TO plan")
+        )
 
     def start_plans(self, plans: Sequence[StepPlan], *, are_independent: bool, rolls_back: bool) -> None:
         """Run each plan on committed state, or else all in order on the state of the trial."""
@@ -71,24 +76,26 @@ class Prefetcher:
         operations = transaction.operations.copy()
         try:
             calls: list[Call] = []
-            for plan in plans:
-                if calls and are_independent:
-                    calls.append(self._restart)
+            separators = self._list_separators(plans, are_independent)
+            for separator, plan in zip(separators, plans, strict=True):
+                if separator:
+                    calls.append(separator)
                 for request in plan.requests:
                     type_oids, arguments = request.encoded_parameters
                     calls.append((connection.get_command(request.query.sql, type_oids), arguments))
             if rolls_back:
                 calls.append((transaction.rollback_command, None))
+            elif plans[-1].is_undone:
+                calls.append(self._restore)
             transaction.queue_state()
             transaction.record_rollback()
             self._is_open, self._server_operations = True, None
             results = connection.execute_calls(calls, collect_result_rows, self._capture.handle_notice)
             with closing(results):
-                for plan in plans:
-                    if are_independent and plan is not plans[0]:
-                        operations = []
+                for separator, plan in zip(separators, plans, strict=True):
+                    if separator:
                         next(results)
-                    if not self._read_results(plan, results, operations):
+                    if not self._read_results(plan, results, [*operations] if plan.is_undone else operations):
                         return
                     if plan is not plans[-1]:
                         yield plan
@@ -97,6 +104,18 @@ class Prefetcher:
         except (ServerError, StepError):
             self._capture.clear_changes()
             transaction.queue_rollback()
+
+    def _list_separators(self, plans: Sequence[StepPlan], are_independent: bool) -> list[Call | None]:
+        """Return the call that precedes each plan. Consecutive undone plans share one savepoint."""
+        separators: list[Call | None] = []
+        follows_undone_plan = False
+        for plan in plans:
+            if follows_undone_plan:
+                separators.append(self._restart if are_independent else self._restore)
+            else:
+                separators.append(self._save if plan.is_undone and not are_independent else None)
+            follows_undone_plan = plan.is_undone
+        return separators
 
     def _read_results(self, plan: StepPlan, results: Iterator[Result], operations: list[Operation]) -> bool:
         """Return whether all requests succeeded.

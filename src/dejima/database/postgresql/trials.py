@@ -50,7 +50,9 @@ class TrialRunner:
         self.lookahead: Lookahead | None = None
         self._steps: Sequence[Step] = ()
         self._step_index = self._window_start = 0
-        self._has_window = False
+        self._step_operation_count = 0
+        """The number of operations before the running step."""
+        self._has_window = self._ends_trial = False
         self.is_in_trial = False
         self._connection = connection
         self._last_query: Query | None = None
@@ -59,9 +61,9 @@ class TrialRunner:
         )
         self._count_command = connection.prepare_command(count_sql) if schema.can_undo_writes else None
 
-    def announce_steps(self, steps: Sequence[Step]) -> None:
-        """The next trial calls `begin_step` once for each of `steps`."""
-        self._steps, self._step_index, self._window_start = steps, 0, 0
+    def announce_steps(self, steps: Sequence[Step], *, ends_trial: bool) -> None:
+        """`begin_step` follows once for each of `steps`. With `ends_trial`, no later step runs SQL."""
+        self._steps, self._step_index, self._window_start, self._ends_trial = steps, 0, 0, ends_trial
 
     def begin_trial(self, base: Sequence[Any]) -> None:
         if self.prefetcher.reader is None:
@@ -78,6 +80,8 @@ class TrialRunner:
         self._steps, self._last_query = (), None
         transaction.operations.clear()
         transaction.savepoints.clear()
+        if self.lookahead is not None:
+            self.lookahead.diverged_keys.clear()
         transaction.queue_rollback()
         if self._connection.queue:
             self._connection.send_queue()
@@ -87,6 +91,13 @@ class TrialRunner:
         self._step_index += 1
         if self.lookahead is None or index >= len(self._steps):
             return
+        previous_count, self._step_operation_count = (
+            self._step_operation_count,
+            len(self.transaction.operations),
+        )
+        if index:
+            has_operations = self._step_operation_count > previous_count
+            self.lookahead.record_outcome(self._steps[index - 1], has_operations=has_operations)
         if not prefetcher.select_plan(self._steps[index]):
             self._prefetch_window(self.lookahead, index)
 
@@ -99,13 +110,13 @@ class TrialRunner:
         for plan in lookahead.plan_steps(steps[start : start + step_count], are_independent=False):
             if plan.requests:
                 plans.append(plan)
-            if plan.step.is_probe or not _is_complete(plan):
+            if not _is_complete(plan):
                 break
         self._last_query = None
         if self.transaction.has_failed:  # By a lookup of `lookahead`.
             self.transaction.queue_rollback()
         if len(plans) > 1 or (plans and len(plans[0].requests) > 1):
-            rolls_back = start + len(plans) == len(steps) and _is_complete(plans[-1])
+            rolls_back = self._ends_trial and start + len(plans) == len(steps) and _is_complete(plans[-1])
             self._has_window = True
             prefetcher.start_plans(plans, are_independent=False, rolls_back=rolls_back)
             prefetcher.select_plan(steps[start])
