@@ -34,6 +34,27 @@ had gone unanswered long before. The ping now travels with that request. The sta
 ## On real processes
 
 At c142f68 and 3,000/s the slowest refusal took 770 ms, and the stall behind a silent 68-member coordinator 183 and 206 ms. Single writes that
-avoid the failed node still took 620 to 665 ms in three runs. Isolating an app in the latency model reproduced one such write in three seeds: a booking waited
-for the lock of a tariff change, which needed that app. The real runs were not traced. Aborting a holder as soon as its participant is
-suspected would shorten the wait; it was not built.
+avoid the failed node still took 620 to 665 ms in three runs.
+
+## Yielding locks
+
+The histories of later runs show the cause. Every write above 300 ms that was listed was a booking in the zone of a tariff change that needed the
+silent app, and it finished within 60 ms of that change's refusal.
+
+| Option | Verdict |
+|---|---|
+| Abort every attempt that awaits a suspected peer | On paper: each 200 ms stall of a hub would repeat hundreds of writes that block nobody. |
+| Send `Wound` for younger waiters too | On paper: the oldest write could then starve. |
+| **Chosen:** a participant reports a slow attempt that has waiters, and its coordinator aborts it if it suspects a peer | One message per such attempt. The write waits without locks for a pong or the unreachable timeout. |
+
+A write yields only once, since its own slow trial may cause the suspicion. Interactive transactions cannot be repeated, so they keep their locks.
+
+`dejima bench gimlet --scale 0.01 --rate 3000 --duration 11 --fault KIND:app_1:5:3:fleet_3` on 32 cores, alternating, seeds 1 to 3.
+Slowest write that avoids the app, in ms:
+
+| Commit | Pause | Partition |
+|---|---|---|
+| e0e491c | 186, 155, 718 | 721, 151, 291 |
+| e37803f | 166, 147, 141 | 141, 162, 160 |
+
+Five of the six new runs had a yield. The slowest refusal took 797 ms, against 790 before. The p99 of the others was at most 1.65x of that before the fault.
