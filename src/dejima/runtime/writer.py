@@ -6,7 +6,8 @@ for the interpreter lock (journal/log-syncs.md).
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterator
+import os
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import zip_longest
 from typing import Any, Protocol, cast
@@ -16,6 +17,7 @@ from dejima.runtime.sync_queue import SyncQueue
 from dejima.storage.directory import LogDirectory
 from dejima.storage.interface import LogFrame, MirrorUnavailableError
 from dejima.storage.log import Log
+from dejima.storage.tail import DirectWrite
 
 MIRROR_RETRY_SECONDS = 0.2
 
@@ -79,9 +81,10 @@ class LogWriter:
             await asyncio.wait([self._resynchronization])
         self._executor.shutdown()
         self._loop.remove_reader(self._queue.event_descriptor)
+        self._queue.close()
 
     def _handle_event(self) -> None:
-        self._queue.clear_event()
+        os.eventfd_read(self._queue.event_descriptor)
         self.check_completion()
 
     def _write_frames(self, frames: list[LogFrame]) -> Iterator[None]:
@@ -105,8 +108,8 @@ class LogWriter:
                 if isinstance(step, Future):
                     yield from self._wait_for_future(asyncio.wrap_future(step))
 
-    def _sync_files(self, descriptors: list[int]) -> Iterator[None]:
-        self._queue.submit_syncs(descriptors)
+    def _sync_files(self, operations: Sequence[int | DirectWrite]) -> Iterator[None]:
+        self._queue.submit_operations(operations)
         yield
         while not self._queue.collect_results():
             yield
