@@ -10,7 +10,7 @@ import pytest
 
 from dejima.bench.parameters import GimletParameters
 from dejima.bench.runs import create_cluster, start_all_nodes
-from dejima.history.faults.diagnosis import diagnose_failure
+from dejima.history.faults.diagnosis import diagnose_delay, diagnose_failure
 from dejima.history.markers import format_marker
 from dejima.history.records import HistoryError
 from dejima.tools.cluster import start_nodes, stop_cluster, wait_until_ready
@@ -88,7 +88,7 @@ def test_gimlet_keeps_every_promise_while_http_workers_are_killed(tmp_path):
     assert any("http_worker_exited" in file.read_text() for file in log_files)
 
 
-def test_failure_prints_the_state_of_the_cluster(tmp_path, capsys):
+def test_delay_or_failure_prints_the_state_of_the_cluster(tmp_path, capsys):
     parameters = GimletParameters(
         scale=0.0003, app_count=1, dispatcher_count=2, fleet_count=1, http_worker_count=1
     )
@@ -96,6 +96,12 @@ def test_failure_prints_the_state_of_the_cluster(tmp_path, capsys):
         start_all_nodes(cluster)
         with cluster.kill_worker("app_1"):
             wait_until_ready(cluster.directory)
+        with diagnose_delay(cluster, delay_seconds=3600):
+            pass
+        assert "diagnosis:" not in capsys.readouterr().out
+        with diagnose_delay(cluster, delay_seconds=0):
+            clusters.wait_until(lambda: "diagnosis:" in capsys.readouterr().out)
+        capsys.readouterr()
         with (
             pytest.raises(HistoryError, match="fleet_1 exited"),
             diagnose_failure(cluster),

@@ -16,7 +16,7 @@ from dejima.bench.report import Report, summarize_violations
 from dejima.bench.runs import create_cluster, list_shards, start_all_nodes
 from dejima.bench.workload import SHARED_CLASSES, LatencyClass
 from dejima.history.checks.promises import check_promises, compute_boundary_order, count_evidence
-from dejima.history.faults.diagnosis import diagnose_failure
+from dejima.history.faults.diagnosis import diagnose_delay, diagnose_failure
 from dejima.history.faults.kinds import FaultKind
 from dejima.history.faults.schedule import run_random_rounds
 from dejima.history.files import open_recorder, read_observations
@@ -110,11 +110,16 @@ def run_random_faults(
         ):
             log_step = partial(_log_step, running_load.start_time)
             for faults in run_random_rounds(cluster, load.seed, fault_count, required_kind, record, log_step):
-                running_load.wait_for_progress()
+                log_step("every node is ready")
+                with diagnose_delay(cluster):
+                    running_load.wait_for_progress()
                 fault_counts.update(kind.value for kind, _ in faults)
                 log_step(f"recovered after {fault_counts.total()} faults")
             running_load.stop_arrivals()
-        return {"faults": fault_counts, **check_histories(cluster.directory, [history_directory])}
+        log_step("checking the history")
+        report = check_histories(cluster.directory, [history_directory])
+        log_step("checked the history")
+        return {"faults": fault_counts, **report}
 
 
 def _log_step(start_time: float, step: str) -> None:

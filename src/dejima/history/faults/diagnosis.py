@@ -1,4 +1,4 @@
-"""Describes a cluster that failed to recover, so that overload can be told from a stall."""
+"""Describes a cluster that recovers slowly or not at all, so that overload can be told from a stall."""
 
 import time
 from collections import Counter
@@ -6,6 +6,7 @@ from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from itertools import islice
 from pathlib import Path
+from threading import Timer
 
 import msgspec
 import psutil
@@ -20,6 +21,7 @@ from dejima.tools.status import (
     get_cluster_endpoints,
 )
 
+SLOW_RECOVERY_SECONDS = 15.0
 SAMPLE_SECONDS = 2.0
 MAX_ITEM_COUNT = 6
 
@@ -35,9 +37,25 @@ def diagnose_failure(cluster: LocalCluster) -> Iterator[None]:
     try:
         yield
     except DejimaError:
-        for line in describe_cluster(cluster):
-            print(f"diagnosis: {line}", flush=True)
+        _print_diagnosis(cluster)
         raise
+
+
+@contextmanager
+def diagnose_delay(cluster: LocalCluster, delay_seconds: float = SLOW_RECOVERY_SECONDS) -> Iterator[None]:
+    """Print the state of `cluster` if the body is still running after `delay_seconds`."""
+    timer = Timer(delay_seconds, _print_diagnosis, [cluster])
+    timer.start()
+    try:
+        yield
+    finally:
+        timer.cancel()
+        timer.join()
+
+
+def _print_diagnosis(cluster: LocalCluster) -> None:
+    for line in describe_cluster(cluster):
+        print(f"diagnosis: {line}", flush=True)
 
 
 def describe_cluster(cluster: LocalCluster) -> Iterator[str]:
