@@ -1,64 +1,21 @@
 """Each kind of change, under load and with a crash, among members that have separate directories."""
 
 import shutil
-import threading
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
-from itertools import count
+from contextlib import suppress
 from pathlib import Path
 
-import httpx
 import pytest
 
 from dejima.errors import DejimaError
 from dejima.tools.manifest import read_manifest
 from dejima.tools.reconfigure import reload_nodes, wait_for_changes
+from tests.history.item_history import ItemHistory
 from tests.support.alliances import ITEM_VIEW, create_item_alliance, create_item_schema
 from tests.support.clusters import TIMEOUT_SECONDS, run_command, wait_until
 from tests.support.deployments import allocate_address, invoke_command
 
 ROW_COUNT = 3000
 INCREMENT = "UPDATE item SET value = value + 1 WHERE id = 1"
-MARKER_IDS = count(1_000_000)
-
-
-@contextmanager
-def run_checked_load(cluster, origins, readers, *, may_refuse=True):
-    """Write during the block. Then each of `readers` must hold exactly the committed writes, once each."""
-    statuses, is_finished = {}, threading.Event()
-
-    def submit_until_final(origin, marker_id):
-        increment = f"UPDATE item SET value = value + 1 WHERE id = {1 + marker_id % 10}"
-        with suppress(httpx.TransportError):
-            statements = increment, f"INSERT INTO item (id, value) VALUES ({marker_id}, -1)"
-            status = cluster.submit_transaction(origin, *statements, idempotency_key=str(marker_id))["status"]
-            return status != "pending" and status
-
-    def submit_repeatedly(origin):
-        while not is_finished.wait(0.02):
-            marker_id = next(MARKER_IDS)
-            statuses[marker_id] = wait_until(lambda: submit_until_final(origin, marker_id))  # noqa: B023
-
-    def wait_for_commits():
-        start = len(statuses)
-        wait_until(lambda: list(statuses.values())[start:].count("committed") >= 2 * len(origins))
-
-    with ThreadPoolExecutor(len(origins)) as pool:
-        writers = [pool.submit(submit_repeatedly, origin) for origin in origins]
-        try:
-            wait_for_commits()
-            yield
-            wait_for_commits()
-        finally:
-            is_finished.set()
-        for writer in writers:
-            writer.result()
-    assert set(statuses.values()) <= ({"committed", "unavailable"} if may_refuse else {"committed"})
-    expected_markers = sorted((marker_id,) for marker_id in statuses if statuses[marker_id] == "committed")
-    for reader in readers:
-        markers = cluster.query_rows(reader, f"SELECT id FROM item WHERE id >= {min(statuses)} ORDER BY id")
-        assert markers == expected_markers
-        assert cluster.query_rows(reader, "SELECT CAST(sum(value) AS integer) FROM item") == [(0,)]
 
 
 def install_files(cluster, *names):
@@ -101,10 +58,10 @@ def has_logged(cluster, name, text):
 
 def test_member_joins_only_with_every_consent_and_later_leaves(start_alliance):
     cluster = start_alliance(create_item_alliance("ab", row_count=ROW_COUNT), deployed=True)
-    alliance = cluster.alliance
+    alliance, history = cluster.alliance, ItemHistory(cluster)
     add_member(alliance, "c", "ab")
     cluster.provision_node("c")
-    with run_checked_load(cluster, "ab", "ab", may_refuse=False):
+    with history.run_load("ab", "ab", may_refuse=False):
         install_files(cluster, *cluster.manifest.witnesses, "a")
         cluster.start_node("c", wait=False)
         wait_until_serving(cluster, "c")
@@ -117,7 +74,7 @@ def test_member_joins_only_with_every_consent_and_later_leaves(start_alliance):
     assert (process.returncode, "Not in effect yet" in process.stdout) == (3, True)
     assert cluster.query_rows("c", "SELECT count(*) FROM item") == [(0,)]
 
-    with run_checked_load(cluster, "ab", "abc"):
+    with history.run_load("ab", "abc", joiners="c"):
         install_files(cluster, "b")
         wait_until(lambda: cluster.query_database("c", "SELECT count(*) FROM item") != [(0,)])
         cluster.kill_node("c")
@@ -128,7 +85,7 @@ def test_member_joins_only_with_every_consent_and_later_leaves(start_alliance):
 
     alliance.document["groups"]["ab"]["members"].remove("c")
     alliance.peers["c"]["shares"].clear()
-    with run_checked_load(cluster, "ab", "ab"):
+    with history.run_load("ab", "ab"):
         install_files(cluster, "a", "c")
         crash_node(cluster, "c")
         cluster.write_configuration("b")
@@ -145,16 +102,11 @@ def test_member_joins_only_with_every_consent_and_later_leaves(start_alliance):
 
 def test_eviction_releases_a_pending_write_and_ends_connections(start_alliance):
     cluster = start_alliance(create_item_alliance("abc"), deployed=True)
-    witnesses = list(cluster.manifest.witnesses)
+    witnesses, history = list(cluster.manifest.witnesses), ItemHistory(cluster)
     insertion = "INSERT INTO item VALUES (0, 0)"
     for witness in witnesses:
         cluster.pause_node(witness)
-    wait_until(
-        lambda: (
-            cluster.submit_transaction("a", insertion, idempotency_key="k", timeout_ms=500)["status"]
-            == "pending"
-        )
-    )
+    wait_until(lambda: history.submit_transaction("a", insertion, timeout_ms=500) == "pending")
     cluster.kill_node("c")
     for witness in witnesses:
         cluster.resume_node(witness)
@@ -163,14 +115,12 @@ def test_eviction_releases_a_pending_write_and_ends_connections(start_alliance):
 
     install_files(cluster, *witnesses, "a")
     crash_node(cluster, "a")
-    assert (
-        cluster.submit_transaction("a", insertion, idempotency_key="k", timeout_ms=700)["status"] == "pending"
-    )
+    assert history.submit_transaction("a", insertion, timeout_ms=700) == "pending"
     assert cluster.submit_transaction("b", INCREMENT)["status"] == "unavailable"
     install_files(cluster, "b")
 
-    with run_checked_load(cluster, "ab", "ab"):
-        cluster.commit_transaction("a", insertion, idempotency_key="k")
+    with history.run_load("ab", "ab"):
+        history.commit_transaction("a", insertion)
         cluster.start_node("c", wait=False)
         wait_until(lambda: has_logged(cluster, witnesses[0], "'c' is not another node"))
     assert cluster.query_rows("b", "SELECT count(*) FROM item WHERE id = 0") == [(1,)]
@@ -178,9 +128,10 @@ def test_eviction_releases_a_pending_write_and_ends_connections(start_alliance):
 
 def test_witness_is_replaced_and_its_old_certificate_is_refused(start_alliance):
     cluster = start_alliance(create_item_alliance("abc"), deployed=True)
+    history = ItemHistory(cluster)
     replaced, *others = cluster.manifest.witnesses
     directory, old_directory = cluster.directory / replaced, cluster.directory / "old"
-    with run_checked_load(cluster, "ab", "abc"):
+    with history.run_load("ab", "abc"):
         cluster.kill_node(replaced)
         directory.rename(old_directory)
         cluster.alliance.document["witnesses"][replaced] = {"address": allocate_address(), "generation": 2}
@@ -188,7 +139,7 @@ def test_witness_is_replaced_and_its_old_certificate_is_refused(start_alliance):
         install_files(cluster, *others, *"abc")
         crash_node(cluster, "c")
         cluster.start_node(replaced)
-    with run_checked_load(cluster, "ab", "abc"):
+    with history.run_load("ab", "abc"):
         cluster.kill_node(others[0])  # Every majority now includes the new witness.
 
     cluster.kill_node(replaced)
@@ -201,7 +152,7 @@ def test_witness_is_replaced_and_its_old_certificate_is_refused(start_alliance):
 @pytest.mark.parametrize("postgresql_peers", [(), ("b",)], indirect=True, ids=["sqlite", "postgresql"])
 def test_members_migrate_their_schemas_and_share_a_new_column(start_alliance, postgresql_peers):
     cluster = start_alliance(create_item_alliance("abc"), deployed=True)
-    alliance = cluster.alliance
+    alliance, history = cluster.alliance, ItemHistory(cluster)
 
     def write_migration(name, script, view):
         (cluster.get_private_directory(name) / "migration.sql").write_text(script)
@@ -210,21 +161,22 @@ def test_members_migrate_their_schemas_and_share_a_new_column(start_alliance, po
     alliance.document["groups"]["abc"]["tables"]["item"]["columns"]["color"] = "text"
     for name in "abc":
         write_migration(name, "ALTER TABLE item ADD COLUMN color TEXT;", "SELECT id, value, color FROM item")
-    with run_checked_load(cluster, "ac", "abc", may_refuse=False):
+    with history.run_load("ac", "abc", may_refuse=False, migrating_peers="b"):
         install_files(cluster, "b")
         wait_until(lambda: "abc" in cluster.get_status("b")["changes"])
-        cluster.commit_transaction("b", "UPDATE item SET color = 'red' WHERE id = 2")
+        history.commit_transaction("b", "UPDATE item SET color = 'red' WHERE id = 2", is_local=True)
+    with history.run_load("ac", "abc", may_refuse=False, migrating_peers="ac"):
         install_files(cluster, "a", "c")
         with pytest.raises(DejimaError, match=r"\(id=2\): color=NULL at a, c; color='red' at b"):
             wait_until_in_effect(cluster, "c")
-        cluster.commit_transaction("b", "UPDATE item SET color = NULL WHERE id = 2")
-    with run_checked_load(cluster, "ac", "abc"):
+        history.commit_transaction("b", "UPDATE item SET color = NULL WHERE id = 2", is_local=True)
+    with history.run_load("ac", "abc"):
         install_files(cluster, "b")
         crash_node(cluster, "a")
         wait_until(lambda: not any(cluster.get_status(name)["changes"] for name in "abc"))
-    cluster.commit_transaction("a", "UPDATE abc_item SET color = 'blue' WHERE id = 2")
+    history.commit_transaction("a", "UPDATE abc_item SET color = 'blue' WHERE id = 2")
 
-    with run_checked_load(cluster, "ab", "abc", may_refuse=False):
+    with history.run_load("ab", "abc", may_refuse=False, migrating_peers="b"):
         write_migration(
             "b", "UPDATE item SET color = 'green' WHERE id = 2;", "SELECT id, value, color FROM item"
         )
@@ -239,7 +191,7 @@ def test_members_migrate_their_schemas_and_share_a_new_column(start_alliance, po
         alliance.get_share("b", "abc")["reject"] = [{"when": "new.color = 'pink'", "message": "no pink"}]
         install_files(cluster, "b")
         wait_until_in_effect(cluster, "b")
-    with run_checked_load(cluster, "ab", "abc"):
+    with history.run_load("ab", "abc", migrating_peers="c"):
         view = "SELECT id, value, tint AS color FROM item"
         write_migration("c", "ALTER TABLE item RENAME color TO tint;", view)
         install_files(cluster, "c")
@@ -257,9 +209,10 @@ def test_members_migrate_their_schemas_and_share_a_new_column(start_alliance, po
 def test_cluster_admits_a_member_without_refusing_a_write_or_deleting_its_rows(start_alliance):
     alliance = create_item_alliance("ab", "bz", row_count=ROW_COUNT)
     cluster = start_alliance(alliance)
+    history = ItemHistory(cluster)
     add_member(alliance, "c", "ab")
     alliance.schemas["c"] += "INSERT INTO item VALUES (0, 7);"
-    with run_checked_load(cluster, "az", "abcdz", may_refuse=False):
+    with history.run_load("az", "abcdz", may_refuse=False, joiners="cd"):
         process = run_command("reconfigure", alliance.write_directory(cluster.directory))
         assert (process.returncode, "present at a, b; missing at c" in process.stderr) == (1, True)
         cluster.manifest = read_manifest(cluster.directory)
@@ -271,6 +224,22 @@ def test_cluster_admits_a_member_without_refusing_a_write_or_deleting_its_rows(s
         invoke_command("reconfigure", alliance.write_directory(cluster.directory))
         cluster.manifest = read_manifest(cluster.directory)
     cluster.assert_copies_equal()
+
+
+def test_history_check_detects_a_wrong_copy_and_an_unreported_write(start_alliance):
+    alliance = create_item_alliance("ab")
+    cluster = start_alliance(alliance)
+    add_member(alliance, "c", "ab")
+    with pytest.raises(AssertionError) as error, ItemHistory(cluster).run_load("a", "abc", joiners="c"):
+        invoke_command("reconfigure", alliance.write_directory(cluster.directory))
+        cluster.manifest = read_manifest(cluster.directory)
+        cluster.stop_node("c")
+        cluster.corrupt_database("c", "DELETE FROM item WHERE id = (SELECT min(id) FROM item WHERE id > 10)")
+        cluster.start_node("c")
+        cluster.commit_when_available("b", INCREMENT)
+    error.match(r"P2: Read\(peer='c'.* shows no prefix")
+    error.match(r"P5: Commit\(peer='a'.* belongs to no write")
+    assert "P2: Read(peer='a'" not in str(error.value)
 
 
 def test_restart_with_edited_files_never_diverges(start_alliance):

@@ -14,7 +14,7 @@ def format_checksum_query(columns: list[CounterColumn]) -> str:
     """Return one statement, and therefore one snapshot, that is valid in SQLite and in PostgreSQL."""
     terms = []
     for column in columns:
-        root = f"(({column.key_column} + {crc32(column.name.encode())}) % {MODULUS})"
+        root = f"((CAST({column.key_column} AS BIGINT) + {crc32(column.name.encode())}) % {MODULUS})"
         value = f"(({column.value_column} - {column.initial_value}) % {MODULUS})"
         terms.append(
             f"(SELECT COALESCE(SUM({root} * {root} % {MODULUS} * {value} % {MODULUS}), 0) "

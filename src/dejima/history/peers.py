@@ -56,34 +56,34 @@ class FeedReader:
         self._peer = peer
         self._http = http
         self._columns = columns
-        self._cursor = cursor
+        self.cursor = cursor
 
     def record_commits(self, record: Recorder) -> None:
         """Record the feed up to the peer's current position. After `httpx.HTTPError`, call it again."""
         position = self._http.get("/v1/status").json()["position"]
-        if position <= self._cursor:
+        if position <= self.cursor:
             return
         try:
-            with self._http.stream("GET", "/v1/changes", params={"cursor": self._cursor}) as response:
+            with self._http.stream("GET", "/v1/changes", params={"cursor": self.cursor}) as response:
                 for commit_position, payloads in _parse_commits(response.iter_lines()):
                     self._record_commit(commit_position, payloads, record)
-                    if self._cursor >= position:
+                    if self.cursor >= position:
                         return
         except httpx.HTTPStatusError as error:
             if error.response.status_code == httpx.codes.GONE:
-                self._cursor = position  # The history of an earlier load may hold the expired part.
+                self.cursor = position  # The history of an earlier load may hold the expired part.
             raise
-        raise httpx.ReadError(f"the feed ended at position={self._cursor}, before {position}")
+        raise httpx.ReadError(f"the feed ended at position={self.cursor}, before {position}")
 
     def _record_commit(self, position: int, payloads: list[bytes], record: Recorder) -> None:
-        if position > self._cursor:
+        if position > self.cursor:
             events = [_decode_event(payload) for payload in payloads]
             commit_id = events[0].transaction_id.partition(".")[0] if events else ""
             changes = [change for event in events for change in event.changes]
             record(Commit(self._peer, position, commit_id, self._reduce_changes(changes)))
             if owners := find_marker_owners(b"".join(payloads)) - {self._peer}:
                 record(MarkerScan(self._peer, dict.fromkeys(owners, f"the change feed at {position=}")))
-            self._cursor = position
+            self.cursor = position
 
     def _reduce_changes(self, changes: list[_RowChange]) -> list[tuple[str, int, int, int]]:
         """Return the net change of each counter."""
