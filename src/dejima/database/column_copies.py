@@ -12,7 +12,7 @@ from dejima.database.backend import Operation
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import Step, StepResult
 from dejima.database.prediction import Predictor
-from dejima.database.projections import TableProjections, ViewChanges
+from dejima.database.projections import TableProjections, ViewChanges, add_group_changes
 from dejima.database.refusals import StepError
 from dejima.database.shares import SharedView
 from dejima.database.steps import StepRunner
@@ -62,15 +62,10 @@ class CopyPlan:
         changes: ViewChanges = {}
         if self._projections.add_changes(old, new, changes) or changes.get(self.view) != [requested]:
             return None
-        group_changes: dict[str, list[RowChange]] = {}
-        for view, view_changes in changes.items():
-            if view.reject_checks and view is not self.view and _may_be_rejected(view, view_changes):
+        for view in changes:
+            if view.reject_checks and view is not self.view and _may_be_rejected(view, changes[view]):
                 return None
-            group = view.group
-            group_changes[group] = (
-                group_changes[group] + view_changes if group in group_changes else view_changes
-            )
-        return group_changes
+        return add_group_changes(changes, {})
 
 
 def _may_be_rejected(view: SharedView, changes: Sequence[RowChange]) -> bool:

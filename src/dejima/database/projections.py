@@ -13,6 +13,7 @@ from dejima.rules.views.plan import Branch, RowExpression
 from dejima.values import ALWAYS_CANONICAL_TYPES
 
 ViewChanges = dict[SharedView, list[RowChange]]
+GroupChanges = dict[str, list[RowChange]]
 ProjectImage = Callable[[Row, SharedView], tuple[Row, Row]]
 
 _EXPRESSION_CACHE_SIZE = 512
@@ -194,3 +195,11 @@ def merge_changes(view: SharedView, changes: Sequence[RowChange]) -> list[RowCha
         if change[2] != after:
             merged.append(change)
     return [change for change in merged if change[3] is not None or change[1] not in replaced_keys]
+
+
+def add_group_changes(changes: ViewChanges, by_group: GroupChanges) -> GroupChanges:
+    """Add the changes of each view to those of its group in `by_group`, and return `by_group`."""
+    for view in changes:
+        group = view.group
+        by_group[group] = by_group[group] + changes[view] if group in by_group else changes[view]
+    return by_group

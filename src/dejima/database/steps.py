@@ -10,7 +10,7 @@ from dejima.database.deltas import ViewMaintainer
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import MISPREDICTED, Step, StepResult
 from dejima.database.prediction import Predictor
-from dejima.database.projections import ViewChanges
+from dejima.database.projections import ViewChanges, add_group_changes
 from dejima.database.putbacks import Request, check_net_changes, run_putbacks, write_shared_table
 from dejima.database.refusals import StepError, build_row_limit_error
 from dejima.database.shares import SharedView
@@ -55,7 +55,6 @@ class StepRunner:
         except RefusalError as error:
             result.refusal = structs.replace(error.refusal, peer=self._peer)
         if result.refusal is not None:
-            result.changes.clear()
             self._undo_refused_step(start, requests)
         elif step.is_probe:
             backend.rollback_to_savepoint()
@@ -109,18 +108,15 @@ class StepRunner:
         changes = self.maintainer.compute_changes(operations)
         if step.expected and not step.incoming:
             _check_prediction(step.expected, expected_changes, changes)
-        group_changes = result.changes
-        for view, view_changes in changes.items():
-            if view.reject_checks and not is_origin:
-                self._check_reject_rules(view, view_changes)
-            group = view.group
-            group_changes[group] = (
-                group_changes[group] + view_changes if group in group_changes else view_changes
-            )
+        if not is_origin:
+            for view in changes:
+                if view.reject_checks:
+                    self._check_reject_rules(view, changes[view])
         if requests:
             check_net_changes(requests, changes)
         for view in self._constrained_views:
             self._check_rule_constraints(view, operations)
+        add_group_changes(changes, result.changes)
 
     def _check_reject_rules(self, view: SharedView, changes: list[RowChange]) -> None:
         execute_rule = self._executor.execute_rule
