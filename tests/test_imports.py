@@ -67,7 +67,8 @@ def test_protocol_imports_no_io_or_clock():
     [
         ("dejima.cli.main", {"apsw", "cryptography", "httpx", "psycopg", "sqlglot", "z3"}),
         ("dejima.server.witness", {"cryptography", "psycopg", "sqlglot", "typer", "z3"}),
-        ("dejima.server.peer", {"cryptography", "psycopg", "typer", "z3"}),
+        ("dejima.server.peer", {"cryptography", "httpx", "psycopg", "pygwire", "typer", "z3"}),
+        ("dejima.tools.deployed_node", {"cryptography", "httpx", "psycopg", "rich", "sqlglot", "typer"}),
     ],
 )
 def test_process_does_not_load_unused_libraries(module, libraries):

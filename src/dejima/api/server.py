@@ -8,8 +8,6 @@ from dejima.api.context import ApiContext
 from dejima.api.http.connection import HttpConnection
 from dejima.api.http.routes import PeerRouter
 from dejima.api.listener import Listener, open_listening_sockets
-from dejima.api.postgres.connection import SqlConnection
-from dejima.api.postgres.server import SqlServer
 from dejima.config.launch import PeerLaunch
 from dejima.errors import ConfigurationError
 from dejima.runtime.service import PeerService
@@ -32,7 +30,10 @@ class ClientApis:
             self.listeners.append(
                 await Listener().start(create_http_connection, self.http_sockets, tls_context)
             )
-        if sql_address is not None:
+        if sql_address is not None:  # Its modules take 2 MB.
+            from dejima.api.postgres.connection import SqlConnection
+            from dejima.api.postgres.server import SqlServer
+
             create_sql_connection = partial(
                 SqlConnection, SqlServer(self.context, tls_context).serve_connection
             )

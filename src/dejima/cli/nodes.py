@@ -1,14 +1,11 @@
 """`dejima peer run`, `dejima witness run` and `dejima mirror run`: one node in the foreground."""
 
-from collections.abc import Callable
-from typing import TYPE_CHECKING, Annotated
+from pathlib import Path
+from typing import Annotated
 
 import typer
 
 from dejima.cli.arguments import AllianceDirectory, DataDirectory, NodeName
-
-if TYPE_CHECKING:
-    from dejima.config.launch import Launch
 
 ListenAddress = Annotated[
     str | None, typer.Option(help="The host:port to listen on, if it is not the node's public address.")
@@ -27,9 +24,7 @@ def run_peer(
     data_directory: DataDirectory = None,
 ) -> None:
     """Run a peer. SIGHUP reloads its files, and SIGTERM drains it."""
-    from dejima.tools.deployment import Deployment
-
-    _run_node(Deployment(directory, name, listen, data_directory).create_peer_launch)
+    _run_node("peer", directory, name, listen, data_directory)
 
 
 @witness_app.command("run")
@@ -40,9 +35,7 @@ def run_witness(
     data_directory: DataDirectory = None,
 ) -> None:
     """Run a witness. SIGHUP reloads its files."""
-    from dejima.tools.deployment import Deployment
-
-    _run_node(Deployment(directory, name, listen, data_directory).create_witness_launch)
+    _run_node("witness", directory, name, listen, data_directory)
 
 
 @mirror_app.command("run")
@@ -53,12 +46,11 @@ def run_mirror(
     data_directory: DataDirectory = None,
 ) -> None:
     """Run the mirror process of peer NAME. SIGHUP reloads its certificates."""
+    _run_node("mirror", directory, name, listen, data_directory)
+
+
+def _run_node(role: str, directory: Path, name: str, listen: str | None, data_directory: Path | None) -> None:
+    from dejima.tools.deployed_node import execute_node
     from dejima.tools.deployment import Deployment
 
-    _run_node(Deployment(directory, name, listen, data_directory).create_mirror_launch)
-
-
-def _run_node(create_launch: Callable[[], "Launch"]) -> None:
-    from dejima.server.main import run_node
-
-    run_node(create_launch(), create_launch)
+    execute_node(role, Deployment(directory, name, listen, data_directory))

@@ -21,7 +21,12 @@ from dejima.tools.manifest import ClusterError, RunDirectory
 from dejima.tools.processes import open_process_files, start_process
 
 _NODE_MODULE = "dejima.server"
-_SHARED_MODULES = ("dejima.server.main", "dejima.server.peer", "dejima.database.sqlite.database")
+_SHARED_MODULES = (
+    "dejima.server.main",
+    "dejima.server.peer",
+    "dejima.api.postgres.server",
+    "dejima.database.sqlite.database",
+)
 """Importing them must not start a thread or generate a random value."""
 _MAX_PREEMPTIVE_NODES_PER_CORE = 4
 _PR_SET_CHILD_SUBREAPER = 36
