@@ -10,7 +10,7 @@ from dejima.errors import DejimaError
 if __name__ == "__main__":
     if len(sys.argv) != 2:
         sys.exit("usage: python -m dejima.server LAUNCH_FILE")
-    gc.disable()  # Until the node has started: imports create no garbage worth collecting.
+    gc.disable()  # Imports create no garbage worth collecting.
     from dejima.server.main import read_launch, run_node
 
     reload_launch = partial(read_launch, Path(sys.argv[1]))

@@ -1,5 +1,6 @@
 """The entry point of every node process."""
 
+import asyncio
 import gc
 import logging
 import os
@@ -14,7 +15,7 @@ import uvloop
 
 from dejima.config.launch import Launch, PeerLaunch, WitnessLaunch
 from dejima.errors import DatabaseUnavailableError, DejimaError, StorageError
-from dejima.runtime.memory import collapse_heap, retain_free_memory
+from dejima.runtime.memory import compact_heap, compact_heap_when_idle, retain_free_memory
 from dejima.server.logs import configure_logging
 from dejima.server.process import NodeProcess
 
@@ -54,13 +55,15 @@ def run_node(launch: Launch, reload_launch: Callable[[], Launch] | None = None) 
 async def _serve(launch: Launch, reload_launch: Callable[[], Launch]) -> None:
     async with AsyncExitStack() as resources:
         process = NodeProcess(launch, resources)
+        gc.freeze()
+        gc.enable()  # The syntax trees of compiled rules are cyclic garbage, and would fragment the heap.
         await _start_role(process, launch)
-        gc.collect(0)
+        gc.collect()
         gc.freeze()
         gc.set_threshold(*GC_THRESHOLDS)
-        gc.enable()
         retain_free_memory()
-        collapse_heap()
+        compact_heap()
+        resources.callback(asyncio.create_task(compact_heap_when_idle()).cancel)
         try:
             return await process.run_until_stopped(reload_launch)
         except DatabaseUnavailableError:
