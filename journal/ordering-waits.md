@@ -55,6 +55,22 @@ Later floors looked free, and cut the requests from about 8,000 to 1,300 in over
 landed (0c37894) and taken back once the slow member was modelled. Two witnesses would save a tenth of the frames, but a
 witness failure would then stall commits until a timeout.
 
+## Upper bounds for a shorter path
+
+Before building a protocol with fewer steps, the model ran with those steps made free, which is unsafe. Modelled p50 and p99 in ms at
+bdc22a7, one seed and 6 s each.
+
+| Variant | Standard | Hot |
+|---|---|---|
+| Unchanged | 47, 79 | 93, 129 |
+| No sync before the apply | 46, 82 | 93, 148 |
+| Decisions take no time, as if the witnesses told each participant at no cost | 44, 82 | 87, 135 |
+| Both | 41, 78 | 85, 143 |
+| Every CPU cost halved | 35, 54 | 66, 95 |
+| All three | 30, 55 | 60, 91 |
+
+Neither step moves the p99, so neither was built. Only CPU time does, and half of it would still miss 2x of the floor.
+
 ## Timers
 
 A blocked commit used to check for slow blockers every 2 ms, and an idle peer ran all its tick handlers as soon as it got work.
