@@ -47,6 +47,16 @@ def test_each_status_has_its_exception(peer, outcomes, error_type):
         client.execute_statement("UPDATE cab")
 
 
+def test_timeout_may_exceed_that_of_one_request(peer):
+    with api.Client(peer.url, WRITE_TOKEN, timeout_seconds=3600) as client:
+        assert client.execute_query("SELECT", {"a": 1}).rows == [(1,)]
+
+
+def test_missing_authority_file_is_named(peer, tmp_path):
+    with pytest.raises(api.InvalidError, match=r"missing\.crt.*No such file"):
+        api.Client(peer.url, WRITE_TOKEN, authority_file=str(tmp_path / "missing.crt"))
+
+
 def test_python_values_are_bound_exactly(client):
     values = [
         b"\0",

@@ -14,6 +14,7 @@ from urllib.parse import quote
 import httpx
 import msgspec
 
+from dejima.api.limits import MAX_TIMEOUT_MS
 from dejima.client import errors
 from dejima.client.results import Commit, QueryResult, TransactionResult
 from dejima.transactions import Statement
@@ -84,7 +85,7 @@ class Operation(RetryPolicy, Generic[T]):
     def _build_post(
         self, http: HttpClient, path: str, body: dict[str, Any], *headers: tuple[bytes, bytes]
     ) -> httpx.Request:
-        seconds = self.get_remaining_seconds()
+        seconds = min(self.get_remaining_seconds(), MAX_TIMEOUT_MS / 1000)
         return http.build_request(
             "POST",
             path,
@@ -208,10 +209,15 @@ def create_http_options(url: str, token: str, authority_file: str | None) -> dic
     token = token.strip()
     if not (token and token.isprintable()):
         raise errors.AuthenticationError("unauthorized", "the token is empty or has a control character")
+    try:
+        tls_context = ssl.create_default_context(cafile=authority_file)
+    except OSError as error:
+        message = f"cannot load authority_file={authority_file!r}: {error.strerror}"
+        raise errors.InvalidError("invalid_authority_file", message) from error
     return {
         "base_url": url,
         "headers": {"Authorization": f"Bearer {token}".encode()},
-        "verify": ssl.create_default_context(cafile=authority_file),
+        "verify": tls_context,
         "trust_env": False,  # An HTTP proxy from the environment would see the token.
     }
 
