@@ -38,6 +38,7 @@ def test_readme_commands_have_the_described_results(directory, tmp_path):
         "No errors",
         "\n other_library\n",
         "title='Tides', status='out'",
+        "intention volume\n",
         "all copies are equal",
     ):
         assert expected in result.stdout, result.stdout + result.stderr

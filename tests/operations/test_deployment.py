@@ -10,7 +10,7 @@ import pytest
 
 from dejima.errors import DejimaError
 from tests.support.alliances import create_item_alliance
-from tests.support.clusters import reset_items
+from tests.support.clusters import reset_items, run_command
 from tests.support.deployments import invoke_command
 from tests.support.load import submit_continuously
 
@@ -57,6 +57,16 @@ def test_commands_reach_a_peer_whose_certificate_names_another_host(cluster):
 def test_explain_uses_the_current_rows_of_a_deployed_peer(cluster):
     cluster.commit_transaction("a", "UPDATE item SET value = 41")
     assert "42" in invoke_command("explain", cluster.directory / "a", "a", "--statement", INCREMENT)
+
+
+def test_explain_names_a_data_directory_without_a_database(cluster, tmp_path):
+    options = ["--statement", INCREMENT, "--data-directory", tmp_path]
+    output = invoke_command("explain", cluster.directory / "a", "a", *options)
+    assert f"{tmp_path}/database.db does not exist" in output
+
+
+def test_check_accepts_the_directory_of_a_witness(cluster):
+    assert "No errors" in run_command("check", cluster.directory / "witness_1").stdout
 
 
 def test_sql_port_verifies_with_the_node_certificate(cluster):

@@ -10,7 +10,7 @@ from dejima.cli.arguments import AllianceDirectory, NodeName
 KeyFile = Annotated[Path, typer.Option(help="The authority's private key. Keep it off the nodes' machines.")]
 
 certificate_app = typer.Typer(no_args_is_help=True, help="Create, sign and install node certificates.")
-token_app = typer.Typer(no_args_is_help=True, help="Manage the client tokens of a deployed peer.")
+token_app = typer.Typer(no_args_is_help=True, help="Manage the client tokens of a peer.")
 
 
 @certificate_app.command("authority")
@@ -60,7 +60,7 @@ def install_certificate(
     from dejima.tools import credentials
 
     credentials_file = credentials.install_certificate(directory, name, certificate)
-    typer.echo(f"Wrote {credentials_file}. A running node loads it on SIGHUP.")
+    typer.echo(f"Wrote {credentials_file}. If the node is running, run `dejima reconfigure`.")
 
 
 @token_app.command("create")
@@ -69,7 +69,7 @@ def create_token(
     name: NodeName,
     read_only: Annotated[bool, typer.Option("--read-only", help="The token cannot write.")] = False,
 ) -> None:
-    """Add a client token and print it. A running peer loads it on SIGHUP."""
+    """Add a client token and print it. `dejima reconfigure` puts it into effect."""
     from dejima.tools import credentials
 
     typer.echo(credentials.add_token(directory, name, read_only=read_only))

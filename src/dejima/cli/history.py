@@ -49,7 +49,6 @@ def observe_host(
 ) -> None:
     """Read this machine's databases directly, then search its nodes' files for private markers."""
     from dejima.bench.benchmarks import list_counter_columns
-    from dejima.bench.parameters import read_parameters
     from dejima.history.databases import create_database_readers, record_direct_reads
     from dejima.history.files import open_recorder
     from dejima.history.markers import scan_nodes

@@ -1,6 +1,7 @@
 """The entry point. Command modules import their implementation inside the command, so start-up stays fast."""
 
 import sys
+from typing import Annotated
 
 import typer
 
@@ -25,8 +26,18 @@ from dejima.errors import DejimaError
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 
 
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version
+
+        typer.echo(f"dejima {version('dejima-peer')}")
+        raise typer.Exit
+
+
 @app.callback()
-def describe_program() -> None:
+def describe_program(
+    _: Annotated[bool, typer.Option("--version", callback=_print_version, help="Show the version.")] = False,
+) -> None:
     """Serializable data sharing between independent databases through updatable views."""
 
 

@@ -1,4 +1,4 @@
-"""`dejima peer backup`, `restore` and `resynchronize`."""
+"""`dejima peer backup`, `restore`, `resynchronize` and `uninstall`."""
 
 from datetime import UTC, datetime
 from pathlib import Path
@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from dejima.cli.arguments import AllianceDirectory, DataDirectory, NodeName
+from dejima.errors import DejimaError
 
 BackupDirectory = Annotated[Path, typer.Argument(help="The directory of the backup.")]
 
@@ -33,11 +34,13 @@ def restore_peer(
 ) -> None:
     """Replace the SQLite database of a stopped peer with a backup."""
     from dejima.server import maintenance
-    from dejima.tools.endpoints import find_peer_launch
+    from dejima.tools.endpoints import find_own_peer_launch
 
-    manifest = maintenance.restore_peer(find_peer_launch(directory, name, data_directory), backup)
+    launch = find_own_peer_launch(directory, name, data_directory)
+    manifest = maintenance.restore_peer(launch, backup)
     typer.echo(
-        f"Restored {name} to position {manifest.position}. At its next start it replays its log and mirror.\n"
+        f"Restored {name} to position {manifest.position} in {launch.database_url}.\n"
+        "At its next start it replays its log and mirror. "
         "If both are lost, run `dejima peer resynchronize` first."
     )
 
@@ -47,9 +50,9 @@ def resynchronize_peer(
 ) -> None:
     """Let a stopped peer that lost its log and mirror rebuild its shared tables from its neighbors."""
     from dejima.server import maintenance
-    from dejima.tools.endpoints import find_peer_launch
+    from dejima.tools.endpoints import find_own_peer_launch
 
-    state = maintenance.prepare_resynchronization(find_peer_launch(directory, name, data_directory))
+    state = maintenance.prepare_resynchronization(find_own_peer_launch(directory, name, data_directory))
     applied_time = datetime.fromtimestamp(state.applied_time, UTC).isoformat(timespec="seconds")
     start = f"position {state.position} ({applied_time})" if state.applied_time else "its first start"
     typer.echo(
@@ -63,7 +66,6 @@ def uninstall_peer(
 ) -> None:
     """Remove the triggers and the schema of a stopped peer from its PostgreSQL database. The rows stay."""
     from dejima.database.connect import get_sqlite_path
-    from dejima.errors import DejimaError
     from dejima.tools.endpoints import find_peer_launch
 
     url = find_peer_launch(directory, name, data_directory).database_url

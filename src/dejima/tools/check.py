@@ -80,7 +80,7 @@ def _check_layout(directory: Path, alliance: Alliance, names: list[str]) -> Iter
         if (name := file.parent.name) not in alliance.peers:
             fix = f"declare [peers.{name}], or rename the directory: {suggest_name(name, alliance.peers)}"
             yield ConfigurationError(str(file), "(file)", f"{ALLIANCE_FILE_NAME} has no peer {name!r}", fix)
-    if not names:
+    if not (names or (directory / "witnesses").is_dir()):
         fix = f"create peers/{next(iter(alliance.peers))}/peer.toml"
         yield ConfigurationError(str(directory / ALLIANCE_FILE_NAME), "peers", "no peer has a directory", fix)
 

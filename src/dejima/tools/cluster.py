@@ -10,6 +10,7 @@ from dejima.config.launch import PeerLaunch
 from dejima.config.model import Alliance
 from dejima.config.peer import load_peer
 from dejima.tools.alliance_cache import load_cached_alliance
+from dejima.tools.credentials import AUTHORITY_FILE_NAME, is_deployment
 from dejima.tools.files import lock_file
 from dejima.tools.launcher import launch_nodes
 from dejima.tools.launches import LaunchFactory
@@ -42,6 +43,11 @@ def prepare_cluster(directory: Path, host: str | None = None) -> Manifest:
 
     `host` selects one host's nodes after `place_cluster`. Repeating the call changes nothing.
     """
+    if is_deployment(directory):
+        raise ClusterError(
+            f"{directory} is a deployment, because it has {AUTHORITY_FILE_NAME}; "
+            "start its nodes with `dejima peer run` and `dejima witness run`"
+        )
     alliance = load_cached_alliance(directory)
     with lock_file(RunDirectory(directory).lock_file):
         plan = read_plan(directory)

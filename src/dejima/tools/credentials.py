@@ -1,7 +1,9 @@
 """The keys, certificates and tokens of a deployed node. A private key never leaves its owner's directory."""
 
 import os
-from collections.abc import Sequence
+import re
+import secrets
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from dejima.config.alliance import list_nodes, load_alliance
@@ -10,10 +12,10 @@ from dejima.config.model import Alliance
 from dejima.config.peer import get_peer_directory
 from dejima.errors import ConfigurationError, DejimaError
 from dejima.tools.files import write_private_file
-from dejima.tools.plan import create_token
 
 AUTHORITY_FILE_NAME = "authority.crt"
 MIN_TOKEN_LENGTH = 16
+_HOST_PATTERN = re.compile(r"(\*\.)?[\w.-]+|([0-9a-fA-F]*:){2}[0-9a-fA-F:.]*", re.ASCII)
 
 
 class NodeDirectory:
@@ -30,9 +32,18 @@ class NodeDirectory:
         """The key and its certificate in one file, so that a rotation replaces both atomically."""
         self.request_file = self.path / "request.csr"
         self.request_key_file = self.path / "request.key"
+        self.write_token_file = self.path / "write_tokens"
+        self.read_token_file = self.path / "read_tokens"
 
-    def get_token_file(self, *, read_only: bool) -> Path:
-        return self.path / ("read_tokens" if read_only else "write_tokens")
+    def write_file(self, file: Path, content: bytes) -> None:
+        """Write a private file. Root gives it to the node's user, so that the node can still read it."""
+        reference = next(filter(Path.exists, (self.credentials_file, self.path)), None)
+        owner = reference.stat() if reference and os.geteuid() == 0 else None
+        write_private_file(file, content, owner=owner)
+
+
+def is_deployment(directory: Path) -> bool:
+    return (directory / AUTHORITY_FILE_NAME).exists()
 
 
 def create_authority(directory: Path, key_file: Path) -> Path:
@@ -55,9 +66,9 @@ def create_request(directory: Path, name: str) -> Path:
 
     node = NodeDirectory(directory, load_alliance(directory), name)
     if not node.request_key_file.exists():
-        write_private_file(node.request_key_file, certificates.create_private_key())
-    node.request_file.write_bytes(
-        certificates.create_signing_request(name, node.request_key_file.read_bytes())
+        node.write_file(node.request_key_file, certificates.create_private_key())
+    node.write_file(
+        node.request_file, certificates.create_signing_request(name, node.request_key_file.read_bytes())
     )
     return node.request_file
 
@@ -70,6 +81,9 @@ def sign_request(
 
     alliance = load_alliance(directory)
     _check_node_name(alliance, name)
+    for host in hosts:
+        if not _HOST_PATTERN.fullmatch(host):
+            raise DejimaError(f"--host {host} must be one ASCII host name or IP address, without a port")
     request = request_file.read_bytes()
     if (requested_name := certificates.get_requested_name(request)) != name:
         raise DejimaError(f"{request_file} requests the name {requested_name!r}; expected {name!r}")
@@ -103,10 +117,14 @@ def install_certificate(directory: Path, name: str, certificate_file: Path) -> P
     request = x509.load_pem_x509_csr(node.request_file.read_bytes())
     if certificate.public_key() != request.public_key() or not {*request.subject} <= {*certificate.subject}:
         raise DejimaError(f"{certificate_file} was not issued for the request {node.request_file}")
-    write_private_file(node.credentials_file, node.request_key_file.read_bytes() + content)
+    node.write_file(node.credentials_file, node.request_key_file.read_bytes() + content)
     node.request_key_file.unlink()
     node.request_file.unlink()
     return node.credentials_file
+
+
+def create_token() -> str:
+    return secrets.token_hex(24)
 
 
 def add_token(directory: Path, name: str, *, read_only: bool) -> str:
@@ -114,17 +132,18 @@ def add_token(directory: Path, name: str, *, read_only: bool) -> str:
     alliance = load_alliance(directory)
     if name not in alliance.peers:
         raise DejimaError(f"the alliance has no peer {name!r}; {suggest_name(name, alliance.peers)}")
-    token_file = NodeDirectory(directory, alliance, name).get_token_file(read_only=read_only)
+    node = NodeDirectory(directory, alliance, name)
+    token_file = node.read_token_file if read_only else node.write_token_file
     lines = read_text(token_file).splitlines() if token_file.exists() else []
     token = create_token()
-    write_private_file(token_file, "\n".join([*lines, token, ""]).encode())
+    node.write_file(token_file, "\n".join([*lines, token, ""]).encode())
     return token
 
 
-def read_tokens(token_file: Path) -> tuple[str, ...]:
-    """Return the tokens in `token_file` and in the environment variable that is named after it."""
+def read_tokens(token_file: Path, environment: Mapping[str, str]) -> tuple[str, ...]:
+    """Return the tokens in `token_file` and in the variable of `environment` that is named after it."""
     variable = f"DEJIMA_{token_file.name.upper()}"
-    entries = [("environment", variable, token) for token in os.environ.get(variable, "").split(",")]
+    entries = [("environment", variable, token) for token in environment.get(variable, "").split(",")]
     if token_file.exists():
         check_file_mode(token_file)
         for index, line in enumerate(read_text(token_file).splitlines()):

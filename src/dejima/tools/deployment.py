@@ -1,5 +1,6 @@
 """Builds the launch of one node from the public files and that node's own directory."""
 
+import os
 import re
 from dataclasses import dataclass
 from pathlib import Path
@@ -92,11 +93,12 @@ class Deployment:
 
     def _read_tokens(self, alliance: Alliance) -> tuple[tuple[str, ...], tuple[str, ...]]:
         node = NodeDirectory(self.directory, alliance, self.name)
-        write_token_file = node.get_token_file(read_only=False)
-        tokens = read_tokens(write_token_file), read_tokens(node.get_token_file(read_only=True))
+        tokens = read_tokens(node.write_token_file, os.environ), read_tokens(node.read_token_file, os.environ)
         if not any(tokens):
             fix = f"run `dejima token create {self.directory} {self.name}`, or set DEJIMA_WRITE_TOKENS"
-            raise ConfigurationError(str(write_token_file), "(file)", "the peer has no client token", fix)
+            raise ConfigurationError(
+                str(node.write_token_file), "(file)", "the peer has no client token", fix
+            )
         return tokens
 
     def _create_node_fields(

@@ -1,21 +1,18 @@
 """Finds the peers of a directory, whether `cluster up` or a member's own deployment runs them."""
 
+import os
 from pathlib import Path
 
 from dejima.config.document import suggest_name
 from dejima.config.launch import PeerLaunch
 from dejima.config.peer import list_local_peers
 from dejima.tools.alliance_cache import load_cached_alliance
-from dejima.tools.credentials import AUTHORITY_FILE_NAME
+from dejima.tools.credentials import is_deployment
 from dejima.tools.deployment import Deployment
 from dejima.tools.manifest import ClusterError, RunDirectory, read_generated_file, read_manifest
 from dejima.tools.status import Endpoint, Endpoints, get_cluster_endpoints
 
 _LOOPBACK_BY_WILDCARD = {"0.0.0.0": "127.0.0.1", "[::]": "[::1]"}
-
-
-def is_deployment(directory: Path) -> bool:
-    return (directory / AUTHORITY_FILE_NAME).exists()
 
 
 def find_endpoints(directory: Path) -> Endpoints:
@@ -34,6 +31,16 @@ def find_peer_launch(directory: Path, name: str, data_directory: Path | None = N
     if name not in (peers := read_manifest(directory).peers):
         raise ClusterError(f"the cluster has no peer {name!r}; {suggest_name(name, peers)}")
     return read_generated_file(RunDirectory(directory).get_launch_file(name), PeerLaunch)
+
+
+def find_own_peer_launch(directory: Path, name: str, data_directory: Path | None) -> PeerLaunch:
+    """Refuse the peer of another user: it could not open the files that this process creates."""
+    launch = find_peer_launch(directory, name, data_directory)
+    lock_file = Path(launch.data_directory, "lock")
+    reference = lock_file if lock_file.exists() else Path(launch.private_key_file)
+    if (uid := reference.stat().st_uid) != os.geteuid():
+        raise ClusterError(f"run this command as the user of {name} (uid={uid}), who owns {reference}")
+    return launch
 
 
 def _create_endpoint(launch: PeerLaunch) -> Endpoint:

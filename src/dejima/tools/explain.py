@@ -1,5 +1,6 @@
 """Describes a member's compiled shares, and the effect of a transaction on a copy of its database."""
 
+import sys
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -11,6 +12,7 @@ from dejima.changes import EXCLUSIVE, READ, WRITE
 from dejima.config.alliance import load_alliance
 from dejima.config.document import suggest_name
 from dejima.config.peer import load_peer
+from dejima.database.connect import get_sqlite_path
 from dejima.database.engine import Engine
 from dejima.database.interface import Step
 from dejima.database.shares import SharedView
@@ -38,6 +40,8 @@ def open_current_copy(
     elif peer.database is None:
         deployment = Deployment(directory, name, data_directory=data_directory)
         peer = structs.replace(peer, database=deployment.get_embedded_url(alliance))
+    if needs_rows and (path := get_sqlite_path(peer.database or "")) and not path.exists():
+        print(f"note: {path} does not exist, so the rows are those of schema.sql", file=sys.stderr)
     with create_scratch_space(alliance, [peer]) as space:
         max_bytes = None if needs_rows else _MAX_UNNEEDED_COPY_BYTES
         with closing(space.open_copy(peer, max_bytes, copies_server_rows=needs_rows)[0]) as engine:
@@ -112,4 +116,7 @@ def describe_transaction(engine: Engine, statements: list[Statement]) -> Iterato
                     yield f"  {sign} {table}({', '.join(map('{}={!r}'.format, columns[group, table], row))})"
     yield "locks:"
     for (name, *values), mode in trial.locks.items():
-        yield " ".join([f"  {_MODE_NAMES[mode]} {name}", *map(repr, values)])
+        if values == [None] and name in engine.executor.backend.catalog.tables:
+            yield f"  intention {name}"
+        else:
+            yield f"  {_MODE_NAMES[mode]} {name} {' '.join(map(repr, values))}".rstrip()

@@ -8,10 +8,14 @@ from contextlib import contextmanager
 from pathlib import Path
 
 
-def write_private_file(file: Path, content: bytes, *, durable: bool = True) -> None:
+def write_private_file(
+    file: Path, content: bytes, *, durable: bool = True, owner: os.stat_result | None = None
+) -> None:
     """Atomically replace `file` with one of mode 0600. If `durable`, a power loss cannot truncate it."""
     file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     with tempfile.NamedTemporaryFile(dir=file.parent, prefix=f".{file.name}.", delete=False) as stream:
+        if owner is not None:
+            os.fchown(stream.fileno(), owner.st_uid, owner.st_gid)
         stream.write(content)
         stream.flush()
         if durable:

@@ -11,6 +11,7 @@ from dejima.config.launch import Launch, MirrorLaunch, PeerLaunch, WitnessLaunch
 from dejima.config.model import Alliance, PeerConfig
 from dejima.config.neighbourhood import select_nearby_groups
 from dejima.config.peer import MANAGED_POSTGRESQL, SQLITE_PREFIX, load_peer
+from dejima.tools.credentials import NodeDirectory, read_tokens
 from dejima.tools.manifest import ClusterError, RunDirectory
 from dejima.tools.plan import MIRROR_SUFFIX, Host, Plan
 
@@ -74,13 +75,15 @@ class LaunchFactory:
             default_mirror = plan.get_address(name + MIRROR_SUFFIX)
         else:
             default_mirror = str(storage_directory / "mirrors" / name)
+        node = NodeDirectory(self._directory, self._alliance, name)
         return PeerLaunch(
             peer=peer,
             database_url=database_url,
             mirror=peer.mirror or default_mirror,
             http_address=plan.get_listen_address(name, 1),
             sql_address=plan.get_listen_address(name, 2),
-            write_tokens=(plan.nodes[name].token,),
+            write_tokens=(plan.nodes[name].token, *read_tokens(node.write_token_file, {})),
+            read_tokens=read_tokens(node.read_token_file, {}),
             client_certificate_file=fields["certificate_file"] if plan.has_client_tls(name) else None,
             client_private_key_file=fields["private_key_file"] if plan.has_client_tls(name) else None,
             **fields,

@@ -1,6 +1,5 @@
 """The choices that a cluster keeps across restarts: hosts, ports, tokens and certificates."""
 
-import secrets
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -9,6 +8,7 @@ from msgspec import Struct
 from dejima.config.alliance import list_nodes
 from dejima.config.document import split_address
 from dejima.config.model import Alliance, PeerConfig
+from dejima.tools.credentials import create_token
 from dejima.tools.files import write_private_file
 from dejima.tools.manifest import (
     Manifest,
@@ -59,10 +59,6 @@ class Plan(Struct):
 
     def has_client_tls(self, name: str) -> bool:
         return self.hosts[self.nodes[name].host].address not in LOOPBACK_ADDRESSES
-
-
-def create_token() -> str:
-    return secrets.token_hex(24)
 
 
 def count_ports(alliance: Alliance, name: str) -> int:

@@ -18,7 +18,7 @@ from dejima.tools.files import lock_file
 LOOPBACK = "127.0.0.1"
 
 _PORTS = range(10_000, 32_768)
-"""Below the default ephemeral ranges of Linux and macOS."""
+"""Below the default ephemeral range of Linux."""
 _EPHEMERAL_RANGE_FILE = Path("/proc/sys/net/ipv4/ip_local_port_range")
 
 

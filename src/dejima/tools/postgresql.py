@@ -4,9 +4,9 @@ import os
 import secrets
 import shutil
 import subprocess
-import sys
 from collections.abc import Mapping
 from functools import cache
+from importlib.util import find_spec
 from pathlib import Path
 from urllib.parse import quote
 
@@ -17,7 +17,7 @@ from dejima.tools.ports import allocate_ports
 SUPERUSER = "dejima"
 SERVICE_ACCOUNT = "postgres"
 """The operating-system user and group of a server that root starts: PostgreSQL refuses to run as root."""
-SOCKET_DIRECTORY = "@dejima" if sys.platform == "linux" else "/tmp"
+SOCKET_DIRECTORY = "@dejima"
 """An abstract socket leaves no file behind."""
 CLUSTER_SETTINGS = {"max_connections": 1000, "shared_buffers": "1GB", "max_wal_size": "4GB"}
 """One server holds the databases of all members on a host."""
@@ -63,6 +63,8 @@ def select_unix_socket(url: str) -> str:
 
 def create_database(directory: Path, name: str, *, durable: bool = True) -> str:
     """Return the URL of database `name`. Create it and start the server, on its previous port, if needed."""
+    if find_spec("psycopg") is None:
+        raise DejimaError("the PostgreSQL driver is not installed; pip install 'dejima-peer[postgres]'")
     if not is_server_running(directory):
         port_file = directory / "port"
         port = int(port_file.read_text()) if port_file.exists() else allocate_ports(1)[0]

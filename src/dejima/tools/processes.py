@@ -45,12 +45,13 @@ def start_process(arguments: Sequence[str], pid_file: Path, log_file: Path) -> i
     return process.pid
 
 
-def get_running_pid(pid_file: Path) -> int | None:
-    with suppress(FileNotFoundError), pid_file.open() as stream:
+def get_running_pid(pid_file: Path, locked_file: Path | None = None) -> int | None:
+    """Return the pid in `pid_file` if a process holds the lock on `locked_file`, by default the same file."""
+    with suppress(FileNotFoundError), (locked_file or pid_file).open() as stream:
         try:
             fcntl.flock(stream, fcntl.LOCK_SH | fcntl.LOCK_NB)
         except BlockingIOError:
-            return int(stream.read() or 0) or None
+            return int(pid_file.read_text() or 0) or None
     return None
 
 

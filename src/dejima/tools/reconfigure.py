@@ -1,19 +1,18 @@
 """Makes the running nodes of a directory use its files, and waits for the result."""
 
-import fcntl
 import os
 import signal
 import time
 from collections.abc import Callable, Collection, Iterator
-from contextlib import suppress
 from pathlib import Path
 
 from dejima.config.alliance import list_nodes, load_alliance
 from dejima.protocol.interface import PeerStatus
 from dejima.tools import cluster
-from dejima.tools.credentials import NodeDirectory
-from dejima.tools.endpoints import find_endpoints, is_deployment
+from dejima.tools.credentials import NodeDirectory, is_deployment
+from dejima.tools.endpoints import find_endpoints
 from dejima.tools.manifest import ClusterError, RunDirectory
+from dejima.tools.processes import get_running_pid
 from dejima.tools.readiness import POLL_INTERVAL_SECONDS, check_running
 from dejima.tools.status import fetch_statuses
 
@@ -40,24 +39,21 @@ def reload_nodes(directory: Path, host: str | None = None, data_directory: Path 
 def _signal_nodes(data_directories: dict[str, Path]) -> None:
     for name, path in data_directories.items():
         (path / "reloaded").unlink(missing_ok=True)
-        os.kill(_find_pid(name, path), signal.SIGHUP)
+        os.kill(_require_ready_pid(name, path), signal.SIGHUP)
     deadline = time.monotonic() + RELOAD_TIMEOUT_SECONDS
     for name, path in data_directories.items():
         while not (path / "reloaded").exists():
-            if _find_pid(name, path) and time.monotonic() > deadline:
+            _require_ready_pid(name, path)
+            if time.monotonic() > deadline:
                 raise ClusterError(f"{name} has not reloaded its files within {RELOAD_TIMEOUT_SECONDS:g} s")
             time.sleep(POLL_INTERVAL_SECONDS / 10)
         if cause := (path / "reloaded").read_text():
             raise ClusterError(f"{name} keeps its configuration: {cause}")
 
 
-def _find_pid(name: str, data_directory: Path) -> int:
-    """The lock shows that the file `ready` is not left over from a killed process."""
-    with suppress(FileNotFoundError), (data_directory / "lock").open() as stream:
-        try:
-            fcntl.flock(stream, fcntl.LOCK_SH | fcntl.LOCK_NB)
-        except BlockingIOError:
-            return int((data_directory / "ready").read_text())
+def _require_ready_pid(name: str, data_directory: Path) -> int:
+    if pid := get_running_pid(data_directory / "ready", data_directory / "lock"):
+        return pid
     raise ClusterError(
         f"{name} is not running and ready in {data_directory}; start it, or pass --data-directory"
     )

@@ -12,7 +12,8 @@ from dejima.config.model import Group
 from dejima.database.comparison import TableReport
 from dejima.server.verification.responder import MAX_SESSION_COUNT
 from dejima.tools.alliance_cache import load_cached_alliance
-from dejima.tools.endpoints import find_endpoints, is_deployment
+from dejima.tools.credentials import is_deployment
+from dejima.tools.endpoints import find_endpoints
 from dejima.tools.manifest import ClusterError, RunDirectory, read_manifest
 from dejima.tools.processes import get_running_pid
 from dejima.tools.progress import ProgressLog
