@@ -66,6 +66,46 @@ def test_write_that_an_evicted_host_coordinated_is_acknowledged_once_all_others_
     assert len(set(scenario.get_values("ab"))) == 1
 
 
+def lose_log_and_neighbour(scenario):
+    """Commit a write, roll `a` back to before it, and crash `b`."""
+    backup = scenario.nodes["a"].create_backup()
+    assert scenario.wait_for_status(scenario.submit_transaction("b", UpdateItem(0))) is Status.COMMITTED
+    scenario.nodes["a"].restore_database_and_log(backup)
+    scenario.nodes["b"].crash()
+
+
+def test_resynchronization_needs_only_one_member_of_a_group():
+    scenario = LayoutScenario("abc", PeerLayout(counts_putbacks=False))
+    lose_log_and_neighbour(scenario)
+
+    scenario.nodes["a"].resynchronize()
+
+    scenario.wait_until(lambda: scenario.nodes["a"].has_state("ready"))
+    assert scenario.get_values("ac") == [1, 1]
+
+
+@pytest.mark.parametrize("order", ["ac", "ca"])
+def test_member_resynchronizes_with_the_files_of_a_pending_eviction(order):
+    scenario = LayoutScenario("abc:0 ab:1", PeerLayout(counts_putbacks=False))
+    lose_log_and_neighbour(scenario)
+
+    for name in order:
+        alliance, config = scenario.nodes[name].database.storage.files
+        groups = {"abc": replace(alliance.groups["abc"], members=("a", "c"))}
+        alliance = replace(alliance, peers={peer: alliance.peers[peer] for peer in "ac"}, groups=groups)
+        shares = tuple(share for share in config.shares if share.group == "abc")
+        scenario.nodes[name].install_files(Files(alliance, replace(config, shares=shares)))
+        if name == "a":
+            scenario.nodes[name].resynchronize()
+        scenario.run_for(3.0)
+
+    assert scenario.get_values("ac") == [1, 1]
+    for name in "ac":
+        assert scenario.nodes[name].get_status().changes == {}
+        assert scenario.wait_for_status(scenario.submit_transaction(name, UpdateItem(0))) is Status.COMMITTED
+    assert scenario.get_values("ac") == [13, 13]
+
+
 def test_late_offer_of_an_earlier_change_does_not_block_an_eviction():
     scenario = LayoutScenario("abc")
     scenario.nodes["c"].crash()

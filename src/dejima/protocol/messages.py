@@ -339,6 +339,8 @@ class CopyChunk(_Message, tag=33):
     switch: AttemptId | None = None
     """The switch that holds the sender's peer lock."""
     timestamp: int = 0
+    members: tuple[str, ...] = ()
+    """Of the sender's definition, if `state` is `MISMATCHED`."""
 
 
 class ReleaseRequest(_Message, tag=36):

@@ -97,7 +97,7 @@ class Peer:
         self._sessions = Sessions(context, database, fencing, locks, order, self._scheduler)
         self._turns = TurnHost(context, detector, order)
         self.barrier = SnapshotBarrier(context, fencing, groups, order, applier)
-        components = (fencing, consensus, groups, locks, order, applier, requests, ledger, delivery)
+        components = (detector, fencing, consensus, groups, locks, order, applier, requests, ledger, delivery)
         self.reconfiguration = Reconfiguration(
             context, managed_database, scans, *components, participant, coordinator
         )

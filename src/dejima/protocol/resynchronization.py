@@ -4,6 +4,8 @@ The witnesses first void every revision of the peer that they have not accepted.
 cannot change, except by attempts that its neighbours already know, so a copy read after those is final.
 """
 
+from msgspec.structs import replace
+
 from dejima.database.interface import CommitStore
 from dejima.protocol.applier import Applier
 from dejima.protocol.consensus import Consensus
@@ -11,6 +13,7 @@ from dejima.protocol.context import Context
 from dejima.protocol.delivery import Delivery
 from dejima.protocol.fencing import Fencing
 from dejima.protocol.groups import Groups
+from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.messages import CopyState, Stage
 from dejima.protocol.ordering import TimestampOrder
 from dejima.protocol.reconfiguration.copy_receiver import CopyReceiver, Receivers
@@ -31,6 +34,7 @@ class Resynchronizer:
     def __init__(
         self,
         context: Context,
+        detector: FailureDetector,
         fencing: Fencing,
         consensus: Consensus,
         groups: Groups,
@@ -41,6 +45,7 @@ class Resynchronizer:
         receivers: Receivers,
     ) -> None:
         self._context = context
+        self._detector = detector
         self._fencing = fencing
         self._consensus = consensus
         self._groups = groups
@@ -50,7 +55,8 @@ class Resynchronizer:
         self._tracker = tracker
         self._receivers = receivers
         self._remaining_groups: list[str] | None = None
-        self._source_index = 0
+        self._declining_members: set[str] = set()
+        """Of the group that is being copied."""
         self._difference_counts = [0]
         """Of each round."""
         self._refusal = ""
@@ -79,6 +85,10 @@ class Resynchronizer:
         self._difference_counts.append(0)
         return False
 
+    def handle_tick(self) -> None:
+        for receiver in self._receivers.by_group.values():
+            self._detector.probe_node(receiver.source)
+
     def _list_groups(self) -> list[str]:
         records = self._groups.records
         return [name for name in self._groups.states if records[name].stage is not Stage.JOINING]
@@ -89,27 +99,42 @@ class Resynchronizer:
     def _copy_group(self, remaining_groups: list[str]) -> None:
         name = remaining_groups[-1]
         state, receiver = self._groups.states[name], self._receivers.by_group.get(name)
-        if self._source_index == len(state.others):
+        sources = [member for member in state.others if member in self._context.listed_peers]
+        sources = [member for member in sources if member not in self._declining_members]
+        if not sources:
             # This peer had not been admitted yet.
             self._groups.set_stage(remaining_groups.pop(), Stage.JOINING)
-            self._source_index = 0
-        elif receiver is None:
+            self._declining_members.clear()
+            return
+        source = min(sources, key=self._detector.is_unreachable)
+        if receiver is None:
             if (copy := self._get_copy(name)).digests is not None:
-                source = state.others[self._source_index]
                 self._receivers.start_copy(name, state.fingerprint, copy, source, is_proposed=False)
         elif receiver.were_digests_equal or receiver.is_caught_up:
             self._end_pass(remaining_groups.pop(), receiver)
             self._difference_counts[-1] += not receiver.were_digests_equal
-            self._source_index = 0
-        elif receiver.has_ended():
+            self._declining_members.clear()
+        elif receiver.has_ended() or self._is_better_source(source, receiver.source):
             self._end_pass(name, receiver)
-            copy_state = receiver.chunk and receiver.chunk.state
-            self._source_index += copy_state is CopyState.DECLINED
-            if copy_state is CopyState.MISMATCHED:
-                cause = f"{receiver.source} has another definition of group {name} in effect"
-                self._fencing.fence_peer(f"resynchronization failed: {cause}; install that and repeat it")
+            if receiver.chunk is not None and receiver.chunk.state is CopyState.DECLINED:
+                self._declining_members.add(receiver.source)
+            elif receiver.chunk is not None and receiver.chunk.state is CopyState.MISMATCHED:
+                self._handle_mismatch(name, receiver.source, receiver.chunk.members)
         else:
             receiver.advance_copy()
+
+    def _is_better_source(self, candidate: str, current: str) -> bool:
+        return self._detector.is_unreachable(current) and not self._detector.is_unreachable(candidate)
+
+    def _handle_mismatch(self, name: str, source: str, members: tuple[str, ...]) -> None:
+        """Adopt `members` if the files lack only evicted ones. Their eviction needs this peer's vote."""
+        record = self._groups.records[name]
+        known = set(record.definition.members)
+        if known < set(members) and known.issuperset(self._context.listed_peers & members):
+            self._groups.set_record(replace(record, definition=replace(record.definition, members=members)))
+        else:
+            cause = f"{source} has another definition of group {name} in effect"
+            self._fencing.fence_peer(f"resynchronization failed: {cause}; install that and repeat it")
 
     def _end_pass(self, name: str, receiver: CopyReceiver) -> None:
         self._receivers.stop_copy(name)

@@ -131,4 +131,7 @@ class CopySource:
         session = self.sessions.pop((sender, request.session), None)
         if session is not None and session.queue is not None:
             session.queue.close()
-        self._context.send(sender, CopyChunk(request.group, request.session, request.sequence, state))
+        chunk = CopyChunk(request.group, request.session, request.sequence, state)
+        if state is CopyState.MISMATCHED:
+            chunk.members = self._groups.records[request.group].definition.members
+        self._context.send(sender, chunk)

@@ -16,6 +16,7 @@ from dejima.protocol.fencing import Fencing
 from dejima.protocol.groups import Groups
 from dejima.protocol.interface import PeerStatus
 from dejima.protocol.ledger import Ledger
+from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.locks import LockTable
 from dejima.protocol.messages import CopyRequest, Stage, SwitchRequest, VerifyRequest
 from dejima.protocol.ordering import TimestampOrder
@@ -44,6 +45,7 @@ class Reconfiguration:
         context: Context,
         database: ManagedDatabase,
         scans: ScanRunner,
+        detector: FailureDetector,
         fencing: Fencing,
         consensus: Consensus,
         groups: Groups,
@@ -76,7 +78,7 @@ class Reconfiguration:
         )
         self._evictions = Evictions(context, groups, consensus, requests, ledger, delivery)
         self._resynchronizer = Resynchronizer(
-            context, fencing, consensus, groups, order, applier, delivery, tracker, receivers
+            context, detector, fencing, consensus, groups, order, applier, delivery, tracker, receivers
         )
         self.proposals = self._negotiator.proposals
         self.listeners: list[Callable[[], None]] = []
@@ -137,6 +139,8 @@ class Reconfiguration:
         context = self._context
         if context.tick % _RELEASE_INTERVAL_TICKS == 0 and self._fencing.is_current:
             self._evictions.request_releases()
+        elif self._fencing.is_resynchronizing:
+            self._resynchronizer.handle_tick()
 
     def advance_changes(self) -> None:
         fencing, tracker = self._fencing, self._tracker
