@@ -44,6 +44,6 @@ def create_status(
             for entry in participations
             if entry.blockers
         ],
-        hot_keys=[(repr(key), host) for key, host in hot_keys.hosts.items()],
+        hot_keys=[(repr(key), host) for key, host in hot_keys.hosts.items() if host],
         counters=dict(context.counters),
     )
