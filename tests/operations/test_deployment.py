@@ -137,6 +137,24 @@ def test_failed_reload_keeps_the_previous_credentials(cluster):
     cluster.issue_certificate("a")
 
 
+@pytest.mark.parametrize("key", ["http_address", "sql_address", "client_certificate_file"])
+def test_reload_refuses_a_change_of_the_client_ports(cluster, monkeypatch, key):
+    with monkeypatch.context() as patch:
+        patch.delitem(cluster.alliance.peers["b"], key)
+        cluster.write_configuration("b")
+    event = cluster.reload_node("b")
+    cluster.write_configuration("b")
+
+    assert event == "reload_failed"
+
+
+def test_backup_of_a_missing_database_creates_nothing(cluster, tmp_path):
+    process = cluster.run_peer_command("backup", "a", tmp_path / "backup", "--data-directory", tmp_path)
+
+    assert "database.db does not exist" in process.stderr
+    assert list(tmp_path.iterdir()) == []
+
+
 def test_authority_refuses_a_request_for_another_name(cluster, tmp_path):
     invoke_command("certificate", "request", cluster.directory / "a", "a")
     request_file = cluster.get_private_directory("a") / "request.csr"

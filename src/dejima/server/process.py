@@ -13,7 +13,17 @@ from dejima.errors import DejimaError
 from dejima.runtime.tls import TlsIdentity
 
 READY_CHECK_SECONDS = 0.02
-_FIXED_KEYS = ("name", "witness_sets", "settings", "listen_address", "database_url", "mirror", "http_workers")
+_FIXED_KEYS = (
+    "name",
+    "witness_sets",
+    "settings",
+    "listen_address",
+    "database_url",
+    "mirror",
+    "http_workers",
+    "http_address",
+    "sql_address",
+)
 
 logger = logging.getLogger(__name__)
 
@@ -94,3 +104,5 @@ def _check_fixed_keys(running: Launch, reloaded: Launch) -> None:
         values = [getattr(launch.alliance, key, getattr(launch, key, None)) for launch in (running, reloaded)]
         if values[0] != values[1]:
             raise DejimaError(f"{key} cannot change while {running.name} runs")
+    if len({not getattr(launch, "client_certificate_file", None) for launch in (running, reloaded)}) > 1:
+        raise DejimaError(f"client_certificate_file cannot be added or removed while {running.name} runs")

@@ -32,6 +32,8 @@ def create_backup(database_path: Path, owner: str, directory: Path) -> BackupMan
     """Copy a database that may be in use. The manifest is written last, so it marks a complete backup."""
     if directory.exists() and any(directory.iterdir()):
         raise StorageError(f"{directory} is not empty; give each backup a new directory")
+    if not database_path.exists():
+        raise StorageError(f"{database_path} does not exist; start the peer, or pass --data-directory")
     create_directory(directory)
     copy_path = directory / DATABASE_FILE_NAME
     copy_path.touch(0o600)
