@@ -1,9 +1,11 @@
 """A peer whose mirror is another process, in its own directory."""
 
+import resource
 import shutil
 
 import pytest
 
+from dejima.tools.readiness import wait_until_ready
 from tests.support.alliances import create_note_alliance
 from tests.support.clusters import run_command, wait_until
 from tests.support.deployments import MIRROR_PROCESS
@@ -67,6 +69,24 @@ def test_empty_mirror_is_rebuilt_before_the_next_acknowledgement(cluster):
     cluster.start_node("a")
 
     assert cluster.query_rows("a", SELECT_STATE) == [(1, 2)]
+
+
+def test_starting_peer_waits_for_a_mirror_that_fails_on_the_first_frame(start_alliance):
+    cluster = start_alliance(create_note_alliance("ab", mirror=MIRROR_PROCESS), deployed=True)
+    max_file_bytes = 1 << 16  # Above the size of SQLite's WAL index, and below the end of the log.
+    cluster.commit_transaction("a", f"INSERT INTO note (body) VALUES (zeroblob({max_file_bytes}))")
+    cluster.stop_node("a")
+    resource.prlimit(cluster.manifest.nodes["a.mirror"].pid, resource.RLIMIT_FSIZE, (max_file_bytes,) * 2)
+    cluster.start_node("a", wait=False)
+    wait_until(lambda: not cluster.is_running("a.mirror"))
+
+    cluster.start_node("a.mirror")
+
+    wait_until_ready(cluster.directory)
+    cluster.commit_when_available("a", INCREMENT)
+    replace_disk(cluster, "a")
+    cluster.start_node("a")
+    assert cluster.query_rows("a", SELECT_STATE) == [(1, 1)]
 
 
 def test_hazard_33_local_write_is_invisible_until_the_mirror_has_it(cluster):

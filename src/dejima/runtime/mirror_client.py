@@ -35,6 +35,10 @@ class RemoteMirror:
         self._socket: ssl.SSLSocket | None = None
         self._decoder = FrameDecoder()
 
+    @property
+    def is_connected(self) -> bool:
+        return self._socket is not None
+
     def connect(self) -> None:
         self.close()
         with self._translate_errors():
@@ -50,7 +54,7 @@ class RemoteMirror:
             check_greeting(greeting, MIRROR_GREETING)
 
     def write_frame(self, frame: LogFrame) -> None:
-        self._execute(requests.WriteFrame(frame), _compute_write_timeout(frame))
+        self._execute(requests.WriteFrame(frame))
 
     def start_write(self, frame: LogFrame) -> asyncio.Future[bytes]:
         """Run `write_frame` on the event loop, without blocking."""
@@ -95,10 +99,8 @@ class RemoteMirror:
             with suppress(OSError):
                 socket.socket.shutdown(connection, socket.SHUT_RDWR)
 
-    def _execute(
-        self, request: requests.MirrorRequest, timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS
-    ) -> bytes:
-        return wait_for_reply(self._exchange_frames(msgpack.encode(request)), timeout_seconds)
+    def _execute(self, request: requests.MirrorRequest) -> bytes:
+        return wait_for_reply(self._exchange_frames(msgpack.encode(request)), RECOVERY_TIMEOUT_SECONDS)
 
     def _exchange_frames(self, payload: bytes) -> Exchange[bytes]:
         with self._translate_errors():

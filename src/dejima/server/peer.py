@@ -8,6 +8,7 @@ from contextlib import closing
 from functools import partial
 from pathlib import Path
 from random import Random
+from typing import TypeVar
 
 from dejima.api.server import start_client_apis
 from dejima.config.launch import Launch, PeerLaunch
@@ -36,6 +37,8 @@ from dejima.storage.recovery import recover_database, resynchronize_mirror
 
 DATABASE_CHECK_SECONDS = 1.0
 
+T = TypeVar("T")
+
 logger = logging.getLogger(__name__)
 
 
@@ -50,15 +53,15 @@ async def start_peer(process: NodeProcess, launch: PeerLaunch) -> None:
         resources.callback(mirror.close)
     open_listeners: list[Callable[[], None]] = []
     managed_database = create_managed_database(launch, open_listeners)
-    database = resources.enter_context(
-        closing(await _recover_with_retries(launch, local, mirror, managed_database))
-    )
+    recover = partial(_recover_database, launch, local, mirror, managed_database)
+    database = resources.enter_context(closing(await _retry_while_unavailable(recover, local)))
     scans = resources.enter_context(closing(ChildScanRunner(launch.database_url, managed_database)))
 
     records = read_current_records(local)
     peer = Peer(Files(launch.alliance, launch.peer), managed_database, scans, records, Random(), time.time())
     if isinstance(mirror, RemoteMirror):
-        writer = LogWriter(Log(local, mirror), partial(_reconnect_mirror, launch, local, mirror))
+        log = await _retry_while_unavailable(partial(_open_mirrored_log, launch, local, mirror), local)
+        writer = LogWriter(log, partial(_reconnect_mirror, launch, local, mirror))
         driver = await start_driver(process, peer, writer)
         resources.callback(mirror.close)  # Interrupts a request that closing the driver would wait for.
     else:
@@ -128,16 +131,26 @@ def open_mirror(launch: PeerLaunch, identity: TlsIdentity) -> Mirror | None:
     return RemoteMirror(launch.mirror, identity, Path(launch.data_directory))
 
 
-async def _recover_with_retries(
+def _recover_database(
     launch: PeerLaunch, local: LogDirectory, mirror: Mirror | None, database: ManagedDatabase
 ) -> Database:
+    if isinstance(mirror, RemoteMirror):
+        mirror.connect()
+    return recover_database(local, mirror, get_sqlite_path(launch.database_url), database.open_handle)
+
+
+def _open_mirrored_log(launch: PeerLaunch, local: LogDirectory, mirror: RemoteMirror) -> Log:
+    if not mirror.is_connected:
+        _reconnect_mirror(launch, local, mirror)
+    return Log(local, mirror)
+
+
+async def _retry_while_unavailable(operation: Callable[[], T], local: LogDirectory) -> T:
     """Wait for a database server, and for a mirror process, which tells whether the disk is current."""
     last_cause = ""
     while True:
         try:
-            if isinstance(mirror, RemoteMirror):
-                mirror.connect()
-            return recover_database(local, mirror, get_sqlite_path(launch.database_url), database.open_handle)
+            return operation()
         except (MirrorUnavailableError, DatabaseUnavailableError) as error:
             is_mirror = isinstance(error, MirrorUnavailableError)
             if not (is_mirror or list_segments(local)):
