@@ -62,7 +62,6 @@ def _manage_clusters(request, tmp_path_factory, postgresql_peers):
             else:
                 start_cluster(directory if alliance is directory else alliance.write_directory(directory))
                 cluster = RunningCluster(directory)
-            cleanup.enter_context(cluster.http)
             return cluster
 
         yield start_alliance

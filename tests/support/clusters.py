@@ -56,18 +56,15 @@ class RunningCluster:
     def __init__(self, directory):
         self.directory = directory
         self.manifest = read_manifest(directory)
-        self.http = httpx.Client(
-            verify=ssl.create_default_context(cafile=self.manifest.authority_file),
-            timeout=2 * TIMEOUT_SECONDS,
-            limits=httpx.Limits(max_connections=None, max_keepalive_connections=0),
-            trust_env=False,
-        )
+        self._tls_context = ssl.create_default_context(cafile=self.manifest.authority_file)
 
     def send_request(self, peer, method, path, headers=(), **options):
         """Return the response. Log a refusal, which pytest shows if the test fails."""
         entry = self.manifest.peers[peer]
         headers = {"Authorization": f"Bearer {entry.token}", **dict(headers)}
-        response = self.http.request(method, entry.http_url + path, headers=headers, **options)
+        # A pool that threads share can close a connection that one of them has just taken.
+        with httpx.Client(verify=self._tls_context, timeout=2 * TIMEOUT_SECONDS, trust_env=False) as http:
+            response = http.request(method, entry.http_url + path, headers=headers, **options)
         if response.is_error:
             logger.warning("%s %s at %s: %d %.500s", method, path, peer, response.status_code, response.text)
         return response

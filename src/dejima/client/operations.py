@@ -22,6 +22,7 @@ from dejima.transactions import Statement
 T = TypeVar("T")
 HttpClient = httpx.Client | httpx.AsyncClient
 
+POOL_SIZE = 100
 DEFAULT_TIMEOUT_SECONDS = 10.0
 RESPONSE_MARGIN_SECONDS = 2.0
 """How long after its own timeout the peer's answer may arrive."""
@@ -218,6 +219,8 @@ def create_http_options(url: str, token: str, authority_file: str | None) -> dic
         "base_url": url,
         "headers": {"Authorization": f"Bearer {token}".encode()},
         "verify": tls_context,
+        # With a lower keep-alive limit, the pool can close a connection that another thread has just taken.
+        "limits": httpx.Limits(max_connections=POOL_SIZE, max_keepalive_connections=POOL_SIZE),
         "trust_env": False,  # An HTTP proxy from the environment would see the token.
     }
 
