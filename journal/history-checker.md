@@ -128,12 +128,42 @@ dejima history run --template gimlet --rate 3000 --faults FAULTS --seed SEED
 | 26 | 6 | 77,431 | 14 | 6 | No violation |
 
 Three rounds of seed 25, with one fault each, took 41, 50 and 54 s, and the limit for progress is 60 s. The longest round grows with steal time,
-which suggests overload. That is unconfirmed, because a round that recovers prints no diagnosis.
+which suggests overload. That is unconfirmed, because a round that recovered printed no diagnosis. It now does after 15 s.
+
+The 300 s were the caller's timeout, not the command's, and they were too short. At 2bd02da, with 73 s of steal time, the rounds
+of seed 25 took 54 s in all, the longest 10 s, and found no violation. The check is linear: 22 s for those 215,234 writes, and 61 s for
+the 699,710 of seed 32. Its largest part, `check_effects`, takes a quarter of that, so it was not optimized. The command now prints
+when the check begins and ends.
 
 No checked run drew `kill-worker`: only 11 of the 73 peers have workers. Peers were killed with their workers.
 
 The six proxy processes used about 1.7 cores together. Earlier runs had one, which may explain why admission control refused
 9 to 14% of their writes. Here it refused at most 0.2% in a checked run.
+
+## Reconfiguration
+
+The reconfiguration tests had their own check: the final rows had to equal the committed writes. It could not see a stale
+read, a partial commit or opposite orders. They now use the checker, but a joiner's feed lacks the commits that it copied,
+and a migration expires a feed.
+
+| Option | Verdict |
+|---|---|
+| Restart the check at each gap, from a checksum | On paper. A write lost in the gap would become part of the new baseline. |
+| Add reconfiguration to `history run` as a fault | On paper. The workloads' routes are fixed, so they cannot describe a join. |
+| **Chosen:** fill the gap from another member's feed | The peer's reads must equal prefixes of the filled feed, and a commit that is missing after the gap causes an order cycle. |
+
+A test deletes one copied row at a joiner and commits one unreported write, and gets P2 and P5. The first run also found that
+the checksum query overflowed on a 32-bit PostgreSQL key.
+
+## The promises with the least evidence
+
+| Promise | Method | Result |
+|---|---|---|
+| A witness restart has no effect | Default alliance, 100/s. Each witness in turn gets SIGTERM, SIGKILL or an empty disk, within 1 ms of the previous one's `ready` file. | e0e491c: **20 writes `unavailable`** in 54 restarts, and no violation. 663909d, with the fix 1d1ff00: none in 90. |
+| Peers restart one at a time | The same, with SIGTERM and SIGKILL | e0e491c: no violation in 36 restarts, each ready within 3.1 s |
+| A row split among 3 to 5 views in a cycle converges | Random layouts of 3 to 7 peers. A closure over columns decides whether a sending order exists, and gives the expected rows. One peer has a CHECK constraint. | All 7,343 valid writes committed on 800 simulated layouts, and all 238 on processes with both databases. All 2,970 invalid ones were rejected. On processes at 9b0f3b6, **17 of 86 had the code `non_convergent`** although an order existed, instead of `check_violation`. |
+| A resynchronizing peer's neighbor can be evicted | 3 topologies and 4 orders of the steps | 663909d: **deadlock** in a group of three, in every order. The peer needed the definition in effect, whose dead member it waited for. After the fix f36bca3, 11 variants pass, with four members, crashes, a cancelled eviction and a pending write. |
+| Stored data keeps opening | Clusters of a73fa41 and e0e491c were killed (mixed databases) or stopped (SQLite) at 150/s. One peer lost its disk, and one was restored from an old release's backup. | 663909d opened all four with equal copies and the stored idempotency results. The checker reported only the two commits made outside the load. |
 
 ## Wrong guesses
 

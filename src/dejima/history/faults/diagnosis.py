@@ -33,7 +33,7 @@ class _LogEntry(msgspec.Struct):
 
 @contextmanager
 def diagnose_failure(cluster: LocalCluster) -> Iterator[None]:
-    """Print the state of `cluster` if the body raises `DejimaError`. The load must still be running."""
+    """Print the state of `cluster` if the body raises `DejimaError`. The load may have ended by then."""
     try:
         yield
     except DejimaError:
