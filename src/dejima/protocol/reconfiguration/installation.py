@@ -154,7 +154,7 @@ class Installer:
             try:
                 self.install_files(files)
             except ConfigurationError as configuration_error:
-                error = str(configuration_error)
+                error = str(configuration_error).replace(plan.PROPOSED_SUFFIX, "")
                 self.install_files(self.files)
         if self.pending is files:
             self.pending, self.error = None, error

@@ -9,7 +9,7 @@ from dejima.protocol.groups import MEMBER_STAGES, compute_fingerprint
 from dejima.protocol.messages import Stage
 from dejima.protocol.records import GroupRecord
 
-_PROPOSED_SUFFIX = "__next"
+PROPOSED_SUFFIX = "__next"
 _NO_GROUP = Group((), {})
 
 
@@ -48,11 +48,11 @@ def needs_switch(record: GroupRecord, target: GroupRecord) -> bool:
 
 def get_proposed_view(record: GroupRecord, target: GroupRecord) -> str:
     """Return the group name under which the database has the views of `target`."""
-    return record.group if has_same_views(record, target) else record.group + _PROPOSED_SUFFIX
+    return record.group if has_same_views(record, target) else record.group + PROPOSED_SUFFIX
 
 
 def list_views(group: str) -> tuple[str, str]:
-    return group, group + _PROPOSED_SUFFIX
+    return group, group + PROPOSED_SUFFIX
 
 
 def plan_records(records: dict[str, GroupRecord], files: Files, new_stage: Stage) -> dict[str, GroupRecord]:
