@@ -73,7 +73,7 @@ These runs had HTTP workers at the busy peers, on 8 shared cores. The `chain` ru
 | | 12 | 0405c89 | | | **A peer exited**, bug 4 |
 | | 12 | 61f4f2d | 120 | 52,827 | No violation |
 | `chain`, 10 Zipf rows, delegation, PostgreSQL, 150/s | 13 | e16ed92 | 73 | | **No progress**, bug 2 |
-| | 13 | 58cbf11 | 4 | | **No progress**: overload, see below |
+| | 13 | 58cbf11 | 4 | | **No progress**, see below |
 | | 13 | 58cbf11 | 100 | 14,207 | No violation, with no other run beside it |
 | Default, mixed, `--kind kill-database`, 150/s | 14 | e16ed92 | | | **A peer exited**, bug 3, in both of two runs |
 | | 14 | 58cbf11 | 60 | 17,052 | No violation |
@@ -91,8 +91,8 @@ These runs had HTTP workers at the busy peers, on 8 shared cores. The `chain` ru
 | 6. A hint disclosed a count of changed cells. | Reading the code | 9cf0cc7 |
 
 The second failure of seed 13 had other symptoms than bug 2: no idle CPU time, no mispredictions, and 50 to 100 commits per second
-until the end. One control run on the same commit, begun on an idle machine, passed. So `no progress in 60 s` has had
-two causes, which is why a failed run now prints a diagnosis.
+until the end. One control run on the same commit, begun on an idle machine, passed, so it was first taken for overload.
+Its causes are in [congestion.md](congestion.md). A failed run now prints a diagnosis.
 
 Other checks:
 

@@ -86,3 +86,51 @@ def test_queue_discards_a_backlog_of_revoked_writes_in_a_few_turns():
     assert scenario.wait_for_status(scenario.submit_transaction("b", UpdateItem(0))) is Status.COMMITTED
     assert scenario.nodes["c"].get_status().counters["turns"] < 20
     scenario.heal_and_check()
+
+
+def test_hot_row_gets_a_queue_although_each_write_times_out_soon_after_taking_its_lock():
+    scenario = LayoutScenario("ab bc cd")
+    scenario.cluster.network.conditions = Conditions(0.02, 0.021, is_ordered=True)
+    for index in range(400):
+        timeout_seconds = min(0.04 + index * 0.002, 0.6)  # Deadlines are closer than a commit takes.
+        transaction = scenario.submit_transaction("a", UpdateItem(0), timeout_seconds=timeout_seconds)
+        scenario.run_for(0.005)
+
+    assert scenario.nodes["a"].get_status().counters.get("turns", 0) > 0
+    assert scenario.wait_for_status(transaction) is Status.COMMITTED
+    scenario.heal_and_check()
+
+
+def test_revoked_writes_that_passed_their_probes_are_discarded_in_a_few_turns(monkeypatch):
+    monkeypatch.setattr("dejima.protocol.batching.MAX_BATCH_SIZE", 32)
+    scenario = LayoutScenario("ab bc cd de", PeerLayout(delegates=True), e=PeerLayout(reject_modulus=2))
+    scenario.create_contention("bd")
+    scenario.cluster.network.conditions = Conditions(0.0025, 0.003, is_ordered=True)
+    host = scenario.nodes["c"]
+    turn_count = host.get_status().counters["turns"]
+    for addend in ([1] + [2] * 32) * 2:
+        scenario.submit_transaction("b", UpdateItem(0, addend))
+    # The probes of the second turn pass. The third turn aborts, and puts new probes in front of them.
+    scenario.wait_until(lambda: host.get_status().counters["turns"] == turn_count + 4)
+    host.pause()
+    scenario.run_for(2.0)
+    host.resume()
+    scenario.run_for(2.0)
+
+    assert host.get_status().counters["turns"] < turn_count + 10
+    scenario.heal_and_check()
+
+
+def test_batches_that_would_hold_a_distant_rejection_run_as_probes_first():
+    scenario = LayoutScenario("ab bc cd de", e=PeerLayout(reject_modulus=2))
+    scenario.create_contention("ab")
+    scenario.cluster.network.conditions = Conditions(0.01, 0.011, is_ordered=True)
+    abort_counts = []
+    for _ in range(2):
+        for addend in ([1] + [2] * 9) * 30:
+            scenario.submit_transaction("a", UpdateItem(0, addend))
+            scenario.run_for(0.002)
+        abort_counts.append(scenario.get_counter("aborted_attempts"))
+
+    assert abort_counts[1] == abort_counts[0]
+    scenario.heal_and_check()

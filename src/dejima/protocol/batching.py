@@ -76,18 +76,20 @@ class BatchQueue:
                 return
         self._grant = None
         requests: list[Request] = []
-        # A new write that ran before the probes could void their results again, in every turn.
-        has_probes = any(request.is_probe for request in self._waiting)
+        # A batch that is expected to hold a refused step would only abort.
+        expected_refusal_count = self._refusal_ratio * min(len(self._waiting), MAX_BATCH_SIZE)
         while self._waiting and len(requests) < MAX_BATCH_SIZE:
             request = self._waiting.popleft()
             if request.outcome is None and request.is_probe is None:
-                request.is_probe = has_probes or self._refusal_ratio > _PROBE_FIRST_RATIO
+                request.is_probe = expected_refusal_count > 1 or self._refusal_ratio > _PROBE_FIRST_RATIO
                 if len(self._waiting) > MAX_BATCH_SIZE and not self._is_failing:
                     self._requests.refuse_if_late(request)
             if request.outcome is None:
+                if requests and requests[-1].is_probe:
+                    request.is_probe = True  # Ahead of the probes, it could void them in every turn.
                 requests.append(request)
         if requests:
-            self._start_batch(sorted(requests, key=lambda request: bool(request.is_probe)), grant)
+            self._start_batch(requests, grant)
         else:
             self._end_turn(is_aborted=False)
 

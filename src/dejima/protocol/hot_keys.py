@@ -68,9 +68,12 @@ class HotKeys:
             return ""
         return next((hosts[key] for key, mode in locks.items() if mode == EXCLUSIVE and hosts.get(key)), "")
 
+    def list_unhosted_keys(self, locks: LockSet) -> list[LockKey]:
+        return [key for key, host in self.hosts.items() if not host and locks.get(key) == EXCLUSIVE]
+
     def select_host(self, locks: LockSet, groups: Iterable[Group]) -> str:
         """Host any new hot keys among `locks` at the center of `groups`, and return it."""
-        keys = [key for key, host in self.hosts.items() if not host and locks.get(key) == EXCLUSIVE]
+        keys = self.list_unhosted_keys(locks)
         if not keys:
             return ""
         host = _find_center(list({group.members: group for group in groups}.values()))

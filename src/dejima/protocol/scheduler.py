@@ -190,7 +190,12 @@ class Scheduler:
                 return
             coordinator, number = request.attempt_id or ("", 0)
             attempt = self._coordinator.collecting.get(number) if coordinator == context.name else None
-            if attempt is not None and attempt.listener is self:
+            # Only a commit selects a host. In a lock convoy, each write gets its lock as it times out.
+            if (
+                attempt is not None
+                and attempt.listener is self
+                and not self._hot_keys.list_unhosted_keys(attempt.participation.held_locks)
+            ):
                 failure = self._find_unresolved_holder(attempt.participation) or refusal
                 self._coordinator.abort_attempt(attempt, Abort(failure=failure))
                 return
