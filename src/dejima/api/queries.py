@@ -1,7 +1,8 @@
 """Runs reads so that a slow one does not delay writes.
 
 A thread handoff costs more than a point query on an embedded database. So a query first runs on the event
-loop under a small time budget, and restarts on a worker thread if it exceeds that budget.
+loop under a small time budget, and restarts on a worker thread if it exceeds that budget. On a database
+server, it first runs in a `QueryPipeline`, which does not block the loop.
 """
 
 import asyncio
@@ -12,7 +13,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from typing import TypeVar
+from typing import TYPE_CHECKING, TypeVar
 
 from msgspec import Struct
 
@@ -20,6 +21,9 @@ from dejima.api import limits
 from dejima.database.interface import Reader
 from dejima.runtime.service import DataService
 from dejima.transactions import Refusal, RefusalError, Statement, StatementResult, Status
+
+if TYPE_CHECKING:
+    from dejima.database.postgresql.query_pipeline import QueryPipeline
 
 INLINE_TIMEOUT_SECONDS = 0.001
 MAX_INLINE_SQL_LENGTH = 2048
@@ -69,7 +73,6 @@ class QueryExecutor:
     """Every `reply` is called exactly once on the event loop, possibly before the call returns."""
 
     def __init__(self, service: DataService, *, is_embedded: bool) -> None:
-        """Without `is_embedded`, a query waits on a database server and so never runs on the event loop."""
         self._service = service
         self._is_embedded = is_embedded
         self._loop = asyncio.get_running_loop()
@@ -78,6 +81,8 @@ class QueryExecutor:
         """Each with the `rules_version` at which it was opened."""
         self._slow_sql: set[str] = set()
         self._worker_queries: set[WorkerQuery] = set()
+        self._pipeline: tuple[QueryPipeline, int] | None = None
+        """With the `rules_version` at which it was opened."""
         self._is_closed = False
         self.not_ready = Refusal(Status.UNAVAILABLE, "not_ready", "the peer is not ready", service.name)
         self.counts = QueryCounts()
@@ -90,9 +95,11 @@ class QueryExecutor:
             reply(result)
             return None
         query = WorkerQuery(statement, timeout_seconds)
-        self._worker_queries.add(query)
-        self.counts.thread_count += 1
-        self.submit_read(query.execute, partial(self._finish_query, query, reply))
+        if self._is_embedded or len(statement.sql) > MAX_INLINE_SQL_LENGTH or self._is_closed:
+            self._start_worker_query(query, reply)
+        else:
+            finish = partial(self._finish_pipelined_query, query, reply, self._service.rules_version)
+            self._get_pipeline().submit_query(statement, finish)
         return query.cancel
 
     def submit_read(self, read: Callable[[Reader], T], reply: Callable[[T | Refusal], None]) -> None:
@@ -112,8 +119,41 @@ class QueryExecutor:
         self._workers.shutdown(wait=False, cancel_futures=True)
         for query in self._worker_queries:
             query.cancel()
+        self._close_pipeline()
         while reader := self._pop_idle_reader():
             reader.close()
+
+    def _get_pipeline(self) -> "QueryPipeline":
+        if self._pipeline is None or self._pipeline[1] != self._service.rules_version:
+            from dejima.database.postgresql.query_pipeline import QueryPipeline
+
+            self._close_pipeline()
+            pipeline = QueryPipeline(self._service.open_reader(), self._loop)
+            self._pipeline = pipeline, self._service.rules_version
+        return self._pipeline[0]
+
+    def _close_pipeline(self) -> None:
+        if self._pipeline is not None:
+            self._loop.call_soon(self._pipeline[0].close)  # Its replies may submit further queries.
+
+    def _finish_pipelined_query(
+        self,
+        query: WorkerQuery,
+        reply: Callable[[StatementResult | Refusal], None],
+        rules_version: int,
+        result: StatementResult | None,
+    ) -> None:
+        if result is None or rules_version != self._service.rules_version or not self._service.is_ready():
+            return self._start_worker_query(query, reply)
+        self.counts.inline_count += 1
+        reply(result)
+
+    def _start_worker_query(
+        self, query: WorkerQuery, reply: Callable[[StatementResult | Refusal], None]
+    ) -> None:
+        self._worker_queries.add(query)
+        self.counts.thread_count += 1
+        self.submit_read(query.execute, partial(self._finish_query, query, reply))
 
     def _finish_read(
         self,

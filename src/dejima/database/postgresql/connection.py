@@ -218,8 +218,11 @@ class Connection:
         self._unread_sync_count += 1
         self._send_time = time.monotonic()
 
-    def collect_results(self, *, blocks: bool) -> bool:
-        """Return whether the calls of `send_queue` have ended. If one of them failed, raise its error."""
+    def collect_results(self, *, blocks: bool, results: list[pq.abc.PGresult] | None = None) -> bool:
+        """Return whether the calls of `send_queue` have ended. If one of them failed, raise its error.
+
+        The result of each call is appended to `results`.
+        """
         libpq = self.libpq
         try:
             libpq.consume_input()
@@ -227,7 +230,11 @@ class Connection:
                 if not blocks and libpq.is_busy():
                     self.on_wait(time.monotonic() - self._send_time)
                     return False
-                if (result := self._skip_result()) is not None and result.status == _FATAL_ERROR:
+                if (result := self._skip_result()) is None:
+                    continue
+                if results is not None:
+                    results.append(result)
+                if result.status == _FATAL_ERROR:
                     self._queued_error = self._queued_error or ServerError(result, was_queued=True)
         except psycopg.OperationalError as error:
             raise DatabaseUnavailableError(str(error)) from None
@@ -240,13 +247,7 @@ class Connection:
     def _read_rows(self, command: Command) -> Iterator[Row]:
         while (result := self._read_result()) is not None:
             self._row_count = _check_result(result).command_tuples or 0
-            for row_index in range(result.ntuples):
-                yield tuple(
-                    [
-                        None if (text := result.get_value(row_index, index)) is None else decode(text)
-                        for index, decode in command.decoders
-                    ]
-                )
+            yield from decode_rows(command, result)
 
     def _read_result(self) -> pq.abc.PGresult | None:
         libpq = self.libpq
@@ -273,6 +274,16 @@ class Connection:
 
     def close(self) -> None:
         self._session.close()
+
+
+def decode_rows(command: Command, result: pq.abc.PGresult) -> Iterator[Row]:
+    for row_index in range(result.ntuples):
+        yield tuple(
+            [
+                None if (text := result.get_value(row_index, index)) is None else decode(text)
+                for index, decode in command.decoders
+            ]
+        )
 
 
 def _check_result(result: pq.abc.PGresult) -> pq.abc.PGresult:

@@ -10,6 +10,7 @@ QUERY_CANCELED = "57014"
 DEADLOCK_DETECTED = "40P01"
 INDETERMINATE_DATATYPE = "42P18"
 READ_ONLY_TRANSACTION = "25006"
+STALE_RESULT_TYPE = "0A000"
 FOREIGN_KEY_VIOLATION = ("foreign_key_violation", "a foreign key constraint is violated")
 UNIQUE_VIOLATION = ("unique_violation", "a unique constraint is violated")
 

@@ -11,7 +11,12 @@ from dejima.changes import Row
 from dejima.database.feed import decode_batches
 from dejima.database.interface import CommittedChanges
 from dejima.database.postgresql.connection import Connection
-from dejima.database.postgresql.errors import READ_ONLY_TRANSACTION, ServerError, translate_error
+from dejima.database.postgresql.errors import (
+    READ_ONLY_TRANSACTION,
+    STALE_RESULT_TYPE,
+    ServerError,
+    translate_error,
+)
 from dejima.database.postgresql.queries import OWN_SCHEMA
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.statements import (
@@ -33,8 +38,7 @@ from dejima.transactions import RefusalError, Statement, StatementResult, Status
 SharedViews = dict[str, tuple[list[str], str]]
 """The columns and the SELECT of each shared table."""
 
-_CACHE_SIZE = 256
-_STALE_RESULT_TYPE = "0A000"
+CACHE_SIZE = 256
 _BATCHES_SQL = f"SELECT position, commits FROM {OWN_SCHEMA}.commits WHERE position > $1 ORDER BY 1 LIMIT 32"
 
 
@@ -49,17 +53,17 @@ class PostgresqlReader:
         self._schema = schema
         self._shared_views = shared_views
         self._store = store
-        self._connection: Connection | None = None
+        self.connection: Connection | None = None
         self._undefined_views: SharedViews = {}
         self._timeout_seconds = math.inf
         self._is_interrupted = False
         self._cancellation: StepError | None = None
         self._lifter = LiteralLifter(schema.catalog)
-        self._get_query = lru_cache(_CACHE_SIZE)(self._build_query)
+        self.get_query = lru_cache(CACHE_SIZE)(self._build_query)
 
     def _connect(self) -> Connection:
         """Only the server that the peer writes to is known to have all of its commits."""
-        connection = self._connection = Connection(self._url)
+        connection = self.connection = Connection(self._url)
         with connection.open_session() as session:
             sql = "SELECT WHERE pg_try_advisory_xact_lock_shared(%s)"
             if session.execute(sql, (self._store.session_key,)).rowcount:
@@ -70,11 +74,11 @@ class PostgresqlReader:
         return connection
 
     @contextmanager
-    def _use_connection(self, timeout_seconds: float = math.inf) -> Iterator[Connection]:
+    def use_connection(self, timeout_seconds: float = math.inf) -> Iterator[Connection]:
         self._timeout_seconds, self._is_interrupted, self._cancellation = timeout_seconds, False, None
         try:
-            connection = self._connection or self._connect()
-            connection.trim_commands(_CACHE_SIZE)
+            connection = self.connection or self._connect()
+            connection.trim_commands(CACHE_SIZE)
             yield connection
         except (StepError, StatementError, ServerError, DatabaseUnavailableError) as error:
             raise RefusalError(self._translate_error(error).build_refusal(self._peer)) from None
@@ -89,18 +93,18 @@ class PostgresqlReader:
             return StepError("storage_failure", "the database is unreadable", str(error), Status.UNAVAILABLE)
         if error.sqlstate == READ_ONLY_TRANSACTION:
             return StepError("read_only", "a query cannot write: send a transaction", status=Status.INVALID)
-        if error.sqlstate == _STALE_RESULT_TYPE:
+        if error.sqlstate == STALE_RESULT_TYPE:
             self.close()
         return self._cancellation or translate_error(error, is_client_sql=True)
 
     def _cancel_if_due(self, elapsed_seconds: float) -> None:
         is_due = self._is_interrupted or elapsed_seconds > self._timeout_seconds
-        if is_due and self._cancellation is None and self._connection is not None:
+        if is_due and self._cancellation is None and self.connection is not None:
             code, message = "query_timeout", f"the query exceeds timeout_seconds={self._timeout_seconds:g}"
             if self._is_interrupted:
                 code, message = "query_canceled", "the query was canceled"
             self._cancellation = StepError(code, message, status=Status.INVALID)
-            self._connection.cancel_command()
+            self.connection.cancel_command()
 
     def _build_query(
         self, connection: Connection, sql: str, lifts_literals: bool
@@ -114,8 +118,8 @@ class PostgresqlReader:
         return build_query(text), literals
 
     def execute_query(self, statement: Statement, timeout_seconds: float) -> StatementResult:
-        with self._use_connection(timeout_seconds) as connection:
-            query, literals = self._get_query(connection, statement.sql, True)
+        with self.use_connection(timeout_seconds) as connection:
+            query, literals = self.get_query(connection, statement.sql, True)
             try:
                 type_oids, arguments = encode_parameters(query.keys, statement.parameters | literals)
             except KeyError as error:
@@ -126,11 +130,11 @@ class PostgresqlReader:
             return build_result(command, *connection.execute_command(command, arguments, collect_result_rows))
 
     def describe_statement(self, sql: str) -> StatementResult:
-        with self._use_connection() as connection:
-            return build_result(describe_query(connection, self._get_query(connection, sql, False)[0]), [], 0)
+        with self.use_connection() as connection:
+            return build_result(describe_query(connection, self.get_query(connection, sql, False)[0]), [], 0)
 
     def read_changes(self, after_position: int, limit: int) -> list[CommittedChanges]:
-        with self._use_connection() as connection:
+        with self.use_connection() as connection:
             batches = takewhile(self._is_reported, _read_batches(connection, after_position))
             return list(islice(decode_batches(batches, after_position, self._schema.catalog), limit))
 
@@ -142,9 +146,9 @@ class PostgresqlReader:
         self._is_interrupted = True
 
     def close(self) -> None:
-        if self._connection is not None:
-            self._connection.close()
-            self._connection = None
+        if self.connection is not None:
+            self.connection.close()
+            self.connection = None
 
 
 def _read_batches(connection: Connection, position: int) -> Iterator[Row]:
