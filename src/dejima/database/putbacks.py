@@ -12,7 +12,6 @@ from dejima.database.shares import SharedView
 from dejima.transactions import RefusalError, Status
 
 Request = tuple[SharedView, list[RowChange]]
-_Failure = tuple[Request, StepError | RefusalError]
 
 
 def run_putbacks(requests: list[Request], executor: SqlExecutor, *, is_unchanged: bool) -> None:
@@ -94,8 +93,8 @@ def _run_with_retries(requests: list[Request], executor: SqlExecutor, *, may_def
     """Repeat the putbacks that fail or write nothing for as long as another one makes progress."""
     backend = executor.backend
     while requests:
-        deferred = []
-        failures: list[_Failure] = []
+        deferred, violations = [], []
+        first_error = None  # An error with its traceback takes 4 KB, so the others are not kept.
         for request in requests:
             start = len(backend.operations)
             backend.push_savepoint()
@@ -108,36 +107,33 @@ def _run_with_retries(requests: list[Request], executor: SqlExecutor, *, may_def
                 executor.lock_operations(start)
                 backend.rollback_to_savepoint()
                 deferred.append(request)
-                failures.append((request, error))
+                first_error = first_error or error
+                if isinstance(error, StepError) and error.code == FOREIGN_KEY_VIOLATION[0]:
+                    violations.append(request)
             finally:
                 backend.pop_savepoint()
         if len(deferred) == len(requests):
-            if failures and not may_defer:
-                raise failures[0][1]
-            if failures:
-                _run_reference_cycles(requests, failures, executor)
+            if violations and may_defer and isinstance(backend, SupportsForeignKeyDeferral):
+                _run_reference_cycles(requests, violations, executor)
+            elif first_error:
+                raise first_error
             return
         requests = deferred[::-1]  # A chain of dependencies in either direction then takes two passes.
 
 
-def _run_reference_cycles(requests: list[Request], failures: list[_Failure], executor: SqlExecutor) -> None:
+def _run_reference_cycles(requests: list[Request], violations: list[Request], executor: SqlExecutor) -> None:
     """Run `requests`, none of which can run first, with one foreign-key check after all of them.
 
     One statement can write rows that reference each other, but a putback writes one row at a time.
     """
     backend = executor.backend
-    violations = {
-        id(request): request
-        for request, error in failures
-        if isinstance(error, StepError) and error.code == FOREIGN_KEY_VIOLATION[0]
-    }
-    if not (violations and isinstance(backend, SupportsForeignKeyDeferral)):
-        raise failures[0][1]
+    assert isinstance(backend, SupportsForeignKeyDeferral)
     start = len(backend.operations)
     with backend.defer_foreign_keys():
-        for request in violations.values():
+        for request in violations:
             _run_putback(*request, executor, trusts_before=False)
-    remaining = [request for request in requests if id(request) not in violations]
+    violation_ids = set(map(id, violations))
+    remaining = [request for request in requests if id(request) not in violation_ids]
     _run_with_retries(remaining, executor, may_defer=False)
     backend.check_foreign_keys(backend.operations[start:])
 
