@@ -165,6 +165,43 @@ def test_rejection_of_the_last_chunk_at_the_last_peer_changes_nothing():
     assert count_updated_rows(scenario) == [0] * 3
 
 
+@pytest.mark.parametrize(
+    ("schema", "rules"),
+    [
+        ("", {"reject": (RejectRule("new.id % 10 = 0", "the row is fixed"),)}),
+        ("", {"on_update": "reject"}),
+        ("ALTER TABLE item ADD note TEXT CHECK (id % 10 OR value = id)", {}),
+    ],
+    ids=["reject_rule", "rejecting_putback", "check_constraint"],
+)
+def test_refusal_of_several_independent_chunks_needs_no_whole_trial(schema, rules):
+    scenario = create_scenario("ab", schemas={"b": schema}, rules={("b", "ab"): rules})
+    assert scenario.wait_for_status(scenario.submit_transaction("a", UPDATE)) is Status.REJECTED
+    assert scenario.get_counter("indivisible_large_trials") == 0
+    scenario.heal_and_check()
+    assert count_updated_rows(scenario, "ab") == [0] * 2
+
+
+def test_refused_chunks_commit_together_if_they_change_one_parent_row():
+    view = "SELECT item.id, other.value FROM item JOIN other ON other.id = item.value"
+    member = (SCHEMA + "UPDATE item SET value = 1", Share("ab", "entry", view, policy={"parent": "update"}))
+    origin = (SCHEMA + "UPDATE item SET value = 0", Share("ab", "entry", "SELECT id, value FROM item"))
+    scenario = create_rule_scenario(Settings(large_transaction_rows=10, chunk_rows=3), a=origin, b=member)
+    transaction = scenario.submit_transaction("a", SqlAction("UPDATE item SET value = 7"))
+    assert scenario.wait_for_status(transaction) is Status.COMMITTED
+    assert scenario.list_messages(ChunkReply)
+    assert scenario.select_rows("b", "SELECT value FROM other") == [(7,)]
+
+
+def test_refused_chunks_commit_together_if_their_rows_reference_each_other():
+    schema = "CREATE TABLE node (id INTEGER PRIMARY KEY, value INTEGER REFERENCES node)"
+    member = (SCHEMA + schema, Share("ab", "entry", "SELECT id, value FROM node"))
+    scenario = create_rule_scenario(Settings(large_transaction_rows=10, chunk_rows=3), a=member, b=member)
+    insertion = SqlAction(f"INSERT INTO node SELECT id, {ROW_COUNT} + 1 - id FROM item")
+    assert scenario.wait_for_status(scenario.submit_transaction("a", insertion)) is Status.COMMITTED
+    assert scenario.select_rows("b", "SELECT count(*) FROM node") == [(ROW_COUNT,)]
+
+
 def test_endless_insert_is_refused_at_the_row_limit_before_anything_is_sent():
     scenario = create_scenario("ab", max_changed_rows=5000)
     sql = """INSERT INTO item

@@ -104,7 +104,7 @@ def _measure_statement(cluster: LocalCluster, sql: str, violations: list[str]) -
         report[f"median_{kind}_ms"] = round(1000 * latencies[len(latencies) // 2])
         report[f"max_{kind}_ms"] = round(1000 * latencies[-1])
     counters = ClusterReader(cluster.directory).sum_counters(None)
-    report["peak_resident_mb"] = [_read_peak_megabytes(cluster.get_pid(peer)) for peer in peers]
+    report["peak_resident_mb"] = [read_peak_megabytes(cluster.get_pid(peer)) for peer in peers]
     return report | {
         name: counters.get(name, 0)
         for name in ("seals", "vote_timeouts", "large_trials", "indivisible_large_trials")
@@ -149,7 +149,7 @@ def _create_client(cluster: LocalCluster, peer: str) -> httpx.Client:
     return httpx.Client(**create_http_options(entry.http_url, entry.token, authority_file), timeout=None)
 
 
-def _read_peak_megabytes(pid: int) -> int:
+def read_peak_megabytes(pid: int) -> int:
     """Return the kernel's high-water mark, which sampling could miss."""
     [kibibytes] = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())
     return round(int(kibibytes) * 1024 / 1e6)

@@ -91,6 +91,18 @@ class Backend(Protocol):
 
 
 @runtime_checkable
+class SupportsSerialChunks(Protocol):
+    """A backend without deferred triggers, whose transaction can keep writes that `operations` omit."""
+
+    operations: list[Operation]
+    has_forgotten_operations: bool
+    """Becomes False when the transaction restarts, which loses those writes."""
+
+    def forget_operations(self) -> None:
+        """Shorten `operations` without undoing them. No savepoint may be open."""
+
+
+@runtime_checkable
 class SupportsForeignKeyDeferral(Protocol):
     """A backend that can defer foreign keys which the schema declares as immediate."""
 

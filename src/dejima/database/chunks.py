@@ -1,15 +1,18 @@
 """The compressed form in which a large transaction's operations and changes are kept, logged and sent."""
 
 import zlib
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from functools import partial
 from typing import Any
 
 from msgspec import msgpack
 
 from dejima.changes import RowChange
+from dejima.config.model import Settings
 from dejima.database.backend import Operation
-from dejima.database.interface import Commit, Operations
-from dejima.database.refusals import TRANSACTION_TOO_LARGE, StepError
+from dejima.database.interface import Commit, Operations, Step
+from dejima.database.refusals import TRANSACTION_TOO_LARGE, StepError, build_row_limit_error
 from dejima.transactions import Status
 
 MAX_PACKED_BYTES = 64 << 20
@@ -43,6 +46,31 @@ class ChunkList:
         count = max(0, len(rows) - 1) // self._rows_per_chunk * self._rows_per_chunk
         self.add_rows(rows[:count])
         del rows[:count]
+
+
+class PackedEffects:
+    """The operations of a step's chunks, and their changes by group without the incoming ones."""
+
+    def __init__(self, settings: Settings) -> None:
+        self._settings = settings
+        self.operations = ChunkList(settings.chunk_rows)
+        self.changes: defaultdict[str, ChunkList] = defaultdict(partial(ChunkList, settings.chunk_rows))
+
+    def add_step(self, step: Step, operations: Operations, group_changes: dict[str, list[RowChange]]) -> None:
+        """Raise `StepError` if the sum of the steps exceeds a size limit."""
+        self.operations.add_rows(operations)
+        if self.exceeds_row_limit():
+            raise build_row_limit_error(self._settings.max_changed_rows)
+        incoming = dict(step.incoming)
+        for group, changes in group_changes.items():
+            if len(changes) > len(incoming.get(group, ())):
+                told = set(incoming.get(group, ()))
+                self.changes[group].add_rows(
+                    [each for each in changes if each not in told] if told else changes
+                )
+
+    def exceeds_row_limit(self) -> bool:
+        return self.operations.row_count > self._settings.max_changed_rows
 
 
 def unpack_operations(chunk: bytes) -> Operations:

@@ -1,15 +1,16 @@
 """A member's database: its compiled shares on top of a backend."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 from dejima.changes import LockSet, Row, RowUpdate
 from dejima.config.model import Alliance, PeerConfig, SharedTable
-from dejima.database.backend import Backend
-from dejima.database.chunks import ChunkList, iterate_operations
+from dejima.database.backend import Backend, SupportsSerialChunks
+from dejima.database.chunks import ChunkList, PackedEffects, iterate_operations
 from dejima.database.interface import Commit, Operations, Reader, Step, StepResult, Trial
 from dejima.database.prediction import Predictor
 from dejima.database.refusals import StepError
+from dejima.database.serial_chunks import SerialChunkRunner
 from dejima.database.shares import compile_shares
 from dejima.database.steps import StepRunner
 from dejima.errors import ConfigurationError
@@ -49,6 +50,27 @@ class Engine:
             self._executor.add_intention_locks(locks)
             for totals in self._totals:
                 totals.follow_trial()
+
+    def run_serial_trial(
+        self, list_steps: Callable[[], Iterable[Step]], effects: PackedEffects
+    ) -> Trial | None:
+        backend, refusal = self._backend, None
+        if not isinstance(backend, SupportsSerialChunks):
+            return None
+        locks = self._executor.locks = {}
+        try:
+            backend.begin_trial(())
+            if not SerialChunkRunner(self._runner, backend, effects).run_chunks(list_steps):
+                return None
+        except StepError as error:
+            refusal = error.build_refusal(self._config.name)
+        finally:
+            backend.end_trial()
+            for totals in self._totals:
+                totals.forget_operations()
+                totals.forget_groups()
+        self._executor.add_intention_locks(locks)
+        return Trial([StepResult(refusal, {}, [], [])], [], locks)
 
     def capture_statements(self, statements: Sequence[Statement]) -> Trial:
         return self._capture_statements(statements, ChunkList(self._chunk_rows))

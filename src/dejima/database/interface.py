@@ -1,13 +1,16 @@
 """What the protocol and the client APIs require of a member's database."""
 
-from collections.abc import Iterable, Iterator, Sequence
-from typing import Any, Protocol
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import TYPE_CHECKING, Any, Protocol
 
 from msgspec import Struct
 
 from dejima.changes import LockSet, Row, RowChange, RowUpdate
 from dejima.config.model import SharedTable
 from dejima.transactions import Refusal, Statement, StatementResult
+
+if TYPE_CHECKING:
+    from dejima.database.chunks import PackedEffects
 
 Operations = list[Any]
 """Captured row operations in execution order, opaque outside the adapter.
@@ -57,6 +60,8 @@ class StepResult(Struct, gc=False):
     """The operations of `Step.replay` and `Step.statements`: a later step's `replay`."""
     operation_count: int = 0
     """The number of `Trial.operations` that belong to this step."""
+    has_tried_all_rows: bool = False
+    """The step is refused, but its locks cover the writes of every incoming change that could be written."""
 
 
 class Trial(Struct, gc=False):
@@ -189,6 +194,14 @@ class Database(CommitStore, Protocol):
 
     def capture_statements(self, statements: Sequence[Statement]) -> Trial:
         """Run a partial step, and return its operations as chunks. It has none if they could not be kept."""
+
+    def run_serial_trial(
+        self, list_steps: Callable[[], Iterable[Step]], effects: "PackedEffects"
+    ) -> Trial | None:
+        """Run the chunks of one step in order, and put its operations and net changes into `effects`.
+
+        The result has only the refusal and the locks. It is None if the step must run undivided.
+        """
 
     def estimate_locks(self, statements: Sequence[Statement]) -> LockSet:
         """Guess the EXCLUSIVE locks of the rows that `statements` write by a unique key, without running SQL.

@@ -15,7 +15,7 @@ from dejima.database.putbacks import Request, check_net_changes, run_putbacks, w
 from dejima.database.refusals import StepError, build_row_limit_error
 from dejima.database.shares import SharedView
 from dejima.rules.putbacks.form import RULE_REJECTED
-from dejima.transactions import RefusalError, Statement, StatementResult
+from dejima.transactions import RefusalError, Statement, StatementResult, Status
 
 
 class StepRunner:
@@ -56,6 +56,8 @@ class StepRunner:
             result.refusal = structs.replace(error.refusal, peer=self._peer)
         if result.refusal is not None:
             self._undo_refused_step(start, requests)
+            if requests and result.refusal.status is Status.REJECTED:
+                result.has_tried_all_rows = all(view.putback.is_row_wise for view, _ in requests)
         elif step.is_probe:
             backend.rollback_to_savepoint()
         else:
@@ -117,6 +119,13 @@ class StepRunner:
         for view in self._constrained_views:
             self._check_rule_constraints(view, operations)
         add_group_changes(changes, result.changes)
+
+    def check_group_changes(self, group: str, changes: Sequence[RowChange]) -> None:
+        """Raise `StepError` if a `reject` rule holds for one of `changes` in the trial's current state."""
+        requests: list[Request] = []
+        self._add_requests(requests, group, changes)
+        for request in requests:
+            self._check_reject_rules(*request)
 
     def _check_reject_rules(self, view: SharedView, changes: list[RowChange]) -> None:
         execute_rule = self._executor.execute_rule

@@ -70,6 +70,10 @@ class GroupTotals:
         self.add_operations(new_operations)
         counted += new_operations
 
+    def forget_operations(self) -> None:
+        """Keep counting the operations that the backend forgot. Call `forget_groups` after the trial."""
+        self._trial_operations = self._executor.backend.operations.copy()
+
     def add_operations(self, operations: Iterable[Operation]) -> None:
         try:
             for table, old, new in operations:

@@ -42,7 +42,7 @@ def _build_foreign_key_error() -> StepError:
 
 
 class SqliteBackend:
-    """Implements `Backend` and `SupportsForeignKeyDeferral`."""
+    """Implements `Backend`, `SupportsForeignKeyDeferral` and `SupportsSerialChunks`."""
 
     def __init__(
         self, connection: apsw.Connection, filename: str, config: PeerConfig, settings: Settings
@@ -72,7 +72,7 @@ class SqliteBackend:
         self._view_writes: list[ViewWrite] | None = None
         self._savepoints: list[int] = []
         """The length of `operations` at each savepoint."""
-        self._uses_sql_savepoints = False
+        self._uses_sql_savepoints = self.has_forgotten_operations = False
         self._deadline: float | None = None
         """None while no statement runs, and 0.0 until a statement is first seen to run long."""
 
@@ -170,10 +170,15 @@ class SqliteBackend:
     def end_trial(self) -> None:
         self._capture.set_enabled(False)
         self._savepoints.clear()
-        self._uses_sql_savepoints = False
+        self._uses_sql_savepoints = self.has_forgotten_operations = False
         self.operations.clear()
         if self.connection.in_transaction:
             self._execute_command("ROLLBACK")
+
+    def forget_operations(self) -> None:
+        """The last operation stays, because a savepoint before any operation is not an SQL savepoint."""
+        del self.operations[:-1]
+        self._uses_sql_savepoints = self.has_forgotten_operations = True
 
     def push_savepoint(self) -> None:
         """Most trials undo nothing, so SQLite gets savepoints only after the first rollback."""

@@ -5,14 +5,10 @@ their combination is what running the chunks one after another gives.
 """
 
 from array import array
-from collections import defaultdict
-from functools import partial
 
 from dejima.changes import EXCLUSIVE, READ, WRITE, LockSet, RowChange
-from dejima.config.model import Settings
-from dejima.database.chunks import ChunkList
-from dejima.database.interface import Step, StepResult, Trial
-from dejima.database.refusals import build_row_limit_error
+from dejima.database.chunks import ChunkList, PackedEffects
+from dejima.database.interface import StepResult, Trial
 from dejima.protocol.large.cascade import create_packed_change, expand_changes
 from dejima.transactions import StatementResult
 
@@ -41,29 +37,11 @@ class ConflictDetector:
         return len(set(distinct_uses)) < len(distinct_uses)
 
 
-class TrialMerger:
-    def __init__(self, settings: Settings) -> None:
-        self._settings = settings
-        self._operations = ChunkList(settings.chunk_rows)
-        self._changes: defaultdict[str, ChunkList] = defaultdict(partial(ChunkList, settings.chunk_rows))
-
-    def add_trial(self, step: Step, trial: Trial) -> None:
-        """Raise `StepError` if the sum of the trials exceeds a size limit."""
-        self._operations.add_rows(trial.operations)
-        if self._operations.row_count > self._settings.max_changed_rows:
-            raise build_row_limit_error(self._settings.max_changed_rows)
-        incoming = dict(step.incoming)
-        for group, changes in trial.steps[0].changes.items():
-            if len(changes) > len(incoming.get(group, ())):
-                told = set(incoming.get(group, ()))
-                self._changes[group].add_rows(
-                    [each for each in changes if each not in told] if told else changes
-                )
-
-    def build_trial(self, results: list[StatementResult]) -> Trial:
-        """Return a trial without locks, whose changes leave out the incoming ones."""
-        changes = {group: self._build_changes(chunks) for group, chunks in self._changes.items()}
-        return Trial([StepResult(None, changes, results, [])], [], {}, tuple(self._operations.chunks))
+class TrialMerger(PackedEffects):
+    def build_trial(self, results: list[StatementResult], locks: LockSet) -> Trial:
+        """Return a trial whose changes leave out the incoming ones."""
+        changes = {group: self._build_changes(chunks) for group, chunks in self.changes.items()}
+        return Trial([StepResult(None, changes, results, [])], [], locks, tuple(self.operations.chunks))
 
     def _build_changes(self, chunks: ChunkList) -> list[RowChange]:
         changes = [create_packed_change(chunks.chunks, chunks.row_count)]

@@ -29,6 +29,13 @@ _Job = Generator[Callable[[], Any] | None, Any, _Result]
 """Yields None to continue in a later poll, or a database call to continue with its result."""
 
 
+def _unpack_steps(group: str | None, chunks: Iterable[bytes]) -> Iterable[Step]:
+    """`chunks` hold the incoming changes of `group`, or the origin's operations if it is None."""
+    if group is None:
+        return (Step(replay=unpack_operations(chunk)) for chunk in chunks)
+    return (Step(incoming=[(group, unpack_changes(chunk))]) for chunk in chunks)
+
+
 class LargeTrials:
     def __init__(self, context: Context, database: Database, locks: LockTable, ledger: Ledger) -> None:
         self._context = context
@@ -82,12 +89,9 @@ class LargeTrials:
         while not self._locks.acquire(participation, expected_locks):
             yield None
         try:
-            trial = yield from self._run_in_chunks(participation, step)
+            trial = yield from self._run_step(participation, step)
         except StepError as error:
             trial = self._create_refused_trial(error)
-        if trial is None:
-            self._context.counters["indivisible_large_trials"] += 1
-            trial = yield from self._run_task(participation, partial(self._run_whole_step, step))
         self._finished[participation] = Trial(trial.steps, [], {}, trial.chunks)
         self._ledger.runnable[participation] = None
         while participation.cascade.needs_trial:
@@ -96,44 +100,52 @@ class LargeTrials:
         if participation.cascade.release_deltas():
             self._ledger.runnable[participation] = None
 
-    def _run_in_chunks(self, participation: Participation, step: Step) -> _Job[Trial | None]:
-        """Return None if only a trial of the whole step can give its result."""
+    def _run_step(self, participation: Participation, step: Step) -> _Job[Trial]:
+        """Run the chunks independently, or else serially, or else the undivided step."""
+        group: str | None = None
+        results: list[StatementResult] = []
         if step.incoming:
             [(group, changes)] = step.incoming
-            if not get_chunks(changes):
-                return None
-            steps = (Step(incoming=[(group, unpack_changes(chunk))]) for chunk in get_chunks(changes))
-            return (yield from self._merge_trials(participation, steps, []))
-        captured = yield from self._run_task(participation, partial(self._capture_operations, step))
-        if captured.steps[0].refusal is not None:
-            return captured
-        if not captured.chunks:
-            return None
-        steps = (Step(replay=unpack_operations(chunk)) for chunk in captured.chunks)
-        trial = yield from self._merge_trials(participation, steps, captured.steps[0].results)
-        # Only the statement itself can tell the client why it is refused.
-        return None if trial is None or trial.steps[0].refusal else trial
+            chunks = get_chunks(changes)
+        else:
+            captured = yield from self._run_task(participation, partial(self._capture_operations, step))
+            if captured.steps[0].refusal is not None:
+                return captured
+            chunks, results = captured.chunks, captured.steps[0].results
+        run_trial = partial(self._run_whole_step, step)
+        if chunks:
+            list_steps = partial(_unpack_steps, group, chunks)
+            trial = yield from self._merge_trials(participation, list_steps(), results)
+            # At the origin, only the statement itself can tell the client why it is refused.
+            if trial is not None and (step.incoming or trial.steps[0].refusal is None):
+                return trial
+            run_trial = partial(self._run_serially, step, list_steps, results)
+        self._context.counters["indivisible_large_trials"] += 1
+        return (yield from self._run_task(participation, run_trial))
 
     def _merge_trials(
         self, participation: Participation, steps: Iterable[Step], results: list[StatementResult]
     ) -> _Job[Trial | None]:
-        """Return None if two steps conflict, or if two are refused: each may need the other's writes."""
+        """Return None if two steps conflict, or if a refused one may need writes that another omitted."""
         merger, detector = TrialMerger(self._settings), ConflictDetector()
         refused: Trial | None = None
         for step in steps:
             yield None
             while not self._acquire_locks(participation, (trial := self._database.run_trial([step])).locks):
                 yield None
-            if (refused and trial.steps[0].refusal) or not detector.add_locks(trial.locks):
+            if not detector.add_locks(trial.locks):
                 return None
-            refused = trial if trial.steps[0].refusal else refused
-            merger.add_trial(step, trial)
+            if (result := trial.steps[0]).refusal:
+                if refused and not (refused.steps[0].has_tried_all_rows and result.has_tried_all_rows):
+                    return None
+                refused = refused or trial
+            merger.add_step(step, trial.operations, result.changes)
         for bucket in range(BUCKET_COUNT):
             if detector.key_count > _MAX_KEY_COUNT_PER_POLL:
                 yield None
             if detector.has_conflict(bucket):
                 return None
-        return refused or merger.build_trial(results)
+        return refused or merger.build_trial(results, {})
 
     def _run_task(self, participation: Participation, run_trial: Callable[[], Trial]) -> _Job[Trial]:
         """Run a long trial as a task, and repeat it after each wait for its locks."""
@@ -156,6 +168,14 @@ class LargeTrials:
         operations.add_rows(step.replay)
         return Trial([StepResult(None, {}, [], [])], [], {}, tuple(operations.chunks))
 
+    def _run_serially(
+        self, step: Step, list_steps: Callable[[], Iterable[Step]], results: list[StatementResult]
+    ) -> Trial:
+        merger = TrialMerger(self._settings)
+        if (trial := self._database.run_serial_trial(list_steps, merger)) is None:
+            return self._run_whole_step(step)
+        return trial if trial.steps[0].refusal else merger.build_trial(results, trial.locks)
+
     def _run_whole_step(self, packed_step: Step) -> Trial:
         incoming = [(group, expand_changes(changes)) for group, changes in packed_step.incoming]
         step = Step(packed_step.replay, packed_step.statements, incoming=incoming)
@@ -163,10 +183,8 @@ class LargeTrials:
         if trial.steps[0].refusal is not None:
             return trial
         merger = TrialMerger(self._settings)
-        merger.add_trial(step, trial)
-        packed_trial = merger.build_trial(trial.steps[0].results)
-        packed_trial.locks = trial.locks
-        return packed_trial
+        merger.add_step(step, trial.operations, trial.steps[0].changes)
+        return merger.build_trial(trial.steps[0].results, trial.locks)
 
     def _acquire_locks(self, participation: Participation, locks: LockSet) -> bool:
         max_key_count = _MAX_TABLE_KEY_COUNT if len(participation.held_locks) < _MAX_HELD_KEY_COUNT else 0

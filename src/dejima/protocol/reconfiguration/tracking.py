@@ -107,6 +107,7 @@ class Tracker:
             self._database.override_methods(
                 run_trial=self._run_trial,
                 apply_commits=self._apply_commits,
+                run_serial_trial=lambda *_: None,
                 start_apply=lambda *_: False,
                 is_apply_running=lambda: False,
             )

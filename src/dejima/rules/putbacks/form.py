@@ -91,7 +91,7 @@ class DeltaProgram(Protocol):
     def check_constraints(self, base_changes: Mapping[str, Sequence[Change]], execute: Execute) -> None: ...
 
 
-def _get_execution_rank(change: Change) -> int:
+def get_execution_rank(change: Change) -> int:
     """Order deletes, then updates, then inserts, so that a unique value is released before it is claimed."""
     return 0 if change[1] is None else 2 if change[0] is None else 1
 
@@ -119,6 +119,11 @@ class Putback(Struct, frozen=True):
         """The base tables whose changes must be passed to `check_constraints`."""
         return frozenset() if self.program is None else self.program.constrained_tables
 
+    @property
+    def is_row_wise(self) -> bool:
+        """Whether one call of `apply_changes` equals one call for each change."""
+        return self.program is None and not self.agreement_checks
+
     def list_statements(self) -> list[RuleStatement]:
         """Return the statements that the other methods execute. A `program` also runs variants of them."""
         return [
@@ -139,7 +144,7 @@ class Putback(Struct, frozen=True):
             if not check.is_satisfied(changes, execute):
                 message = f"rows of {self.table_name} that have the same parent row must change together"
                 raise create_rejection(PUTBACK_REJECTED, message)
-        for old, new in changes if len(changes) == 1 else sorted(changes, key=_get_execution_rank):
+        for old, new in changes if len(changes) == 1 else sorted(changes, key=get_execution_rank):
             statements = self.on_insert if old is None else self.on_delete if new is None else self.on_update
             if statements is None:
                 operation = "inserts into" if old is None else "deletes from" if new is None else "updates of"
