@@ -1,21 +1,19 @@
 import asyncio
 import itertools
 import os
-import resource
 import threading
 from contextlib import asynccontextmanager, closing
-from random import Random
+from types import SimpleNamespace
 
 import pytest
 import uvloop
+from caio.linux_aio import Operation
 
 from dejima.errors import StorageError
-from dejima.runtime.sync_queue import SyncQueue
 from dejima.runtime.writer import LogWriter
-from dejima.storage import spares, tail
+from dejima.storage import spares
 from dejima.storage.directory import LogDirectory
 from dejima.storage.log import Log, decode_records
-from dejima.storage.tail import BLOCK_BYTES, MAX_DIRECT_BYTES, DirectWrite
 
 
 @asynccontextmanager
@@ -60,46 +58,6 @@ def test_both_copies_hold_the_records_after_the_last_checkpoint(tmp_path):
         assert read_records(tmp_path / name) == ["last", "record", "later"]
 
 
-@pytest.mark.parametrize("supports_direct_writes", [True, False])
-def test_frames_of_any_size_survive_a_restart(tmp_path, monkeypatch, supports_direct_writes):
-    """Direct and buffered writes share blocks, while a reader keeps loading those into the page cache."""
-    if not supports_direct_writes:
-        monkeypatch.setattr(tail, "_open_direct_descriptor", lambda *_: None)
-    random = Random(1)
-    sizes = [1, 100, BLOCK_BYTES, MAX_DIRECT_BYTES - BLOCK_BYTES * 3 // 2, MAX_DIRECT_BYTES]
-    expected_records = []
-
-    async def run_test():
-        async with open_writer(tmp_path) as writer:
-            for size in random.choices(sizes, k=20):
-                expected_records.append(random.randbytes(size).hex()[:size])
-                writer.log.append_records(expected_records[-1:])
-                assert await start_sync(writer) is None
-                assert decode_records(writer.log.copies[0].read_segment(0), str) == expected_records
-
-    for _ in range(2):
-        uvloop.run(run_test())
-        for name in ("local", "mirror"):
-            assert read_records(tmp_path / name) == expected_records
-
-
-@pytest.mark.parametrize("max_file_bytes", [BLOCK_BYTES, BLOCK_BYTES + 1])
-def test_truncated_write_reports_its_cause(tmp_path, max_file_bytes):
-    async def run_test():
-        async with open_writer(tmp_path) as writer:
-            writer.log.append_records(["x" * 2 * BLOCK_BYTES])
-            limits = resource.getrlimit(resource.RLIMIT_FSIZE)
-            resource.setrlimit(resource.RLIMIT_FSIZE, (max_file_bytes, limits[1]))
-            try:
-                return await start_sync(writer)
-            except StorageError as error:  # A file system without direct writes.
-                return error
-            finally:
-                resource.setrlimit(resource.RLIMIT_FSIZE, limits)
-
-    assert "File too large" in str(uvloop.run(run_test()))
-
-
 @pytest.mark.parametrize("copy_index", [0, 1])
 def test_sync_fails_if_the_kernel_refuses_either_copy(tmp_path, copy_index):
     async def run_test(device):
@@ -119,19 +77,17 @@ def test_error_in_any_sync_around_a_checkpoint_is_reported_and_loses_no_record(
 ):
     """Each of two copies syncs a frame, the new segment, its directory and another frame."""
     sync_indexes = itertools.count()
-    submit_operations = SyncQueue.submit_operations
 
-    def submit_with_failure(queue, operations):
-        failure = DirectWrite(writer_descriptor, b"x", 0)  # Accepted, then completes with EPIPE.
-        submit_operations(
-            queue, [failure if next(sync_indexes) == failing_index else operation for operation in operations]
-        )
+    def create_sync(descriptor):
+        if next(sync_indexes) == failing_index:
+            return Operation.write(b"x", writer_descriptor, 0)  # Accepted, then completes with EPIPE.
+        return Operation.fdsync(descriptor)
 
     async def run_test():
         async with open_writer(tmp_path) as writer:
             writer.log.append_records(["durable"])
             assert await start_sync(writer) is None
-            monkeypatch.setattr(SyncQueue, "submit_operations", submit_with_failure)
+            monkeypatch.setattr("caio.linux_aio.Operation", SimpleNamespace(fdsync=create_sync))
             writer.log.append_records(["before"])
             writer.log.append_checkpoint(["durable", "before"])
             writer.log.append_records(["after"])

@@ -6,8 +6,7 @@ for the interpreter lock (journal/log-syncs.md).
 
 import asyncio
 import logging
-import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import zip_longest
 from typing import Any, Protocol, cast
@@ -17,7 +16,6 @@ from dejima.runtime.sync_queue import SyncQueue
 from dejima.storage.directory import LogDirectory
 from dejima.storage.interface import LogFrame, MirrorUnavailableError
 from dejima.storage.log import Log
-from dejima.storage.tail import DirectWrite
 
 MIRROR_RETRY_SECONDS = 0.2
 
@@ -81,10 +79,9 @@ class LogWriter:
             await asyncio.wait([self._resynchronization])
         self._executor.shutdown()
         self._loop.remove_reader(self._queue.event_descriptor)
-        self._queue.close()
 
     def _handle_event(self) -> None:
-        os.eventfd_read(self._queue.event_descriptor)
+        self._queue.clear_event()
         self.check_completion()
 
     def _write_frames(self, frames: list[LogFrame]) -> Iterator[None]:
@@ -108,8 +105,8 @@ class LogWriter:
                 if isinstance(step, Future):
                     yield from self._wait_for_future(asyncio.wrap_future(step))
 
-    def _sync_files(self, operations: Sequence[int | DirectWrite]) -> Iterator[None]:
-        self._queue.submit_operations(operations)
+    def _sync_files(self, descriptors: list[int]) -> Iterator[None]:
+        self._queue.submit_syncs(descriptors)
         yield
         while not self._queue.collect_results():
             yield

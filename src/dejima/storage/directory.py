@@ -11,7 +11,6 @@ from dejima.storage.files import create_directory, lock_directory, open_descript
 from dejima.storage.interface import LogFrame, LogSummary
 from dejima.storage.segments import CorruptLogError, SegmentEncoder, decode_segment
 from dejima.storage.spares import SparePool
-from dejima.storage.tail import DirectWrite, TailFile, discard_volatile_data
 
 MIN_SEGMENT_BYTES = 256 << 10
 MAX_SEGMENT_BYTES = 4 << 20
@@ -36,7 +35,8 @@ class LogDirectory:
         self._segments_lock = Lock()
         self._corruption = ""
         self._tail = SegmentEncoder(0)
-        self._tail_file: TailFile | None = None
+        self._tail_descriptor = -1
+        self._tail_capacity = 0
         self._next_capacity = MIN_SEGMENT_BYTES
         create_directory(self._path)
         self._spares = SparePool(self._path, MAX_SEGMENT_BYTES)
@@ -44,7 +44,7 @@ class LogDirectory:
         self._load_segments()
 
     def write_frame(self, frame: LogFrame) -> None:
-        self._run_steps(self.start_segment(frame) if frame.is_checkpoint else self._append_buffered(frame))
+        self._run_steps(self.start_segment(frame) if frame.is_checkpoint else [self.append_frame(frame)])
 
     def start_segment(self, checkpoint: LogFrame) -> Iterator[WriteStep]:
         """Write a checkpoint, and leave every wait for the disk to the caller."""
@@ -52,13 +52,21 @@ class LogDirectory:
         yield from self._write_segment(checkpoint.sequence, [checkpoint.payload])
         self._apply_retention()
 
-    def append_frame(self, frame: LogFrame) -> int | DirectWrite:
-        """Begin to write a frame that is no checkpoint. The result is that of `TailFile.start_append`."""
-        assert self._tail_file is not None
+    def append_frame(self, frame: LogFrame) -> int:
+        """Write a frame that is no checkpoint, and return the file descriptor that the caller must sync."""
+        self._check_sequence(frame)
+        tail = self._tail
+        offset = tail.end_offset
         try:
-            return self._tail_file.start_append(self._encode_frame(frame, self._tail_file.capacity))
+            write_fully(self._tail_descriptor, tail.encode_frame(frame.payload), offset)
         except OSError as error:
             raise self._create_write_error(error) from error
+        if 2 * tail.end_offset > self._tail_capacity:
+            if self._next_spare is None:
+                self._next_spare = self._spares.request_spare(self._next_capacity)
+            if tail.end_offset + SEGMENT_RESERVE_BYTES > self._tail_capacity:
+                self.full_segment = tail.first_sequence
+        return self._tail_descriptor
 
     def describe_log(self) -> LogSummary:
         if self._corruption:
@@ -112,22 +120,6 @@ class LogDirectory:
         except OSError as error:
             raise self._create_write_error(error) from error
 
-    def _append_buffered(self, frame: LogFrame) -> Iterator[WriteStep]:
-        assert self._tail_file is not None
-        yield self._tail_file.append_buffered(self._encode_frame(frame, self._tail_file.capacity))
-
-    def _encode_frame(self, frame: LogFrame, capacity: int) -> bytes:
-        """Also prepare the next segment as this one approaches `capacity`."""
-        self._check_sequence(frame)
-        tail = self._tail
-        data = tail.encode_frame(frame.payload)
-        if 2 * tail.end_offset > capacity:
-            if self._next_spare is None:
-                self._next_spare = self._spares.request_spare(self._next_capacity)
-            if tail.end_offset + SEGMENT_RESERVE_BYTES > capacity:
-                self.full_segment = tail.first_sequence
-        return data
-
     def _write_segment(self, first_sequence: int, payloads: list[bytes]) -> Iterator[WriteStep]:
         encoder = SegmentEncoder(first_sequence)
         data = b"".join([encoder.encode_header(), *map(encoder.encode_frame, payloads)])
@@ -164,7 +156,7 @@ class LogDirectory:
     def _load_segments(self) -> None:
         first_sequences = self._list_segment_files()
         if first_sequences:
-            discard_volatile_data(self.get_segment_path(first_sequences[-1]))
+            _evict_from_page_cache(self.get_segment_path(first_sequences[-1]))
             sync_path(self._path)
         try:
             expected_sequence = min(first_sequences, default=0)
@@ -182,18 +174,26 @@ class LogDirectory:
 
     def _open_tail(self) -> None:
         self._close_tail()
-        self._tail, self._next_capacity = SegmentEncoder(0), MIN_SEGMENT_BYTES
+        self._tail, self._tail_capacity = SegmentEncoder(0), 0
         if self._segments:
-            self._tail = tail = self._segments[max(self._segments)]
-            self._tail_file = TailFile(self.get_segment_path(tail.first_sequence), tail.end_offset)
-            grown_capacity = max(MIN_SEGMENT_BYTES, SEGMENT_GROWTH_FACTOR * self._tail_file.capacity)
-            self._next_capacity = min(grown_capacity, MAX_SEGMENT_BYTES)
+            self._tail = self._segments[max(self._segments)]
+            self._tail_descriptor = os.open(self.get_segment_path(self._tail.first_sequence), os.O_WRONLY)
+            self._tail_capacity = os.fstat(self._tail_descriptor).st_size
+        grown_capacity = max(MIN_SEGMENT_BYTES, SEGMENT_GROWTH_FACTOR * self._tail_capacity)
+        self._next_capacity = min(grown_capacity, MAX_SEGMENT_BYTES)
 
     def _close_tail(self) -> None:
-        if self._tail_file is not None:
-            self._tail_file.close()
-            self._tail_file = None
+        if self._tail_descriptor >= 0:
+            os.close(self._tail_descriptor)
+            self._tail_descriptor = -1
 
 
 def read_segment_file(path: Path) -> list[bytes]:
     return decode_segment(path.read_bytes(), str(path))[0]
+
+
+def _evict_from_page_cache(path: Path) -> None:
+    """Make the next read see only durable data: a failed sync leaves its pages cached and marked clean."""
+    with path.open("rb") as file:
+        os.fdatasync(file)
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)

@@ -46,6 +46,7 @@ class SparePool:
             if os.fstat(descriptor).st_size > max(size_bytes, self._max_idle_bytes):
                 os.ftruncate(descriptor, size_bytes)
             _fill_file(descriptor, size_bytes)
+            _load_pages(descriptor, self._max_idle_bytes)
         return self._spares.pop()
 
     def _recycle_file(self, path: Path) -> None:
@@ -68,7 +69,14 @@ class SparePool:
 
 
 def _fill_file(descriptor: int, size_bytes: int) -> None:
-    """Extend the file with zeros, and evict them, which each direct write would otherwise have to do."""
+    """Extend the file with zeros, and evict them: Linux caches a large write in one large folio."""
     for offset in range(os.fstat(descriptor).st_size, size_bytes, FILL_CHUNK_BYTES):
         write_fully(descriptor, bytes(min(FILL_CHUNK_BYTES, size_bytes - offset)), offset)
         os.posix_fadvise(descriptor, offset, 0, os.POSIX_FADV_DONTNEED)
+
+
+def _load_pages(descriptor: int, max_bytes: int) -> None:
+    """Cache the file in single pages. Each append and each sync visits all blocks of its folio."""
+    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)
+    for offset in range(0, min(os.fstat(descriptor).st_size, max_bytes), FILL_CHUNK_BYTES):
+        os.pread(descriptor, FILL_CHUNK_BYTES, offset)
