@@ -56,7 +56,8 @@ A sweep of 35,000 seeds, on a draft of write coalescing, found two more such rej
 
 ## 100,000 seeds
 
-At a592b95, 13 of seeds 0 to 99,999 failed.
+At a592b95, 13 of seeds 0 to 99,999 failed. Eleven of their numbers were not kept, so that commit ran again later, and again 13 failed:
+11373, 19420, 21974, 28859, 56333, 59728, 62428, 69173, 72763, 74172, 79858, 85865 and 88747. All are in CI.
 
 - **74172, a false refusal.** A coalesced attempt was proposed, the witnesses were slow, and a participant died. The origin's
   failure detection overwrote its own list of refusals, and the commit then reported step 0 as `unavailable` although it

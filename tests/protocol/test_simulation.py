@@ -10,26 +10,9 @@ from dejima.simulation.scale import measure_alliance
 
 QUICK_SEEDS = range(30)
 ONCE_FAILED_SEEDS = [
-    74172,
-    127,
-    181,
-    246,
-    364,
-    370,
-    1409,
-    1730,
-    2210,
-    2542,
-    2894,
-    3299,
-    7371,
-    15545,
-    41393,
-    53240,
-    56308,
-    15369,
-    85865,
-    31274,
+    *(127, 181, 246, 364, 370, 1409, 1730, 2210, 2542, 2894, 3299, 7371),
+    *(11373, 15369, 15545, 19420, 21974, 28859, 31274, 41393, 53240, 56308, 56333, 59728),
+    *(62428, 69173, 72763, 74172, 79858, 85865, 88747),
 ]
 """A change of the protocol changes what a seed does, so each protocol bug also has a scripted test."""
 
