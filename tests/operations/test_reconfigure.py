@@ -164,8 +164,8 @@ def test_members_migrate_their_schemas_and_share_a_new_column(start_alliance, po
     with history.run_load("ac", "abc", may_refuse=False, migrating_peers="b"):
         install_files(cluster, "b")
         wait_until(lambda: "abc" in cluster.get_status("b")["changes"])
-        history.commit_transaction("b", "UPDATE item SET color = 'red' WHERE id = 2", is_local=True)
     with history.run_load("ac", "abc", may_refuse=False, migrating_peers="ac"):
+        history.commit_transaction("b", "UPDATE item SET color = 'red' WHERE id = 2", is_local=True)
         install_files(cluster, "a", "c")
         with pytest.raises(DejimaError, match=r"\(id=2\): color=NULL at a, c; color='red' at b"):
             wait_until_in_effect(cluster, "c")
