@@ -164,6 +164,7 @@ def test_members_migrate_their_schemas_and_share_a_new_column(start_alliance, po
     with history.run_load("ac", "abc", may_refuse=False, migrating_peers="b"):
         install_files(cluster, "b")
         wait_until(lambda: "abc" in cluster.get_status("b")["changes"])
+        wait_until(lambda: len(cluster.query_database("b", "SELECT * FROM item")[0]) == 3)
     with history.run_load("ac", "abc", may_refuse=False, migrating_peers="ac"):
         history.commit_transaction("b", "UPDATE item SET color = 'red' WHERE id = 2", is_local=True)
         install_files(cluster, "a", "c")

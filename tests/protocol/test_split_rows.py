@@ -1,0 +1,82 @@
+"""One row whose columns travel through three or more narrow views, on random cyclic layouts."""
+
+from itertools import combinations, product
+from random import Random
+
+import pytest
+
+from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Share, SharedTable
+from dejima.simulation.database import ReusableDatabase
+from dejima.simulation.network import Conditions
+from dejima.transactions import Status
+from tests.protocol.scenarios import Scenario, SqlAction
+
+
+def generate_groups(random, peers, columns):
+    """Return the (members, shared columns) of each group."""
+    tree = [(random.choice(peers[:index]), peers[index]) for index in range(1, len(peers))]
+    others = random.choices([*combinations(peers, 2), *combinations(peers, 3)], k=random.randint(2, 7))
+    widths = [1, 1, 1, 2, len(columns)]
+    return [(members, sorted(random.sample(columns, random.choice(widths)))) for members in tree + others]
+
+
+def create_scenario(peers, columns, groups, checking_peer, seed):
+    """Every peer has one row of zeros in `columns`. Only `checking_peer` refuses a negative `x`."""
+    definitions, shares = {}, {peer: [] for peer in peers}
+    for index, (members, shared_columns) in enumerate(groups):
+        table = SharedTable(("id",), dict.fromkeys(["id", *shared_columns], ColumnType.INTEGER))
+        definitions[f"g{index}"] = Group(members, {"entry": table})
+        for member in members:
+            shares[member].append(Share(f"g{index}", "entry", f"SELECT {', '.join(table.columns)} FROM cell"))
+    alliance = Alliance("test", dict.fromkeys(peers, "main"), {"main": ("w1", "w2", "w3")}, definitions)
+    column_definitions, databases = ", ".join(f"{column} INTEGER DEFAULT 0" for column in columns), {}
+    for peer in peers:
+        constraint = ", CHECK (x >= 0)" if peer == checking_peer else ""
+        schema = f"""
+            CREATE TABLE cell (id INTEGER PRIMARY KEY, {column_definitions}{constraint});
+            INSERT INTO cell (id) VALUES (1)"""
+        config = PeerConfig(peer, "peer.toml", tuple(shares[peer]), schema)
+        databases[peer] = ReusableDatabase(alliance, config)
+    scenario = Scenario(alliance, databases, "SELECT 1", seed, write_trace=None)
+    scenario.cluster.network.conditions = Conditions(0.0001, 0.01)
+    return scenario
+
+
+def compute_changed_columns(peers, groups, origin, columns):
+    """Return the columns that reach each peer, if a member sends only once it has all those of a group."""
+    changed = {peer: set(columns if peer == origin else ()) for peer in peers}
+    for members, shared_columns in groups * len(groups):
+        if any(changed[member].issuperset(shared_columns) for member in members):
+            for member in members:
+                changed[member].update(shared_columns)
+    return changed
+
+
+def predict_cascade(peers, groups, origin, columns):
+    """Return the columns that a write changes at each peer, and whether some sending order converges."""
+    single_columns = [(members, [column]) for members, shared in groups for column in shared]
+    changed = compute_changed_columns(peers, single_columns, origin, columns)
+    deltas = [(members, changed[members[0]].intersection(shared)) for members, shared in groups]
+    return changed, compute_changed_columns(peers, deltas, origin, columns) == changed
+
+
+@pytest.mark.parametrize("seed", range(15))
+def test_write_commits_exactly_if_it_is_valid_and_can_converge(seed):
+    random = Random(seed)
+    peers, columns = "abcdef"[: random.randint(3, 6)], "xyzuv"[: random.randint(3, 5)]
+    groups, checking_peer = generate_groups(random, peers, columns), random.choice(peers)
+    scenario = create_scenario(peers, columns, groups, checking_peer, seed)
+    expected_rows = {peer: dict.fromkeys(columns, 0) for peer in peers}
+    for magnitude, (origin, sign) in enumerate(product(peers, [1, -1, 1]), 1):
+        changed, can_converge = predict_cascade(peers, groups, origin, columns)
+        assignments = ", ".join(f"{column} = {sign * magnitude}" for column in columns)
+        transaction = scenario.submit_transaction(origin, SqlAction(f"UPDATE cell SET {assignments}"))
+        if can_converge and (sign > 0 or "x" not in changed[checking_peer]):
+            assert scenario.wait_for_status(transaction) is Status.COMMITTED, (origin, groups)
+            for peer in peers:
+                expected_rows[peer] |= dict.fromkeys(changed[peer], sign * magnitude)
+        else:
+            assert scenario.wait_for_status(transaction) is Status.REJECTED, (origin, groups)
+        scenario.wait_until_idle()
+        for peer, row in expected_rows.items():
+            assert scenario.select_rows(peer, f"SELECT {', '.join(row)} FROM cell") == [tuple(row.values())]
