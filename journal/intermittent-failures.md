@@ -1,0 +1,69 @@
+# Intermittent test failures
+
+One run of the suite failed in a test that usually passes. To find the other rare failures, the suite was repeated on 8-core
+machines, with four pytest workers per suite. Every failure kept its full report and its node logs.
+
+## Runs
+
+"Process tests" are the 632 tests outside the directories of in-process tests (`protocol`, `database`, `rules`, `proofs`, `config`).
+
+| Commit | Tests | Conditions per machine | Complete runs | Failed runs |
+|---|---|---|---|---|
+| e0e491c | all 1,780 | 1 suite | 6 | 1 |
+| e0e491c | all | 2 concurrent suites | 16 | 0 |
+| e0e491c | all | 4 concurrent suites | 12 | 0 |
+| e0e491c | all | 2 suites, disk limited to 1,500 IOPS and 120 MiB/s | 4 | 3 |
+| 350d941 | all 1,887 | 1 suite, disk limited to 2,000 IOPS | 4 | 0 |
+| 350d941 | all | 2 suites, stalls | 2 | 0 |
+| 350d941 | process tests | 2 suites | 38 | 0 |
+| 350d941 | process tests | 2 suites, stalls | 26 | 0 |
+| 350d941 | Hypothesis tests on databases | new random input each run | 18 | 0 |
+| 350d941 | other Hypothesis tests | new random input each run | 56 | 0 |
+
+A stall pins a random 8% of the processes, for 5 to 300 ms, to a core on which a real-time process spins. SIGSTOP and SIGCONT
+would be simpler, but would resume the nodes that a test has paused. Stalls were expected to reveal the most races, and found none.
+The slow disk found a fault in the product within four runs.
+
+`scripts/check-model` gave 56 of 56 expected results on two machines.
+
+## A peer exited when its mirror was slow at its start
+
+1 of 4 runs on the slow disk, in `test_histories_of_several_hosts_merge_and_reveal_tampering`. Two peers ended with
+`the mirror at ... is unavailable: timed out`.
+
+Recovery waits for an unavailable mirror process, and so does a running peer. Between the two, `Log` writes the empty first frame of
+the run. That write had the 1 s timeout of a running peer and no retry. It now has the timeout of the other recovery requests, and
+after an error the peer reconnects, resynchronizes the mirror and writes a new first frame. A retry with the 1 s timeout would
+never end on a mirror that is always that slow.
+
+The regression test stops the mirror with a file size limit. With a limit of 0 it passed on the old code, because the mirror failed
+during recovery already. With a limit of 64 KiB and a longer log, it fails on the old code.
+
+## The HTTP pool closed a connection in use
+
+1 of 38 runs, in `test_batched_writes_have_one_resumable_event_each`: `ReadError: [Errno 9] Bad file descriptor` in one of 24 threads.
+Any test that sends requests from several threads could fail this way.
+
+httpcore assigns an idle connection to a request, and the connection stays idle until that thread runs. Meanwhile another thread can
+close it, if the pool holds more than `max_keepalive_connections` (<https://github.com/encode/httpcore/issues/1110>).
+
+| Client | Limit | Errors before | Change | Errors after |
+|---|---|---|---|---|
+| The tests' `RunningCluster` | 0 | 1 | one `httpx.Client` per request | 0 |
+| The options of `dejima.client` | 20 of 100 | 2 | the keep-alive limit equals the pool size | 0 |
+
+Each count is of 6,000 requests from 32 threads with a switch interval of 10 µs. The counts confirm the race but are too small to prove
+its absence; the argument for that is that neither pool can now exceed its limit. `dejima.client` retries after this error, so its users saw a delay.
+
+## The fault history needs a disk that sustains its load
+
+2 of 4 runs on the slow disk, and none of the other 104, in `test_gimlet_keeps_every_promise_through_random_faults`: `no progress in 60 s`.
+After each fault, the test requires 100 consecutive requests without a refusal at 40 writes per second. With eight pytest workers on
+1,500 IOPS, I/O wait was 52 to 62% of all cores and the diagnosis counted 14 to 25 log syncs per second. The peers kept committing
+and refused the excess with `queue_full`, which is the documented response to overload. Neither the test nor the product was changed.
+One suite on 2,000 IOPS passed 4 of 4 runs.
+
+## Diagnostics
+
+An assertion on a bare status did not show why a write was refused. `RunningCluster` now logs every refusal, and the statuses of
+`submit_continuously` include the code and message in their repr.
