@@ -265,7 +265,7 @@ def get_fares(steps):
 def test_announced_trials_share_one_round_trip_until_a_commit(trained_member):
     database, steps = trained_member.database, [add_fare(amount) for amount in (1, 2, 2, 3)]
     round_trip_count = database.trial_connection.round_trip_count
-    database.prefetch_trials(steps)
+    database.prefetch_trials([step] for step in steps)
     trials = [database.run_trial([step]) for step in steps[:3]]
     assert database.trial_connection.round_trip_count == round_trip_count + 1
     assert get_fares(trial.steps[0] for trial in trials) == [11, 12, 12]

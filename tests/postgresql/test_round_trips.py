@@ -102,7 +102,7 @@ def test_lookahead_plans_exactly_the_statements_that_the_engine_runs(database, m
         execute_query.reset_mock()
         assert database.run_trial([step]).steps[0].refusal is None
         expected = group_by_write(call.args[:2] for call in execute_query.call_args_list)
-        [plan] = lookahead.plan_steps([step], are_independent=False)
+        [plan] = lookahead.plan_steps([step])
         assert group_by_write((each.query, each.parameters) for each in plan.requests) == expected, kind
 
 
@@ -137,6 +137,16 @@ def test_steps_that_build_on_a_refused_one_share_round_trips(database):
     assert round_trip_count < 10
 
 
+def test_announced_trials_with_several_steps_share_a_round_trip(database):
+    trials = [[build_steps(database, fare)[kind] for fare in (10, 11)] for kind in ("statements", "putback")]
+    for _ in range(4):
+        round_trip_count = database.trial_connection.round_trip_count
+        database.prefetch_trials(trials)
+        for trial in map(database.run_trial, trials):
+            assert [step.changes["pool"][0][3] for step in trial.steps] == [(1, 11), (1, 12)]
+    assert database.trial_connection.round_trip_count == round_trip_count + 1
+
+
 def test_lookup_of_a_join_view_is_learned(postgresql_url):
     view = "SELECT cab.id, fare, max_fare FROM cab JOIN meter ON meter.id = cab.id"
     share = define_share("pool.cab", "id, fare, max_fare", view)
@@ -167,10 +177,10 @@ def test_trials_are_equal_with_and_without_lookahead(database, arguments):
         steps[-1].is_probe = is_probe
 
     def run_trials():
-        database.prefetch_trials(steps)
+        database.prefetch_trials([*([step] for step in steps), steps, steps[::-1]])
         first = database.run_trial(steps[:1])
         batch = database.run_trial(steps[:0:-1], first.operations)
-        return [first, batch, *(database.run_trial([step]) for step in steps[1:]), database.run_trial(steps)]
+        return [first, batch, *map(database.run_trial, [*([step] for step in steps[1:]), steps, steps[::-1]])]
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(database._postgresql.runner, "lookahead", None)

@@ -87,7 +87,7 @@ class Engine:
     def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet:
         return self._executor.coarsen_locks(locks, max_key_count)
 
-    def prefetch_trials(self, steps: Iterable[Step]) -> None:
+    def prefetch_trials(self, trials: Iterable[Sequence[Step]]) -> None:
         """An embedded database has no round trips to save."""
 
     def predict_updates(

@@ -212,8 +212,8 @@ class Database(CommitStore, Protocol):
     def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet:
         """Return a set that covers `locks`, with a table lock for each table past `max_key_count` keys."""
 
-    def prefetch_trials(self, steps: Iterable[Step]) -> None:
-        """Announce that a trial of each step follows at once. A call withdraws the previous announcement."""
+    def prefetch_trials(self, trials: Iterable[Sequence[Step]]) -> None:
+        """Announce the trials that follow at once. A call withdraws the previous announcement."""
 
     def predict_updates(
         self, source: Sequence[Statement] | RowUpdate, groups: Iterable[str] | None = None

@@ -28,7 +28,7 @@ from dejima.protocol.large.trials import LargeTrials
 from dejima.protocol.ledger import Ledger
 from dejima.protocol.liveness import FailureDetector, create_unreachable_refusal
 from dejima.protocol.locks import LockTable
-from dejima.protocol.messages import Delta, Verdict
+from dejima.protocol.messages import COALESCED_BATCH, Batch, Delta, Verdict
 from dejima.protocol.participation import Execution, Participation
 from dejima.protocol.pipeline import concatenate_operations
 from dejima.protocol.requests import Request, RequestTable
@@ -90,9 +90,11 @@ class Executor:
     def prefetch_trials(self, participations: Iterable[Participation]) -> None:
         """Let a database server run the next trials of `participations` in one round trip."""
         self._database.prefetch_trials(
-            self._build_single_step(participation)
+            [self._build_single_step(participation)]
+            if batch is None
+            else list(self._build_batch_steps(participation, batch)[0].values())
             for participation in participations
-            if participation.header.batch is None
+            if ((batch := participation.header.batch) is None or batch == COALESCED_BATCH)
             and not participation.execution
             and not participation.is_decided
             and not participation.cascade.is_packed
@@ -172,21 +174,27 @@ class Executor:
         if batch is None:
             trial = self._database.run_trial([self._build_single_step(participation, excluded_inputs)], base)
             return {0: trial.steps[0]}, trial
-        steps = participation.cascade.build_steps(excluded_inputs)
-        unclaimed = self._claim_tickets(participation, steps)
-        for index, request in participation.requests.items():
-            self._add_request(participation, index, steps.setdefault(index, Step()), request)
-        for index in batch.probes & steps.keys():
-            steps[index].is_probe = True
-        indexes = sorted(steps.keys() - unclaimed)
-        trial = self._database.run_trial([steps[index] for index in indexes], base)
-        results = dict(zip(indexes, trial.steps, strict=True))
+        steps, unclaimed = self._build_batch_steps(participation, batch, excluded_inputs)
+        trial = self._database.run_trial(list(steps.values()), base)
+        results = dict(zip(steps, trial.steps, strict=True))
         for index, request in participation.requests.items():
             # Without a delta, the step would never reach the origin that has to run its SQL.
             if request.source is not None and not results[index].changes and not results[index].refusal:
                 unclaimed.append(index)
         results.update(dict.fromkeys(unclaimed, self._mispredicted_result))
         return results, trial
+
+    def _build_batch_steps(
+        self, participation: Participation, batch: Batch, excluded_inputs: Container[int] = ()
+    ) -> tuple[dict[int, Step], list[int]]:
+        """Return the steps to run, in index order, and the indexes of those whose ticket is spent."""
+        steps = participation.cascade.build_steps(excluded_inputs)
+        unclaimed = self._claim_tickets(participation, steps)
+        for index, request in participation.requests.items():
+            self._add_request(participation, index, steps.setdefault(index, Step()), request)
+        for index in batch.probes & steps.keys():
+            steps[index].is_probe = True
+        return {index: steps[index] for index in sorted(steps.keys() - unclaimed)}, unclaimed
 
     def _build_single_step(self, participation: Participation, excluded_inputs: Container[int] = ()) -> Step:
         step = participation.cascade.build_steps(excluded_inputs).get(0) or Step()

@@ -124,13 +124,19 @@ class PostgresqlDatabase(Engine):
         finally:
             self.trial_connection.change_settings({name: f"{default_seconds}s"})
 
-    def prefetch_trials(self, steps: Iterable[Step]) -> None:
-        steps = list(steps)
-        plans = list(map(self._copies.find_plan, steps))
-        if any(plans):
-            self._copies.load_rows(steps, plans)
-            steps = [step for step, plan in zip(steps, plans, strict=True) if plan is None]
-        self._postgresql.runner.prefetch_trials(steps)
+    def prefetch_trials(self, trials: Iterable[Sequence[Step]]) -> None:
+        sql_trials = []
+        copy_steps: list[Step] = []
+        copy_plans = []
+        for steps in trials:
+            if all(plans := list(map(self._copies.find_plan, steps))):
+                copy_steps += steps
+                copy_plans += plans
+            else:
+                sql_trials.append(steps)
+        if copy_steps:
+            self._copies.load_rows(copy_steps, copy_plans)
+        self._postgresql.runner.prefetch_trials(sql_trials)
 
     def start_apply(self, commits: Sequence[Commit], position: int, now: float) -> bool:
         """The totals of grouped views must change at the same moment as the rows, so they rule this out."""

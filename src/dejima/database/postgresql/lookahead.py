@@ -66,14 +66,14 @@ class Lookahead:
         self.diverged_keys: set[tuple[str, Row]] = set()
         """The rows whose last incoming change the open trial has refused. It will refuse the next one too."""
 
-    def plan_steps(self, steps: Iterable[Step], *, are_independent: bool) -> Iterator[StepPlan]:
-        """Yield a plan for each step. It has no requests if they cannot be guessed."""
+    def plan_steps(self, steps: Iterable[Step]) -> Iterator[StepPlan]:
+        """Yield a plan for each of the consecutive `steps`. It has no requests if they cannot be guessed."""
         rows: dict[tuple[str, Row], Row | None] = {}
         self._read_rows = {}
-        for step in steps:
+        for index, step in enumerate(steps):
             self._requests = []
             is_refused = bool(self.diverged_keys) and not self.diverged_keys.isdisjoint(_list_keys(step))
-            is_undone = are_independent or is_refused or step.is_probe
+            is_undone = is_refused or step.is_probe
             self._rows = rows.copy() if is_undone else rows
             try:
                 if is_refused or step.is_probe:
@@ -83,7 +83,7 @@ class Lookahead:
                     self._add_incoming_lookups(step)  # They determine the refusal's code.
             except (_UnplannableError, StepError, StatementError, RefusalError, LookupError):
                 self._requests = []
-            yield StepPlan(step, self._requests, is_undone)
+            yield StepPlan(step, self._requests, index == 0, is_undone)
 
     def record_outcome(self, step: Step, *, has_operations: bool) -> None:
         if not (has_operations or step.is_probe):

@@ -30,6 +30,8 @@ class Request(Struct, gc=False):
 class StepPlan(Struct):
     step: Step
     requests: list[Request]
+    is_first: bool
+    """Of its trial's steps that were planned together."""
     is_undone: bool
     """The next plan runs on the state before this one."""
     operations: list[Operation] = []
@@ -43,7 +45,7 @@ class Prefetcher:
 
     def __init__(self, connection: Connection, transaction: TrialTransaction, capture: Capture) -> None:
         self.announced_plans: deque[StepPlan] = deque()
-        """Of later trials with one step each. A commit invalidates them."""
+        """Of later trials. A commit invalidates them."""
         self.trial_plans: deque[StepPlan] = deque()
         """Of the next steps of the open trial."""
         self.current_plan: StepPlan | None = None
@@ -60,26 +62,23 @@ class Prefetcher:
             for sql in ("ROLLBACK AND CHAIN", "SAVEPOINT plan", "ROLLBACK TO plan")
         )
 
-    def start_plans(self, plans: Sequence[StepPlan], *, are_independent: bool, rolls_back: bool) -> None:
-        """Run each plan on committed state, or else all in order on the state of the trial."""
+    def start_plans(self, plans: Sequence[StepPlan], *, are_announced: bool, rolls_back: bool) -> None:
+        """Run the plans of later trials on committed state, or else those of the open trial on its state."""
         self.release_connection()
         self.trial_plans.clear()
-        (self.announced_plans if are_independent else self.trial_plans).extend(plans)
-        self.reader = self._execute_plans(plans, are_independent, rolls_back)
+        (self.announced_plans if are_announced else self.trial_plans).extend(plans)
+        self.reader = self._execute_plans(plans, rolls_back)
         next(self.reader, None)
 
-    def _execute_plans(
-        self, plans: Sequence[StepPlan], are_independent: bool, rolls_back: bool
-    ) -> Iterator[StepPlan]:
+    def _execute_plans(self, plans: Sequence[StepPlan], rolls_back: bool) -> Iterator[StepPlan]:
         """An error leaves the remaining plans without results."""
         connection, transaction = self._connection, self._transaction
         operations = transaction.operations.copy()
         try:
             calls: list[Call] = []
-            separators = self._list_separators(plans, are_independent)
+            separators = list(self._list_separators(plans))
             for separator, plan in zip(separators, plans, strict=True):
-                if separator:
-                    calls.append(separator)
+                calls += separator
                 for request in plan.requests:
                     type_oids, arguments = request.encoded_parameters
                     calls.append((connection.get_command(request.query.sql, type_oids), arguments))
@@ -93,8 +92,10 @@ class Prefetcher:
             results = connection.execute_calls(calls, collect_result_rows, self._capture.handle_notice)
             with closing(results):
                 for separator, plan in zip(separators, plans, strict=True):
-                    if separator:
+                    for _ in separator:
                         next(results)
+                    if plan.is_first and plan is not plans[0]:
+                        operations = []
                     if not self._read_results(plan, results, [*operations] if plan.is_undone else operations):
                         return
                     if plan is not plans[-1]:
@@ -105,17 +106,14 @@ class Prefetcher:
             self._capture.clear_changes()
             transaction.queue_rollback()
 
-    def _list_separators(self, plans: Sequence[StepPlan], are_independent: bool) -> list[Call | None]:
-        """Return the call that precedes each plan. Consecutive undone plans share one savepoint."""
-        separators: list[Call | None] = []
-        follows_undone_plan = False
-        for plan in plans:
-            if follows_undone_plan:
-                separators.append(self._restart if are_independent else self._restore)
+    def _list_separators(self, plans: Sequence[StepPlan]) -> Iterator[list[Call]]:
+        """Yield the calls that precede each plan. Consecutive undone plans share one savepoint."""
+        for index, plan in enumerate(plans):
+            if index and not plan.is_first and plans[index - 1].is_undone:
+                yield [self._restore]
             else:
-                separators.append(self._save if plan.is_undone and not are_independent else None)
-            follows_undone_plan = plan.is_undone
-        return separators
+                restart = [self._restart] if index and plan.is_first else []
+                yield [*restart, self._save] if plan.is_undone else [*restart]
 
     def _read_results(self, plan: StepPlan, results: Iterator[Result], operations: list[Operation]) -> bool:
         """Return whether all requests succeeded.

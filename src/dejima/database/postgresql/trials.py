@@ -1,6 +1,7 @@
 """Runs the statements of trials in as few round trips as possible."""
 
 from collections.abc import Sequence
+from itertools import takewhile
 from typing import Any
 
 from dejima.changes import Row
@@ -107,7 +108,7 @@ class TrialRunner:
         step_count = 2 * (start - self._window_start) if start else _MAX_WINDOW_STEP_COUNT
         self._window_start = start
         plans = []
-        for plan in lookahead.plan_steps(steps[start : start + step_count], are_independent=False):
+        for plan in lookahead.plan_steps(steps[start : start + step_count]):
             if plan.requests:
                 plans.append(plan)
             if not _is_complete(plan):
@@ -118,7 +119,7 @@ class TrialRunner:
         if len(plans) > 1 or (plans and len(plans[0].requests) > 1):
             rolls_back = self._ends_trial and start + len(plans) == len(steps) and _is_complete(plans[-1])
             self._has_window = True
-            prefetcher.start_plans(plans, are_independent=False, rolls_back=rolls_back)
+            prefetcher.start_plans(plans, are_announced=False, rolls_back=rolls_back)
             prefetcher.select_plan(steps[start])
         elif plans:
             prefetcher.current_plan = plans[0]
@@ -129,17 +130,19 @@ class TrialRunner:
             self._last_query.final_count += 1
             self._last_query = None
 
-    def prefetch_trials(self, steps: Sequence[Step]) -> None:
-        """Replace all prefetched results with those of a separate trial of each of `steps`."""
+    def prefetch_trials(self, trials: Sequence[Sequence[Step]]) -> None:
+        """Replace all prefetched results with those of `trials`, each of which starts on committed state."""
         if self.prefetcher.announced_plans:
             self.prefetcher.announced_plans.clear()
             self.end_trial()
-        if len(steps) > 1 and self.lookahead is not None:
-            plans = list(filter(_is_complete, self.lookahead.plan_steps(steps, are_independent=True)))
+        if len(trials) > 1 and self.lookahead is not None:
+            plans: list[StepPlan] = []
+            for steps in trials:
+                plans += takewhile(_is_complete, self.lookahead.plan_steps(steps[:_MAX_WINDOW_STEP_COUNT]))
             if len(plans) > 1:
                 self.end_trial()
                 self._connection.trim_commands()
-                self.prefetcher.start_plans(plans, are_independent=True, rolls_back=True)
+                self.prefetcher.start_plans(plans, are_announced=True, rolls_back=True)
 
     def execute_query(
         self, query: Query, parameters: Any, may_roll_back: bool, collect_rows: RowCollector = list
