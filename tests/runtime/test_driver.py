@@ -81,6 +81,18 @@ def test_input_of_one_pass_shares_one_frame_and_one_sync(tmp_path):
     uvloop.run(run_test())
 
 
+def test_partial_effects_are_sent_at_once_and_share_the_sync_of_their_pass(tmp_path):
+    async def run_test():
+        async with start_driver(tmp_path) as (driver, recorder):
+            effects = [Effects({"a": [1]}, records=[1], needs_sync=True, is_partial=True)]
+            recorder.poll = lambda now: effects.pop() if effects else Recorder.poll(recorder, now)
+            driver.handle_messages("a", [2])
+            await recorder.wait_for_event(("durable", 2))
+            assert recorder.events == [("send", 1), ("send", 2), "write", ("durable", 2)]
+
+    uvloop.run(run_test())
+
+
 def test_slow_disk_does_not_block_messages_and_later_records_share_the_next_sync(tmp_path):
     async def run_test():
         async with start_driver(tmp_path) as (driver, recorder):

@@ -113,11 +113,6 @@ class Driver:
                 log.append_checkpoint(self._node.create_checkpoint())
         if effects.needs_sync or log.needs_flush:
             self._needs_sync = True
-        if self._needs_sync:
-            self.writer.check_completion()
-        if self._needs_sync and self._syncing_count is None and not self.is_stopped:
-            self._needs_sync, self._syncing_count = False, log.record_count
-            self.writer.start_sync(self._finish_sync)
         if self.writer.is_mirror_available:
             for destination, messages in effects.messages.items():
                 self.transport.send_messages(destination, messages)
@@ -125,11 +120,20 @@ class Driver:
             reply(outcome)
         for listener in self.poll_listeners:
             listener()
+        if effects.is_partial and not (effects.tasks or self.is_stopped):
+            return self._execute_effects()
+        if self._needs_sync:
+            self._start_sync()
         if effects.tasks:
             self.suspension = Suspension(effects.tasks)
             self.suspension.completion.add_done_callback(self._end_suspension)
-        elif effects.is_partial and not self.is_stopped:
-            self._execute_effects()
+
+    def _start_sync(self) -> None:
+        """Call this last in a pass: it wakes kernel threads that can take the core (journal/log-syncs.md)."""
+        self.writer.check_completion()
+        if self._syncing_count is None and not self.is_stopped:
+            self._needs_sync, self._syncing_count = False, self.writer.log.record_count
+            self.writer.start_sync(self._finish_sync)
 
     def _end_suspension(self, completion: asyncio.Task[None]) -> None:
         assert self.suspension is not None
