@@ -12,8 +12,8 @@ import apsw
 
 from dejima.database.sqlite.connection import open_connection
 
-MIN_PAGE_COUNT = 500
-"""A short log is cheaper to search, and overwriting it is cheaper than appending."""
+MIN_PAGE_COUNT = 4000
+"""A short log is cheaper to search, but the syncs of each checkpoint delay those of the peer's own log."""
 MIN_INTERVAL_SECONDS = 5.0
 """Each restart of the log blocks the writer for three small syncs."""
 MAX_PAGE_COUNT = 16_000
