@@ -55,6 +55,15 @@ Later floors looked free, and cut the requests from about 8,000 to 1,300 in over
 landed (0c37894) and taken back once the slow member was modelled. Two witnesses would save a tenth of the frames, but a
 witness failure would then stall commits until a timeout.
 
+Both later ran on real processes, switched at random each second within one cluster, for 162 s each. Ratios of p50 and p99 to the kept design:
+
+| Variant | 8 cores, 1,800/s: standard | Hot | 32 cores, 6,000/s: standard | Hot |
+|---|---|---|---|---|
+| Floors after 3 usual decision times | 0.95, 0.95 | 0.89, 0.92 | 1.00, 1.00 | 0.93, 0.97 |
+| Commit records to two witnesses | 0.92, 0.87 | 0.92, 0.91 | 0.92, 1.01 | 0.97, 0.98 |
+
+The standard errors are 0.04 and 0.07. A tenth on saturated cores does not pay for their cost under faults.
+
 ## Upper bounds for a shorter path
 
 Before building a protocol with fewer steps, the model ran with those steps made free, which is unsafe. Modelled p50 and p99 in ms at
