@@ -82,4 +82,49 @@ A review found no way to lose an acknowledged record:
 
 The power-loss rows come from reading the code and from a test of the order of the steps.
 
-`O_DIRECT` was not tried again. It saved 14% of a sync's CPU time above, and `caio` has no aligned buffers.
+## When to start a sync (da4e190)
+
+With all files on tmpfs, the p50 on 8 saturated cores fell to a quarter, so syncs cost far more than their share of a profile.
+On these machines' ext4, which has no journal, an `fdatasync` waits for the disk three times in sequence. `io_submit` also wakes a
+kernel thread on the caller's core. Dispatchers that lost their core there waited about 20 ms, with their frames and replies unsent.
+
+Separate runs cannot resolve 20% on these machines. So all nodes of one cluster switched to a random variant each second, and the
+logarithms of the latencies were regressed on the variants within blocks of 6 to 9 s. The figures are ratios of the standard p50 and p99 to
+those of a sync that starts before the pass's trials. The p99 is that of 200 ms intervals.
+
+| Cores, writes/s | Seconds | Standard error of the p50 | After the trials | **Chosen:** after the frames and replies too | Also no frames before the trials |
+|---|---|---|---|---|---|
+| 8, 1,800 | 162 | 0.06 | 1.02, 1.06 | 0.80, 0.81 | 0.88, 0.90 |
+| 32, 3,000, mixed | 110 | 0.10 | 0.89, 0.84 | 0.98, 0.93 | |
+| 32, 6,000, mixed | 109 | 0.08 | 0.83, 0.82 | 0.80, 0.82 | |
+| 32, 6,000, 14% steal time | 162 | 0.10 | 0.83, 0.86 | 1.05, 1.04 | 0.84, 0.86 |
+
+The mixed rows also switched between three ways to write. At 6,000/s, direct writes gave 0.68 and 0.62. Starting the writeback
+early with `sync_file_range` was expected to help, and gave 1.80 and 1.66.
+
+## Direct writes: faster, but without a suitable library
+
+The first table made `O_DIRECT` look useless. That was wrong: one asynchronous write with `O_DIRECT` and `O_DSYNC` wakes no kernel
+thread at its submission. d3307be did that through `ctypes`. Three alternating runs at 6,000/s on 32 cores, in ms:
+
+| | Standard p50 | Standard p99 | Hot p99 | Steal time |
+|---|---|---|---|---|
+| `caio` and `fdatasync` (350d941) | 127, 60, 39 | 342, 142, 90 | 451, 220, 131 | 14.5%, 0.8%, 0.2% |
+| Direct writes (d3307be) | 68, 39, 28 | 146, 80, 50 | 202, 120, 76 | 7.7%, 0.8%, 0.2% |
+
+350d941 reverted it, because the project builds on libraries. The hand-written system calls had proved the point within minutes: a
+signal during `io_getevents` stopped the node. Each alternative then ran once on 12 or 13 machines of 8 cores, at 2,000/s. The
+figure is the median ratio of its p50 to that of d3307be, and its noise is about 0.15.
+
+| Method | Ratio | Obstacle |
+|---|---|---|
+| `caio` and `fdatasync` | 1.57 | |
+| **Chosen:** the same, last in the pass | 1.27 | |
+| Also `POSIX_FADV_DONTNEED`, which starts the writeback | 1.06 | `sync_file_range` does the same, and lost on 32 cores. |
+| Direct `os.pwrite` on the event loop, last in the pass | 1.30 | No gain |
+| The same on two threads | 1.28 | No gain |
+| Direct, through `liburing` 2026.3.30 | 0.83 | It is an alpha release that asks for Linux 6.14. Containers often forbid io_uring, so `caio` would have to stay too. |
+| Direct, through `libaio` 0.9.5 | Not run | It needs a system library that `pip` does not install. |
+| Direct, through `caio` 1.0.2 | Not possible | It writes only `bytes`, which cannot be aligned. |
+
+If `caio` comes to accept a buffer, restore `storage/tail.py` from d3307be. That is the largest known gain for many nodes on one machine.

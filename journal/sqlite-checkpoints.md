@@ -16,7 +16,12 @@ A thread alone is not enough, for two reasons.
   wait for all copied pages, so the thread syncs the file.
 
 A fixed threshold of 8,000 pages made restarts rare, but raised an apply from 56 to 63 µs, probably because most peers then
-append to the log instead of overwriting it. Checkpoints now start after 500 pages and 5 seconds, or after 16,000 pages.
+append to the log instead of overwriting it. So checkpoints started after 500 pages and 5 seconds, or after 16,000 pages.
+
+That ignored their cost to other users of the disk. With checkpoints postponed during random seconds of `gimlet`
+([log-syncs.md](log-syncs.md) has the method), the p50 of those seconds was 0.77 of the others' at 6,000/s on 32 cores, and 0.93 at 1,800/s on 8.
+The standard errors were 0.07 and 0.04. The postponed work lands in the other seconds, so the real cost is about half of that.
+54d0b6f raised the 500 pages to 4,000. Skipping the sync described below gained nothing: 1.00 and 0.98.
 
 ## Syncing the write-ahead log
 
