@@ -41,7 +41,7 @@ def run_incoming_serially(member, changes):
 
 
 def list_changes(effects, group):
-    return sorted(change for chunk in effects.changes[group].chunks for change in unpack_changes(chunk))
+    return [change for chunk in effects.changes[group].chunks for change in unpack_changes(chunk)]
 
 
 def list_operations(effects):
@@ -65,9 +65,17 @@ def test_replayed_chunks_have_the_net_changes_of_the_whole_step(open_member, vie
             serial_count += 1
             assert trial.steps[0].refusal is None
             assert list_operations(effects) == whole.operations
-            assert list_changes(effects, "g") == sorted(whole.steps[0].changes.get("g", []))
+            assert sorted(list_changes(effects, "g")) == sorted(whole.steps[0].changes.get("g", []))
         member.apply_trial(whole)
     assert serial_count >= 5
+
+
+def test_row_that_several_chunks_change_keeps_the_index_of_its_first_change(open_member):
+    member = open_member(COUNTER_SCHEMA, define_item_share())
+    whole = member.run_statements("UPDATE item SET v = 1", "UPDATE item SET v = 2 WHERE id = 1")
+    _, effects = run_serially(member, [Step(replay=[operation]) for operation in whole.operations])
+
+    assert list_changes(effects, "g") == whole.steps[0].changes["g"]
 
 
 def test_incoming_chunks_see_the_writes_of_earlier_ones(open_member):

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Sequence
 
 from msgspec import structs
 
-from dejima.changes import Row, RowChange
+from dejima.changes import RowChange
 from dejima.database.backend import SupportsSerialChunks
 from dejima.database.chunks import PackedEffects, unpack_changes
 from dejima.database.interface import Step
@@ -102,18 +102,18 @@ def _hash_keys(group: str, changes: Sequence[RowChange]) -> list[int]:
 def _iterate_net_changes(
     group: str, chunks: list[bytes], repeated_hashes: set[int]
 ) -> Iterable[list[RowChange]]:
-    """Yield each chunk without its repeated keys, and then the first and the last image of each of those."""
-    first_images: dict[tuple[str, Row], Row | None] = {}
-    last_images = {}
+    """Yield each chunk, with the net change of a repeated key at the index of its first change."""
+    last_images = {
+        change[:2]: change[3]
+        for changes in map(unpack_changes, chunks if repeated_hashes else ())
+        for key_hash, change in zip(_hash_keys(group, changes), changes, strict=True)
+        if key_hash in repeated_hashes
+    }
     for changes in map(unpack_changes, chunks):
-        single_changes = []
-        for key_hash, change in zip(_hash_keys(group, changes), changes, strict=True):
+        net_changes = []
+        for key_hash, (table, key, before, after) in zip(_hash_keys(group, changes), changes, strict=True):
             if key_hash in repeated_hashes:
-                first_images.setdefault(change[:2], change[2])
-                last_images[change[:2]] = change[3]
-            else:
-                single_changes.append(change)
-        yield single_changes
-    yield [
-        (*key, first_images[key], after) for key, after in last_images.items() if first_images[key] != after
-    ]
+                after = last_images.pop((table, key), before)
+            if before != after:
+                net_changes.append((table, key, before, after))
+        yield net_changes
