@@ -82,6 +82,5 @@ figures do not isolate the adapter, and changes 1 and 2 were not timed apart.
 
 ## What remains
 
-The p99 at 3,000/s misses 100 ms by 3x to 4x, and its cause is not established. The nodes use 15 cores, and the server about 7
-by subtraction. The largest fleet spends 29% of its time in trials, mostly waiting. Not tried: queries without a thread
-or in the HTTP workers, and cached rows for a batch that also has SQL steps.
+The p99 at 3,000/s missed 100 ms by 3x to 4x. The nodes used 15 cores, and the server about 7 by subtraction. The largest fleet
+spent 29% of its time in trials, mostly waiting. [postgresql-latency.md](postgresql-latency.md) continues from here.
