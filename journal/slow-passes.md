@@ -62,3 +62,37 @@ differed by 12%. The second used the method of [log-syncs.md](log-syncs.md), wit
 | Commit records to two of the three witnesses | 0.92 | 0.92 |
 
 [ordering-waits.md](ordering-waits.md) has the cost of the last two when a node is slow.
+
+## Result: ddf7552 against e0e491c
+
+`taskset -c CORES dejima bench gimlet --warmup 4 --duration 8 --scale 0.01 --rate RATE`, with `--processes 3` from 3,000/s on, and with
+`--scale 0.04 --http-workers 1` at 6,000/s. Three alternating, verified runs on CPython 3.14, in ms. ddf7552 also includes changes to the
+protocol and to memory use.
+
+| Cores | Writes/s | Commit | Standard p50 | Standard p99 | Hot p99 |
+|---|---|---|---|---|---|
+| 8 | 1,500 | e0e491c | 17, 21, 20 | 36, 51, 50 | 59, 82, 73 |
+| | | ddf7552 | 40, 21, 24 | 129, 48, 62 | 191, 78, 91 |
+| 8 | 3,000 | e0e491c | 91, 88, 138 | 184, 203, 388 | 263, 318, 555 |
+| | | ddf7552 | 198, 88, 128 | Infinite, 226, 304 | Infinite, 329, 411 |
+| 32 | 3,000 | e0e491c | 15, 14, 15 | 30, 27, 30 | 49, 45, 50 |
+| | | ddf7552 | 14, 14, 14 | 26, 26, 29 | 42, 43, 46 |
+| 32 | 6,000 | e0e491c | 50, 30, 43 | 114, 55, 84 | 161, 84, 123 |
+| | | ddf7552 | 31, 37, 35 | 61, 68, 69 | 89, 101, 99 |
+
+The gain of 20% that the later sync had shown on 8 cores did not appear. There, the median standard p99 is 24% and 50% worse, with overlapping
+ranges. The first round of ddf7552 was slow at both rates, without steal time. Three runs can neither show nor exclude a regression.
+The change stays because its own comparison had 162 samples. The threshold of SQLite checkpoints was not measured by itself.
+
+To check that the later sync costs nothing where nodes have their own cores, each of 14 nodes was pinned to two cores
+(`--fleets 5 --apps 3 --dispatchers 2 --hot-origins 6`). Four alternating, verified runs:
+
+| Measure | e0e491c | 6348d7b |
+|---|---|---|
+| Standard p50 at 200/s | 5.8, 5.5, 5.9, 5.2 | 5.0, 4.9, 5.5, 5.3 |
+| Standard p99 at 200/s | 8.8, 9.5, 9.7, 8.0 | 9.3, 8.0, 9.8, 9.1 |
+| Standard p50 at 2,500/s | 92, 23, 24, 13 | 14, 18, 14, 12 |
+| Standard p99 at 2,500/s | 718, 406, 617, 153 | 471, 812, 184, 108 |
+| `chain` with 48 clients, pinned alike, commits/s | 3,772, 3,413, 3,321, 3,537 | 3,835, 3,250, 3,370, 3,607 |
+
+At 2,500/s, the load generator's cores carried one full core of work, so its single process probably set those p99s.
