@@ -66,3 +66,34 @@ idle peer 54 to 58 MB. Three things grew with the data:
 | The write-ahead log stayed as large as the database, 160 MB | It is truncated after the load, and limited to 32 MiB when it restarts |
 | The fleet with a union view peaked at 79 MB against 60, in the sort that checks its keys | `temp_store = FILE` gives 60 MB. A one-row commit takes 42 to 57 us with it and 45 to 60 us without. |
 | The readiness timeout was a fixed 120 s | It restarts while a silent peer uses CPU time |
+
+## Dependent and refused chunks
+
+`python -m benchmarks.large_fallbacks 1000000` on CPython 3.14, one run each. The peak of the peer concerned, in MB:
+
+| Case | e0e491c | d19e9f3 | Change |
+|---|---:|---:|---|
+| `independent` | 167 | 166 | |
+| `origin_sum` | 757 | 198 | Serial trial |
+| `receiver_sum` | 1,423 | 175 | Serial trial |
+| `counter` | 1,358 | 176 | Serial trial |
+| `reject_rule` | 1,312 | 93 | Final refusals |
+| `constraint` | 1,764 at 300,000 rows | 92 | Final refusals |
+| `interactive` | 578 | 576 | |
+| `postgresql` | 815 | 812 | |
+| `shared_table` | 1,558 | 1,561 | |
+| `parent_row` | Not run | 1,395 | |
+| `second_input` | 1,986 | 1,987 | |
+
+**Serial trial.** Conflicting chunks run as successive steps of one transaction, which forgets the operations of each after
+compressing them. Hashes find the shared rows that several chunks change. `reject` rules run last, on the net changes.
+Whatever could differ from the undivided step falls back to it. The first version put repeated keys last, and a
+receiver's order-dependent trigger then rejected a write that commits when small (fixed in 965c93e).
+
+**Final refusals.** A chunk of row-wise putbacks retries every row before it is refused, so its locks do show its writes.
+Datalog and the agreement check of a join's parent stop early, and still need the whole trial. That trial also kept
+the traceback of every refused row; it now keeps the first.
+
+Passing the conflicting operations as the `base` of later chunks was not built: an aggregate would need all of them.
+The last five cases miss the goal of 512 MB. They need compressed operations in sessions, in PostgreSQL's capture and in view writes,
+a limit on the changes of an ordinary trial, and packed cascades with several inputs.

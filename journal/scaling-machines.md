@@ -69,3 +69,27 @@ The larger check searched the files of all 5,168 nodes for private markers, and 
 - **Groups that span regions are verified separately.** A member serves one verification at a time. At first a
   dispatcher's verification held the previous region's apps while it waited for its own, so the regions ran one after
   another: after 125 s only 3 of 7 had finished. Now 68 regions take about 30 s.
+
+## Repetition on CPython 3.14
+
+Commit 965c93e on 100 one-core machines. They ran one alliance of 7 regions, or six independent ones of 15 machines each.
+Loads lasted 12 to 15 s, and all were verified. The table has the median and range of the regions' p99s in ms. The reports
+of six load hosts were not retrieved, so merged percentiles and commit rates are unknown. Each server also held up to two idle clusters.
+
+| Machines | Placement | Offered per region | Per machine | Standard p99 | Hot p99 | Median, busiest machine |
+|---|---|---|---|---|---|---|
+| 15 | Current | 300/s | 20 | 104 (86 to 161) | 277 (243 to 404) | 46%, 81% |
+| 15 | Current | 450/s | 30 | 280 (180 to 402) | 278 (253 to 596) | 57%, 95% |
+| 15 | Weighted | 300/s | 20 | 107 (65 to 270) | 341 (123 to 785) | 48%, 74% |
+| 15 | Weighted | 450/s | 30 | 193 (127 to 354) | 304 (206 to 413) | 57%, 93% |
+| 15 | Weighted | 600/s | 40 | 1,308 (739 to 3,441) | 1,243 (538 to 3,402) | 65%, 93% |
+| 100 | Weighted | 150/s | 10.5 | 53 (51 to 60) | 93 (76 to 133) | 34%, 64% |
+| 100 | Weighted | 300/s | 21 | 96 (67 to 243) | 169 (108 to 436) | 47%, 88% |
+| 100 | Weighted | 450/s | 31.5 | 376 (174 to 904) | 392 (262 to 906) | 61%, 96% |
+
+The loads of 300/s were each cluster's first, after a warm-up of only 15 s. Steal time reached 21% on some machines, and the
+nodes' own CPU time was about half of a machine's busy time.
+
+`bench inventory` underestimates the airport, which coordinates delegated writes: 391 units, against 959 to 1,120 measured
+in three runs. Its machine was the busiest in all six alliances at 300/s. "Weighted" multiplies its cost by 2.8. That
+lowered the standard p99 in five of six alliances at 450/s, but only in two at 300/s, and not the hot p99. It was not kept.
