@@ -164,6 +164,8 @@ the checksum query overflowed on a 32-bit PostgreSQL key.
 | A row split among 3 to 5 views in a cycle converges | Random layouts of 3 to 7 peers. A closure over columns decides whether a sending order exists, and gives the expected rows. One peer has a CHECK constraint. | All 7,343 valid writes committed on 800 simulated layouts, and all 238 on processes with both databases. All 2,970 invalid ones were rejected. On processes at 9b0f3b6, **17 of 86 had the code `non_convergent`** although an order existed, instead of `check_violation`. |
 | A resynchronizing peer's neighbor can be evicted | 3 topologies and 4 orders of the steps | 663909d: **deadlock** in a group of three, in every order. The peer needed the definition in effect, whose dead member it waited for. After the fix f36bca3, 11 variants pass, with four members, crashes, a cancelled eviction and a pending write. |
 | Stored data keeps opening | Clusters of a73fa41 and e0e491c were killed (mixed databases) or stopped (SQLite) at 150/s. One peer lost its disk, and one was restored from an old release's backup. | 663909d opened all four with equal copies and the stored idempotency results. The checker reported only the two commits made outside the load. |
+| A large transaction equals an ordinary one | The same random writes on two alliances, one with chunks of 1 to 3 rows. 30 schemas had counters, aggregates, unique columns, foreign keys and `reject` rules. | 7f0def7: no wrong row in 1,442 writes. **Two were rejected only in chunks**, where a trigger made the result depend on the order of rows. Both commit after 965c93e. |
+| Batched PostgreSQL queries are current and separate | Six readers, a writer, and failing, slow and writing queries, through 10 server crashes | 7f0def7: all 14,291 answered reads were current and whole, and no query wrote. |
 
 ## Wrong guesses
 

@@ -51,3 +51,24 @@ A second check of the same history against the restored alliance found no violat
 - The nodes' JSON logs were on the same disk and are not synced. Only the lines after the last power loss survived, so earlier recoveries
   are covered by the history alone.
 - Clock skew and a full disk were not repeated at this commit.
+
+## Every kind of machine fault at 3,000/s: 10fc982
+
+All 73 peers, their remote mirrors and 3 witnesses ran on 10 virtual machines of 8 cores, with CPython 3.14. An eleventh sent an audited
+load of 3,000/s for 270 s to `gimlet --scale 0.01 --http-workers 1`. Each machine had 7 or 8 peers and the mirrors of as many others.
+The run was made once. The first limit above applies to it too.
+
+| Second | Fault | Machines of |
+|---|---|---|
+| 10, 24 | Power loss for 3 s | `dispatcher_2`, then `witness_1` |
+| 38, 120 | Power loss for 4 s | All nodes |
+| 58 | Two-way partition for 6 s | `witness_2` and `dispatcher_1` |
+| 70, 112 | Clock +1 hour, and back | `dispatcher_3` |
+| 73 | Clock -90 s until the end | `witness_3` |
+| 78 | One-way partition for 6 s, outbound | `witness_1` and `airport_1` |
+| 90 | Full disk for 14 s. Seven peers exited with `database or disk is full`. | `dispatcher_1` |
+| 142 | Machine destroyed. Its replacement started its nodes on an empty disk at second 198, and they were ready 6 s later. | `witness_2` |
+
+There was no violation and no stale direct read in 865,718 committed writes, 214,507 refused ones, 1,800,733 feed events and 90,217 reads.
+While the machine was missing, 52% of shared writes were refused, and 90% once its address answered again with nothing listening.
+The cause of that difference was not examined. The fraction was below 0.5% from second 205 on.
