@@ -96,3 +96,20 @@ To check that the later sync costs nothing where nodes have their own cores, eac
 | `chain` with 48 clients, pinned alike, commits/s | 3,772, 3,413, 3,321, 3,537 | 3,835, 3,250, 3,370, 3,607 |
 
 At 2,500/s, the load generator's cores carried one full core of work, so its single process probably set those p99s.
+
+## Seven more pairs on 8 cores
+
+The same commands, alternating, on a slower machine. Standard p99 in ms:
+
+| Writes/s | e0e491c | ddf7552 | Medians | Medians of hot writes |
+|---|---|---|---|---|
+| 1,500 | 81, 144, 129, 66, 70, 60, 88 | 83, 89, 77, 34, 68, 54, 48 | 81, 68 | 119, 106 |
+| 3,000 | Infinite twice, 554, 242, 252, 385, 296 | Infinite, 492, 344, 171, 304, 379, 407 | 385, 379 | 465, 558 |
+
+The regression of the standard class did not repeat. On 76 machines at 3,000/s and 5 ms, three alternating runs after a first load gave:
+
+| Variant | Standard p50 | Standard p99 | Hot p99 | First load |
+|---|---|---|---|---|
+| e0e491c | 46, 46, 45 | 81, 77, 80 | 134, 123, 121 | 79, hot 117 |
+| ddf7552 | 43, 44, 48 | 68, 75, 84 | 110, 132, 142 | 64, hot 100 |
+| ddf7552 without the later sync | 44, 48, 44 | 71, 86, 74 | 110, 132, 112 | 68, hot 104 |
