@@ -167,6 +167,41 @@ the checksum query overflowed on a 32-bit PostgreSQL key.
 | A large transaction equals an ordinary one | The same random writes on two alliances, one with chunks of 1 to 3 rows. 30 schemas had counters, aggregates, unique columns, foreign keys and `reject` rules. | 7f0def7: no wrong row in 1,442 writes. **Two were rejected only in chunks**, where a trigger made the result depend on the order of rows. Both commit after 965c93e. |
 | Batched PostgreSQL queries are current and separate | Six readers, a writer, and failing, slow and writing queries, through 10 server crashes | 7f0def7: all 14,291 answered reads were current and whole, and no query wrote. |
 
+The restarts, evictions and upgrades were repeated at 8f079e3, with the results of the fixed commits.
+
+## 73 peers at 3,000/s: 2bd02da and 8f079e3
+
+The command of the c142f68 runs, on three virtual machines with 32 cores. **No such run of 8f079e3 reached a verdict.**
+
+| Commit | Machine | Seed | Faults | Steal time | Result |
+|---|---|---|---|---|---|
+| 2bd02da | A | 25 | 27 | 3% | No violation in 207,417 commits |
+| 2bd02da | A | 31 | 91 | 3% | **A peer exited.** The direct log writes of d3307be did not repeat `io_getevents` after EINTR. 350d941 removed them. |
+| 2bd02da | A | 32 | 110 | 0.3% | No violation in 653,712 commits |
+| 8f079e3 | B | 25 | 4 | 45% | **No progress in 60 s** |
+| 8f079e3 | C | 25 | 26 | 42% | **No progress in 60 s** |
+| 8f079e3 | C | 31 | 7 | 25% | **No progress in 60 s** |
+
+For B and C, the steal time is that of the diagnosis. Two more runs were abandoned in their first round: seed 31 on B, and seed 25 on C with
+its data in memory, at 34% steal time.
+
+In each failure, every peer with open writes was committing, and the last refusal was `queue_full`. The oldest open request was about a minute
+old, which looked like a lost request. A generator that was slowed on purpose showed the same symptom: a request waited 18 s in its
+connection backlog, while none had been at a peer for more than 1.1 s. So the probable cause is the lack of CPU time. 2bd02da was not run on B or C,
+and its log writes differ, so these runs do not exclude a contribution from the code.
+
+The check of 8f079e3 therefore used the 10 machines of `power-loss.md`, at 3,000/s for 220 s. A script on each machine drove the same fault injector
+with one fault every 8 s, and required the node to be ready within 60 s. Twelve partitions of a machine for 1.5 s, half of them one-way,
+ran beside those. A first attempt was void: the script failed at its first disk replacement and left nodes stopped.
+
+| `kill` | `terminate` | `kill-twice` | `pause` | `full-disk` | `empty-disk` | `old-disk` | `empty-mirror` | `old-mirror` | Partitions |
+|---|---|---|---|---|---|---|---|---|---|
+| 26 | 36 | 39 | 21 | 36 | 17 | 14 | 12 | 9 | 12 |
+
+These 222 faults gave **no violation** in 731,481 committed writes, 149,494 refused ones and 73,433 reads. The 101 stale direct reads were all at peers
+whose disks had been replaced. Three restarts exceeded the target of 5 s: two with an empty disk took 5.4 and 5.9 s, and one after a full disk 6.6 s.
+Unlike `history run`, this run required the load to recover only after the last fault. Refusals were below 0.5% from second 175 on.
+
 ## Wrong guesses
 
 - *Ready means recovered.* The first driver began the next round as soon as every node was ready. A later restart could
