@@ -2,7 +2,7 @@
 
 import pytest
 
-from dejima.protocol.messages import Accept, Vote
+from dejima.protocol.messages import Accept, Pong, Verdict, Vote
 from dejima.simulation.actions import AnnotateItem, UpdateItem
 from dejima.simulation.layout import PeerLayout
 from dejima.simulation.network import Conditions
@@ -70,6 +70,20 @@ def test_write_that_needs_a_silent_member_yields_its_locks_within_250_ms(pause_s
     scenario.run_for(pause_seconds)
     scenario.nodes["c"].resume()
     assert scenario.wait_for_status(holder) is expected_status
+    scenario.heal_and_check()
+
+
+def test_earlier_aborts_do_not_delay_the_retry_after_a_lost_vote():
+    scenario = LayoutScenario("ab")
+    votes = scenario.hold_messages(Vote, verdict=Verdict.YES)
+    pongs = scenario.hold_messages(Pong, sender="a")  # So b seals each attempt.
+    transaction = scenario.submit_transaction("a", UpdateItem(0), timeout_seconds=60.0)
+    scenario.wait_until(lambda: scenario.get_counter("aborted_attempts") >= 8)
+    scenario.release_messages(pongs)
+    scenario.run_for(0.2)
+    scenario.release_messages(votes, drop=True)
+
+    scenario.wait_until(lambda: transaction.status is Status.COMMITTED, timeout=2.0)
     scenario.heal_and_check()
 
 

@@ -218,11 +218,13 @@ class Coordinator:
             )
             timeout_ticks += get_size_allowance(attempt.row_count)
             timeout_ticks *= 1 + min(
-                (entry.abort_count for entry in participation.requests.values()), default=0
+                (entry.vote_timeout_count for entry in participation.requests.values()), default=0
             )
             is_expired = min(age_ticks, tick - attempt.progress_tick) > timeout_ticks
             if not (self._abort_if_unreachable(attempt) or self._yield_if_suspected(attempt)) and is_expired:
                 self._context.counters["vote_timeouts"] += 1
+                for request in participation.requests.values():
+                    request.vote_timeout_count += 1
                 self.abort_attempt(attempt, Abort())
 
     def abort_attempt(self, attempt: Attempt, abort: Abort) -> None:

@@ -67,6 +67,8 @@ class Request:
     outcome: Outcome | None = None
     """Set once the outcome is certain, which is before it may be reported."""
     abort_count: int = 0
+    vote_timeout_count: int = 0
+    """Each one lengthens the next vote deadline, so that a slow cascade can finish."""
     template: int | None = None
     session_work: tuple[Operations, LockSet] | None = None
     """What an interactive transaction has executed, in place of `statements`."""

@@ -56,6 +56,11 @@ class AppliedCommit:
     """The result of the state query, if a database transaction ended with this commit."""
 
 
+def encode_operations(commit: Commit) -> bytes:
+    rows = [operation for operations in iterate_operations(commit) for operation in operations]
+    return msgpack.encode(rows) if rows else b""
+
+
 class ObservedDatabase:
     """The `Database` of a simulated peer. It records every state that a reader could have seen."""
 
@@ -144,8 +149,7 @@ class ObservedDatabase:
         self._reach_crash_point("after_apply")
 
     def _record_commit(self, commit: Commit) -> None:
-        rows = [operation for operations in iterate_operations(commit) for operation in operations]
-        operations = msgpack.encode(rows) if rows else b""
+        operations = encode_operations(commit)
         if self.position == len(self.history):
             self.history.append(AppliedCommit(commit.transaction_id, operations, self._scheduler.event_count))
         recorded = self.history[self.position]

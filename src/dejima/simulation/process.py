@@ -18,10 +18,11 @@ from dejima.protocol.interface import Node, PeerStatus, ProtocolViolationError
 from dejima.protocol.messages import Message
 from dejima.protocol.peer import Peer
 from dejima.protocol.reconfiguration.plan import Files
+from dejima.protocol.records import Prepared
 from dejima.protocol.recovery import replay_log
 from dejima.protocol.resynchronization import RESYNCHRONIZATION_ID, create_resynchronization_log
 from dejima.protocol.single_log.selection import WitnessNode, create_witness
-from dejima.simulation.database import AppliedCommit, ObservedDatabase, ReusableDatabase
+from dejima.simulation.database import AppliedCommit, ObservedDatabase, ReusableDatabase, encode_operations
 from dejima.simulation.log import SimulatedLog
 from dejima.simulation.network import Network, Packet
 from dejima.simulation.scans import SimulatedScanRunner
@@ -238,6 +239,8 @@ class PeerProcess(NodeProcess[Peer]):
         super().__init__(name, environment)
         self.database = ObservedDatabase(name, storage, state_query, self._scheduler, self._reach_crash_point)
         self.database.draw_apply_delay = self._draw_apply_delay
+        self.lost_votes: dict[str, AppliedCommit] = {}
+        """By transaction id, the latest revision that this peer had prepared before its rollback."""
         self.history_before_rollback: list[AppliedCommit] | None = None
         """Set by `restore_database_and_log`."""
         self._resynchronization_start: tuple[int, AppliedCommit] | None = None
@@ -321,6 +324,10 @@ class PeerProcess(NodeProcess[Peer]):
         """Crash, and lose everything since `backup`, as a peer that loses its disk and its mirror does."""
         self.restore_database(backup)
         self._scheduler.trace_event(self.name, "gets the old log too")
+        for record in self.log.read_records(0):
+            if isinstance(record, Prepared):
+                transaction_id, operations = record.commit.transaction_id, encode_operations(record.commit)
+                self.lost_votes[transaction_id] = AppliedCommit(transaction_id, operations, 0)
         self.log = backup.log.copy_durable_state()
         self.history_before_rollback = self.database.history.copy()
         del self.database.history[self.database.position :]

@@ -27,10 +27,13 @@ def check_safety(layout: Layout, cluster: Cluster, transactions: Mapping[int, Tr
     """Raise `ViolationError` unless the run kept P1 to P5. The cluster must be idle."""
     histories = {name: peer.list_commits() for name, peer in cluster.peers.items()}
     lost_numbers: set[int] = set()
+    lost_steps: dict[str, list[int]] = {}
     for name, peer in cluster.peers.items():
         if peer.history_before_rollback is not None:
             lost_numbers |= {*_list_numbers(peer.history_before_rollback)} - {*_list_numbers(histories[name])}
-    _SafetyChecker(layout, transactions, histories, lost_numbers).check_histories()
+            for key in peer.lost_votes.keys() - {commit.transaction_id for commit in histories[name]}:
+                lost_steps[key] = _list_numbers([peer.lost_votes[key]])
+    _SafetyChecker(layout, transactions, histories, lost_numbers, lost_steps).check_histories()
 
 
 def check_copies(cluster: Cluster) -> None:
@@ -61,8 +64,14 @@ class _SafetyChecker:
         transactions: Mapping[int, Transaction],
         histories: Mapping[str, Sequence[AppliedCommit]],
         lost_numbers: Collection[int],
+        lost_steps: Mapping[str, list[int]],
     ) -> None:
-        """`lost_numbers` are the local writes that were lost with a database and its log."""
+        """`lost_numbers` are the local writes that were lost with a database and its log.
+
+        `lost_steps` are the writes of each attempt that such a peer voted for and never applied. Its private
+        steps appear in no history, but the shared steps after them have read their rows.
+        """
+        self._lost_steps = lost_steps
         self._model = ReferenceModel(layout)
         self._transactions = transactions
         # A commit without an identifier only stores a rejection.
@@ -90,14 +99,14 @@ class _SafetyChecker:
         orders = ([commit.transaction_id for commit in history] for history in self._histories.values())
         self._explain_outcomes()
         for transaction_id in merge_orders(orders, RESYNCHRONIZATION_ID):
-            self._replay_commit(commits_by_id[transaction_id])
+            self._replay_commit(commits_by_id[transaction_id], self._lost_steps.get(transaction_id, []))
         self._check_unexplained_outcomes()
 
-    def _replay_commit(self, commits: Mapping[str, AppliedCommit]) -> None:
+    def _replay_commit(self, commits: Mapping[str, AppliedCommit], lost_steps: list[int]) -> None:
         """Replay one atomic batch of client transactions, given its commit at each peer."""
         orders = [
-            [number for number in _list_numbers([commit]) if number not in self._replayed_numbers]
-            for commit in commits.values()
+            [number for number in numbers if number not in self._replayed_numbers]
+            for numbers in (*(_list_numbers([commit]) for commit in commits.values()), lost_steps)
         ]
         for number in merge_orders(orders):
             self._replayed_numbers.add(number)
