@@ -111,3 +111,16 @@ One of 100,000 seeds failed, and two of 3,000 with `--reconfigure`. All 6,000 la
 | 31274 | A witness acknowledged a trim, lost its disk, and copied the aborted records from a witness that had missed the trim. They stayed until the coordinator's next attempt. | A repeated trim goes to all witnesses. |
 | 556 with `--reconfigure` | A peer crashed before its record of a group's first start was durable, and restarted with files that added a member. On that member's offer it took itself for a joiner too, so its view became private, while the third member counted on it. **Its writes made the copies differ.** | It becomes a joiner only on the word of a member, or of all parties. |
 | 2341 with `--reconfigure` | A peer was resynchronizing from a member that was then evicted. It installs no files until the resynchronization ends. | The manual says to restart it, and the simulated operator now does. |
+
+## Vote deadlines
+
+At 4af3fc2, two of 100,000 seeds failed.
+
+- **84800.** Every abort of a write lengthened its next vote deadline. After dozens of aborts, one lost delta kept its locks for over 33 s.
+  Only vote timeouts lengthen it now.
+- **92722, an error of the model.** An origin lost its disk and its log after it had voted for a batch with private steps. No history had those
+  steps, but later shared steps had read their rows. The model now takes their order from the lost prepare record. It uses the latest revision, which
+  need not be the committed one, and also counts the tags of before images.
+
+734316e passed all 100,000, but not **589 with `--reconfigure`**. Queued batches now had growing deadlines too. One of them could never finish, because a
+member had resynchronized without its group, and that member's short waits for its peer lock missed every release. A wounded attempt now keeps the base deadline.

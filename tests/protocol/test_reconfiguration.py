@@ -17,7 +17,7 @@ from dejima.simulation.scheduler import ViolationError
 from dejima.transactions import Status
 from tests.protocol.scenarios import LayoutScenario
 
-SEEDS = [*range(10), 556, 2341]
+SEEDS = [*range(10), 556, 589, 2341]
 
 
 def test_random_changes_under_faults_keep_the_copies_equal():

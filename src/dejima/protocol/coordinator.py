@@ -217,9 +217,10 @@ class Coordinator:
                 self._detector.timeout_ticks + self._context.slack_ticks + _VOTE_TIMEOUT_MARGIN_TICKS
             )
             timeout_ticks += get_size_allowance(attempt.row_count)
-            timeout_ticks *= 1 + min(
-                (entry.vote_timeout_count for entry in participation.requests.values()), default=0
-            )
+            if not attempt.is_wounded:  # An older transaction must not wait for a lengthened deadline.
+                timeout_ticks *= 1 + min(
+                    (entry.vote_timeout_count for entry in participation.requests.values()), default=0
+                )
             is_expired = min(age_ticks, tick - attempt.progress_tick) > timeout_ticks
             if not (self._abort_if_unreachable(attempt) or self._yield_if_suspected(attempt)) and is_expired:
                 self._context.counters["vote_timeouts"] += 1
