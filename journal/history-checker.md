@@ -209,3 +209,8 @@ Unlike `history run`, this run required the load to recover only after the last 
   writes have resolved and new ones succeed.
 - *Direct reads of a stopped peer's database need not be recent.* The exemption was meant for injected old disks, and
   it also hid the lost commit above. Such reads are now counted as warnings.
+
+## 73 peers at 3,000/s: 734316e
+
+The two seeds that had failed under steal time ran on a fourth machine with 32 cores and 3% steal time. Every round recovered.
+Seed 25 had 27 faults and 253,553 commits, and seed 31 had 40 faults and 268,623 commits. Neither had a violation.

@@ -124,3 +124,4 @@ At 4af3fc2, two of 100,000 seeds failed.
 
 734316e passed all 100,000, but not **589 with `--reconfigure`**. Queued batches now had growing deadlines too. One of them could never finish, because a
 member had resynchronized without its group, and that member's short waits for its peer lock missed every release. A wounded attempt now keeps the base deadline.
+c4a73c4 passes seeds 0 to 99,999, and 0 to 2,999 with `--reconfigure`.
