@@ -108,7 +108,7 @@ class InProcessAlliance:
             results = [(key, STORED_RESULT) for key in keys if peer == origin]
             commits = [Commit(f"{origin}-{self.positions[origin]}", trial.operations, results)]
             if len(operations) > 1:
-                commits[0].step_sizes = dict(enumerate(step.operation_count for step in trial.steps))
+                commits[0].step_sizes = dict(enumerate(len(step.operations) for step in trial.steps))
             label = ("apply", "", "origin" if peer == origin else "other")
             arguments = (commits, self.positions[peer], time.time())
             self.stopwatch.time_call(label, len(operations), self.databases[peer].apply_commits, *arguments)

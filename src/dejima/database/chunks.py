@@ -2,7 +2,7 @@
 
 import zlib
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import partial
 from typing import Any
 
@@ -56,7 +56,9 @@ class PackedEffects:
         self.operations = ChunkList(settings.chunk_rows)
         self.changes: defaultdict[str, ChunkList] = defaultdict(partial(ChunkList, settings.chunk_rows))
 
-    def add_step(self, step: Step, operations: Operations, group_changes: dict[str, list[RowChange]]) -> None:
+    def add_step(
+        self, step: Step, operations: Operations, group_changes: Mapping[str, list[RowChange]]
+    ) -> None:
         """Raise `StepError` if the sum of the steps exceeds a size limit."""
         self.operations.add_rows(operations)
         if self.exceeds_row_limit():

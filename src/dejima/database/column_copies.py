@@ -10,7 +10,7 @@ from typing import Any
 from dejima.changes import Row, RowChange
 from dejima.database.backend import Operation
 from dejima.database.execution import SqlExecutor
-from dejima.database.interface import Step, StepResult
+from dejima.database.interface import Accepted, Step, StepResult
 from dejima.database.prediction import Predictor
 from dejima.database.projections import TableProjections, ViewChanges, add_group_changes
 from dejima.database.refusals import StepError
@@ -101,6 +101,7 @@ class ColumnCopyRunner:
     def run_steps(self, steps: Sequence[Step]) -> list[StepResult]:
         """Like `StepRunner.run_steps`. Afterwards the trial must end, since it lacks the last operations."""
         results = []
+        result: StepResult | None
         images: _Images = {}
         unwritten: list[Operation] = []
         for step in steps:
@@ -146,7 +147,7 @@ class ColumnCopyRunner:
 
     def _evaluate_step(
         self, step: Step, plan: CopyPlan, images: _Images, unwritten: list[Operation]
-    ) -> StepResult | None:
+    ) -> Accepted | None:
         """Return None, with no effect, unless the row accepts the copy."""
         change: Any = step.incoming[0][1][0]
         key, after = plan.get_requested_key(change[2]), change[3]
@@ -162,7 +163,7 @@ class ColumnCopyRunner:
         unwritten.append(operation)
         if previous_image is None or plan.changes_index:
             self._executor.add_operation_locks((operation,), self._executor.locks)
-        return StepResult(None, changes, [], [], 1)
+        return Accepted([operation], changes)
 
     def _find_delegated_plan(self, step: Step, plan: CopyPlan, change: RowChange) -> CopyPlan | None:
         """Return the plan of `step.prediction`, if both it and `step.expected` yield `change`."""

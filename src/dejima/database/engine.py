@@ -7,7 +7,7 @@ from dejima.changes import LockSet, Row, RowUpdate
 from dejima.config.model import Alliance, PeerConfig, SharedTable
 from dejima.database.backend import Backend, SupportsSerialChunks
 from dejima.database.chunks import ChunkList, PackedEffects, iterate_operations
-from dejima.database.interface import Commit, Operations, Reader, Step, StepResult, Trial
+from dejima.database.interface import Accepted, Commit, Operations, Reader, Refused, Step, Trial, TrialRequest
 from dejima.database.prediction import Predictor
 from dejima.database.refusals import StepError
 from dejima.database.serial_chunks import SerialChunkRunner
@@ -41,15 +41,22 @@ class Engine:
         try:
             backend.begin_trial(base)
             results = self._execute_steps(steps)
-            return Trial(results, backend.operations[len(base) :], locks)
+            return Trial(results, locks)
         except StepError as error:
             refusal = error.build_refusal(self._config.name)
-            return Trial([StepResult(refusal, {}, [], []) for _ in steps], [], locks)
+            return Trial([Refused(refusal) for _ in steps], locks)
         finally:
             backend.end_trial()
             self._executor.add_intention_locks(locks)
             for totals in self._totals:
                 totals.follow_trial()
+
+    def run_trials(self, requests: Sequence[TrialRequest]) -> list[Trial]:
+        if len(requests) > 1:
+            self.prefetch_trials(request.steps for request in requests if not request.base)
+        trials = [self.run_trial(request.steps, request.base) for request in requests]
+        self.prefetch_trials(())
+        return trials
 
     def run_serial_trial(
         self, list_steps: Callable[[], Iterable[Step]], effects: PackedEffects
@@ -70,16 +77,17 @@ class Engine:
                 totals.forget_operations()
                 totals.forget_groups()
         self._executor.add_intention_locks(locks)
-        return Trial([StepResult(refusal, {}, [], [])], [], locks)
+        return Trial([Refused(refusal) if refusal else Accepted([], {})], locks)
 
     def capture_statements(self, statements: Sequence[Statement]) -> Trial:
         return self._capture_statements(statements, ChunkList(self._chunk_rows))
 
     def _capture_statements(self, statements: Sequence[Statement], operations: ChunkList) -> Trial:
         trial = self.run_trial([Step(statements=statements, is_partial=True)])
-        operations.add_rows(trial.operations)
-        trial.steps[0].client_operations = []
-        return Trial(trial.steps, [], trial.locks, tuple(operations.chunks))
+        if isinstance(result := trial.steps[0], Accepted):
+            operations.add_rows(result.operations)
+            trial.steps = [Accepted([], {}, result.results, chunks=tuple(operations.chunks))]
+        return trial
 
     def estimate_locks(self, statements: Sequence[Statement]) -> LockSet:
         return self._executor.estimate_locks(statements, self._predictor.visible_tables)
@@ -156,6 +164,12 @@ class Engine:
 
     def get_result(self, idempotency_key: str) -> bytes | None:
         return self._store.get_result(idempotency_key)
+
+    def get_results(self, idempotency_keys: Sequence[str]) -> list[bytes | None]:
+        return [self._store.get_result(key) for key in idempotency_keys]
+
+    def get_problem(self) -> str:
+        return ""
 
     def reserve_keys(self, operations: Operations) -> None:
         self._store.reserve_keys(operations)

@@ -1,11 +1,12 @@
 """What the protocol and the client APIs require of a member's database."""
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import TYPE_CHECKING, Any, Protocol
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from types import MappingProxyType
+from typing import TYPE_CHECKING, Any, ClassVar, Protocol
 
 from msgspec import Struct
 
-from dejima.changes import LockSet, Row, RowChange, RowUpdate
+from dejima.changes import LockKey, LockSet, Row, RowChange, RowUpdate
 from dejima.config.model import SharedTable
 from dejima.transactions import Refusal, Statement, StatementResult
 
@@ -51,27 +52,58 @@ class Step(Struct, gc=False):
     """If not 0, it replaces `max_changed_rows`, which it must not exceed."""
 
 
-class StepResult(Struct, gc=False):
-    refusal: Refusal | None
+class Accepted(Struct, gc=False):
+    """The result of a step that broke no rule."""
+
+    operations: Operations
+    """Empty for a probe."""
     changes: dict[str, list[RowChange]]
-    """The step's net change of every group that it changed, incoming changes included. Empty if refused."""
-    results: list[StatementResult]
-    client_operations: Operations
+    """The step's net change of every group that it changed, incoming changes included."""
+    results: list[StatementResult] = []
+    client_operations: Operations = []
     """The operations of `Step.replay` and `Step.statements`: a later step's `replay`."""
-    operation_count: int = 0
-    """The number of `Trial.operations` that belong to this step."""
+    chunks: tuple[bytes, ...] = ()
+    """The operations of a large transaction (see `dejima.database.chunks`), in place of `operations`."""
+    refusal: ClassVar[None] = None
+
+
+class Refused(Struct, gc=False):
+    """The result of a step that was undone. It has no field for an effect, so none can be committed."""
+
+    refusal: Refusal
     has_tried_all_rows: bool = False
-    """The step is refused, but its locks cover the writes of every incoming change that could be written."""
+    """The trial's locks cover the writes of every incoming change that could be written."""
+    operations: ClassVar[tuple[()]] = ()
+    changes: ClassVar[Mapping[str, list[RowChange]]] = MappingProxyType({})
+    results: ClassVar[tuple[()]] = ()
+    chunks: ClassVar[tuple[()]] = ()
+
+
+StepResult = Accepted | Refused
+
+
+class TrialRequest(Struct, gc=False):
+    steps: Sequence[Step]
+    base: Sequence[Any] = ()
+    """Uncommitted operations of pipelined predecessors. None of them is applied while the trial runs."""
+    excluded_keys: Collection[LockKey] = ()
+    """The keys that other transactions hold for writing, as they are at the moment of access."""
+    connection_id: int | None = None
+    """Run in the open transaction of this session, which has already executed the only step's `replay`."""
 
 
 class Trial(Struct, gc=False):
     steps: list[StepResult]
-    operations: Operations
-    """Of the steps that were neither refused nor probes."""
     locks: LockSet
     """Covers all that any step read or wrote, including whatever caused a refusal. The caller owns it."""
-    chunks: tuple[bytes, ...] = ()
-    """The operations of a large transaction (see `dejima.database.chunks`), in place of `operations`."""
+
+    @property
+    def operations(self) -> Operations:
+        return [operation for step in self.steps for operation in step.operations]
+
+    @property
+    def chunks(self) -> tuple[bytes, ...]:
+        return tuple(chunk for step in self.steps for chunk in step.chunks)
 
 
 class Commit(Struct, array_like=True, omit_defaults=True, gc=False):
@@ -178,6 +210,15 @@ class Database(CommitStore, Protocol):
         granted, applying the operations cannot fail and a repeated trial reads the same data. No generated
         key is handed out twice.
         """
+
+    def run_trials(self, requests: Sequence[TrialRequest]) -> list[Trial]:
+        """Like `run_trial` for each request. No trial sees the effects of another."""
+
+    def get_results(self, idempotency_keys: Sequence[str]) -> list[bytes | None]:
+        """Like `get_result` for each key, but without the connection that applies commits."""
+
+    def get_problem(self) -> str:
+        """Return, without waiting, why the database now takes no writes or applies no commits, or ""."""
 
     def start_apply(self, commits: Sequence[Commit], position: int, now: float) -> bool:
         """Let a server begin the next `apply_commits`, which has these arguments. Return whether it did.

@@ -8,7 +8,7 @@ from dejima.changes import Row, RowChange, RowUpdate
 from dejima.database.backend import Operation
 from dejima.database.deltas import ViewMaintainer
 from dejima.database.execution import SqlExecutor
-from dejima.database.interface import MISPREDICTED, Step, StepResult
+from dejima.database.interface import MISPREDICTED, Accepted, Refused, Step, StepResult
 from dejima.database.prediction import Predictor
 from dejima.database.projections import ViewChanges, add_group_changes
 from dejima.database.putbacks import Request, check_net_changes, run_putbacks, write_shared_table
@@ -45,23 +45,22 @@ class StepRunner:
         """Run `step` in the open trial, and undo it if it is refused or a probe."""
         backend = self._backend
         start = len(backend.operations)
-        result = StepResult(None, {}, [], [])
         requests: list[Request] = []
+        result: StepResult
         backend.push_savepoint()
         try:
-            self._execute_step(step, start, requests, result)
+            result = self._execute_step(step, start, requests)
         except StepError as error:
-            result.refusal = error.build_refusal(self._peer)
+            result = Refused(error.build_refusal(self._peer))
         except RefusalError as error:
-            result.refusal = structs.replace(error.refusal, peer=self._peer)
-        if result.refusal is not None:
+            result = Refused(structs.replace(error.refusal, peer=self._peer))
+        if isinstance(result, Refused):
             self._undo_refused_step(start, requests)
             if requests and result.refusal.status is Status.REJECTED:
                 result.has_tried_all_rows = all(view.putback.is_row_wise for view, _ in requests)
         elif step.is_probe:
             backend.rollback_to_savepoint()
-        else:
-            result.operation_count = len(backend.operations) - start
+            result.operations = []
         backend.pop_savepoint()
         return result
 
@@ -73,7 +72,8 @@ class StepRunner:
             for change in changes:
                 view.fetch_raw_rows(view.shared_table.key, change[1])
 
-    def _execute_step(self, step: Step, start: int, requests: list[Request], result: StepResult) -> None:
+    def _execute_step(self, step: Step, start: int, requests: list[Request]) -> Accepted:
+        result = Accepted([], {})
         backend, executor = self._backend, self._executor
         expected_changes = self._evaluate_update(step.expected) if step.expected else []
         is_origin = step.replay is not None or bool(step.statements)
@@ -100,12 +100,12 @@ class StepRunner:
             run_putbacks(requests[predicted_count:], executor, is_unchanged=len(backend.operations) == start)
             backend.run_deferred_triggers()
 
-        operations = backend.operations[start:]
+        operations = result.operations = backend.operations[start:]
         if len(operations) > row_limit:
             raise build_row_limit_error(self._max_changed_rows)
         executor.add_operation_locks(operations, executor.locks)
         if step.is_partial:
-            return
+            return result
         backend.check_deferred_constraints(operations)
         changes = self.maintainer.compute_changes(operations)
         if step.expected and not step.incoming:
@@ -119,6 +119,7 @@ class StepRunner:
         for view in self._constrained_views:
             self._check_rule_constraints(view, operations)
         add_group_changes(changes, result.changes)
+        return result
 
     def check_group_changes(self, group: str, changes: Sequence[RowChange]) -> None:
         """Raise `StepError` if a `reject` rule holds for one of `changes` in the trial's current state."""

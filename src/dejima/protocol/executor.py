@@ -7,10 +7,11 @@ from dejima.database.chunks import unpack_operations
 from dejima.database.interface import (
     MISPREDICTED,
     PUTBACK_MISMATCH,
+    Accepted,
     Database,
     Operations,
+    Refused,
     Step,
-    StepResult,
     Trial,
 )
 from dejima.database.refusals import TRANSACTION_TOO_LARGE
@@ -85,7 +86,7 @@ class Executor:
         self.transfer = DeltaTransfer(context, detector, groups, ledger)
         message = "a delegated write does not match its prediction"
         refusal = Refusal(Status.OVERLOADED, MISPREDICTED, message, context.name)
-        self._mispredicted_result = StepResult(refusal, {}, [], [])
+        self._mispredicted_result = Refused(refusal)
 
     def prefetch_trials(self, participations: Iterable[Participation]) -> None:
         """Let a database server run the next trials of `participations` in one round trip."""
@@ -218,7 +219,7 @@ class Executor:
             step.replay = request.session_work[0]
         elif index == 0 and participation.client_result is not None:
             step.replay = participation.client_result.client_operations
-        elif index == 0 and previous and previous.refusal is None:
+        elif index == 0 and isinstance(previous, Accepted):
             participation.client_result = previous
             for chunk in participation.execution.chunks if participation.execution else ():
                 previous.client_operations += unpack_operations(chunk)

@@ -62,7 +62,9 @@ class HintCodec:
         """Return `results` without the changes that `hints` mark as premature."""
         shapes = self._select_shapes(hints, _count_cells(results) + 1)
         return {
-            index: structs.replace(
+            index: result
+            if result.refusal
+            else structs.replace(
                 result,
                 changes={
                     group: [change for change in changes if self._compute_shape(group, change) not in shapes]

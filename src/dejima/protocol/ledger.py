@@ -5,7 +5,7 @@ from functools import partial
 import msgspec
 
 from dejima.database.chunks import iterate_operations
-from dejima.database.interface import Commit, Database
+from dejima.database.interface import Commit, Database, Refused
 from dejima.protocol.applier import Applier
 from dejima.protocol.context import Context
 from dejima.protocol.fencing import Fencing
@@ -181,14 +181,14 @@ class Ledger:
         commit = Commit(format_attempt_id(participation.attempt_id), operations, [], chunks=chunks)
         if batch is not None:
             commit.step_sizes = {
-                index: result.operation_count for index, result in results.items() if result.operation_count
+                index: len(result.operations) for index, result in results.items() if result.operations
             }
         outcomes = {}
         for index, request in participation.requests.items():
-            if results[index].refusal is not None or (batch is not None and index in batch.probes):
+            if isinstance(result := results[index], Refused) or (batch is not None and index in batch.probes):
                 continue
             transaction_id = commit.format_step_id(index)
-            result = (participation.client_result if index == 0 else None) or results[index]
+            result = (participation.client_result if index == 0 else None) or result
             outcome = outcomes[request] = Outcome(Status.COMMITTED, transaction_id, result.results)
             if request.key is not None:
                 stored = StoredResult(request.fingerprint, shared_attempt_id, outcome)

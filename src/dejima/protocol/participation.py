@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from dejima.database.interface import Operations, StepResult
+from dejima.database.interface import Accepted, Operations, StepResult
 from dejima.protocol.cascade import Cascade
 from dejima.protocol.context import Context
 from dejima.protocol.locks import LockOwner
@@ -66,7 +66,7 @@ class Participation(LockOwner):
         """The pipelined attempts whose undecided results the execution read."""
 
         self.execution: Execution | None = None
-        self.client_result: StepResult | None = None
+        self.client_result: Accepted | None = None
         """The first run of step 0's SQL, once later revisions replay it."""
         self.verdict = Verdict.BLOCKED
         self.refusals: dict[int, Refusal] | None = None

@@ -101,7 +101,8 @@ def describe_transaction(engine: Engine, statements: list[Statement]) -> Iterato
     """Yield the lines that describe a trial of `statements`, or raise `DejimaError` with its refusal."""
     trial = engine.run_trial([Step(statements=statements)])
     [step] = trial.steps
-    if refusal := step.refusal:
+    if isinstance(step, Refused):
+        refusal = step.refusal
         raise DejimaError(
             ": ".join(filter(None, [refusal.status, refusal.code, refusal.message, refusal.detail]))
         )

@@ -94,9 +94,9 @@ class CachedCopyRunner(ColumnCopyRunner):
             return None
         self.load_rows(steps, plans)
         self._reset_images(base)
-        trial = Trial([], [], {})
+        trial = Trial([], {})
         self._executor.locks = trial.locks
-        trial.steps = self._evaluate_steps(steps, plans, trial.operations)
+        trial.steps = self._evaluate_steps(steps, plans, [])
         self._executor.add_intention_locks(trial.locks)
         return trial if len(trial.steps) == len(steps) else None
 
@@ -136,13 +136,13 @@ class CachedCopyRunner(ColumnCopyRunner):
         self, steps: Sequence[Step], plans: _Plans, operations: list[Any]
     ) -> list[StepResult]:
         """Stop at the first step that is not an accepted column copy."""
-        results, images = [], dict[tuple[str, Row], Row]()
+        results, images = list[StepResult](), dict[tuple[str, Row], Row]()
         for step, plan in zip(steps, plans, strict=True):
             state = (images.copy(), []) if step.is_probe else (images, operations)
             if plan is None or (result := self._evaluate_step(step, plan, *state)) is None:
                 break
             if step.is_probe:
-                result.operation_count = 0
+                result.operations = []
             results.append(result)
         return results
 

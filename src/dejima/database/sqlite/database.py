@@ -11,7 +11,7 @@ from dejima.config.model import Alliance, PeerConfig
 from dejima.database.chunks import ChunkList
 from dejima.database.column_copies import ColumnCopyRunner
 from dejima.database.engine import Engine
-from dejima.database.interface import StepResult, Trial
+from dejima.database.interface import Accepted, Trial
 from dejima.database.refusals import TRANSACTION_TOO_LARGE
 from dejima.database.sqlite.backend import SqliteBackend
 from dejima.database.sqlite.connection import open_writer
@@ -44,7 +44,7 @@ class SqliteDatabase(Engine):
             is_lost = backend.spilled is None and not (refusal and refusal.code in _LIMIT_CODES)
         finally:
             backend.spilled = None
-        return Trial([StepResult(None, {}, [], [])], [], trial.locks) if is_lost else trial
+        return Trial([Accepted([], {})], trial.locks) if is_lost else trial
 
     def reload_state(self) -> None:
         """Call this after replacing the contents of `connection`, as a simulated restart does."""

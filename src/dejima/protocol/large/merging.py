@@ -8,7 +8,7 @@ from array import array
 
 from dejima.changes import EXCLUSIVE, READ, WRITE, LockSet, RowChange
 from dejima.database.chunks import ChunkList, PackedEffects
-from dejima.database.interface import StepResult, Trial
+from dejima.database.interface import Accepted, Trial
 from dejima.protocol.large.cascade import create_packed_change, expand_changes
 from dejima.transactions import StatementResult
 
@@ -41,7 +41,7 @@ class TrialMerger(PackedEffects):
     def build_trial(self, results: list[StatementResult], locks: LockSet) -> Trial:
         """Return a trial whose changes leave out the incoming ones."""
         changes = {group: self._build_changes(chunks) for group, chunks in self.changes.items()}
-        return Trial([StepResult(None, changes, results, [])], [], locks, tuple(self.operations.chunks))
+        return Trial([Accepted([], changes, results, chunks=tuple(self.operations.chunks))], locks)
 
     def _build_changes(self, chunks: ChunkList) -> list[RowChange]:
         changes = [create_packed_change(chunks.chunks, chunks.row_count)]

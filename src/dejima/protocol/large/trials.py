@@ -6,7 +6,7 @@ from typing import Any, TypeVar
 
 from dejima.changes import LockSet
 from dejima.database.chunks import ChunkList, unpack_changes, unpack_operations
-from dejima.database.interface import Database, Step, StepResult, Trial
+from dejima.database.interface import Accepted, Database, Refused, Step, Trial
 from dejima.database.refusals import StepError
 from dejima.protocol.context import Context
 from dejima.protocol.large.cascade import PackedCascade, expand_changes, get_chunks
@@ -92,7 +92,7 @@ class LargeTrials:
             trial = yield from self._run_step(participation, step)
         except StepError as error:
             trial = self._create_refused_trial(error)
-        self._finished[participation] = Trial(trial.steps, [], {}, trial.chunks)
+        self._finished[participation] = Trial(trial.steps, {})
         self._ledger.runnable[participation] = None
         while participation.cascade.needs_trial:
             yield None
@@ -109,7 +109,7 @@ class LargeTrials:
             chunks = get_chunks(changes)
         else:
             captured = yield from self._run_task(participation, partial(self._capture_operations, step))
-            if captured.steps[0].refusal is not None:
+            if isinstance(captured.steps[0], Refused):
                 return captured
             chunks, results = captured.chunks, captured.steps[0].results
         run_trial = partial(self._run_whole_step, step)
@@ -128,24 +128,24 @@ class LargeTrials:
     ) -> _Job[Trial | None]:
         """Return None if two steps conflict, or if a refused one may need writes that another omitted."""
         merger, detector = TrialMerger(self._settings), ConflictDetector()
-        refused: Trial | None = None
+        refused: Refused | None = None
         for step in steps:
             yield None
             while not self._acquire_locks(participation, (trial := self._database.run_trial([step])).locks):
                 yield None
             if not detector.add_locks(trial.locks):
                 return None
-            if (result := trial.steps[0]).refusal:
-                if refused and not (refused.steps[0].has_tried_all_rows and result.has_tried_all_rows):
+            if isinstance(result := trial.steps[0], Refused):
+                if refused and not (refused.has_tried_all_rows and result.has_tried_all_rows):
                     return None
-                refused = refused or trial
+                refused = refused or result
             merger.add_step(step, trial.operations, result.changes)
         for bucket in range(BUCKET_COUNT):
             if detector.key_count > _MAX_KEY_COUNT_PER_POLL:
                 yield None
             if detector.has_conflict(bucket):
                 return None
-        return refused or merger.build_trial(results, {})
+        return Trial([refused], {}) if refused else merger.build_trial(results, {})
 
     def _run_task(self, participation: Participation, run_trial: Callable[[], Trial]) -> _Job[Trial]:
         """Run a long trial as a task, and repeat it after each wait for its locks."""
@@ -166,7 +166,7 @@ class LargeTrials:
             return self._database.capture_statements(step.statements)
         operations = ChunkList(self._settings.chunk_rows)
         operations.add_rows(step.replay)
-        return Trial([StepResult(None, {}, [], [])], [], {}, tuple(operations.chunks))
+        return Trial([Accepted([], {}, chunks=tuple(operations.chunks))], {})
 
     def _run_serially(
         self, step: Step, list_steps: Callable[[], Iterable[Step]], results: list[StatementResult]
@@ -180,7 +180,7 @@ class LargeTrials:
         incoming = [(group, expand_changes(changes)) for group, changes in packed_step.incoming]
         step = Step(packed_step.replay, packed_step.statements, incoming=incoming)
         trial = self._database.run_trial([step])
-        if trial.steps[0].refusal is not None:
+        if isinstance(trial.steps[0], Refused):
             return trial
         merger = TrialMerger(self._settings)
         merger.add_step(step, trial.operations, trial.steps[0].changes)
@@ -191,4 +191,4 @@ class LargeTrials:
         return self._locks.acquire(participation, self._database.coarsen_locks(locks, max_key_count))
 
     def _create_refused_trial(self, error: StepError) -> Trial:
-        return Trial([StepResult(error.build_refusal(self._context.name), {}, [], [])], [], {})
+        return Trial([Refused(error.build_refusal(self._context.name))], {})

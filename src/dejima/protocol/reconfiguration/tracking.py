@@ -11,7 +11,7 @@ from typing import Any
 
 from dejima.changes import RowChange
 from dejima.config.model import SharedTable
-from dejima.database.interface import Commit, Step, StepResult, Trial, apply_in_order
+from dejima.database.interface import Accepted, Commit, Step, Trial, apply_in_order
 from dejima.database.managed import ManagedDatabase
 from dejima.database.ranges import KeyRanges, RangeSummary, summarize_rows
 from dejima.database.scans import InlineScan, Scan, ScanError, ScanRunner, TableKey, summarize_group
@@ -27,6 +27,14 @@ _RESCAN_TICKS = 50
 
 class _TrackedOperations(list[Any]):
     changes: dict[str, list[RowChange]]
+
+
+class _TrackedTrial(Trial):
+    tracked_operations: _TrackedOperations
+
+    @property
+    def operations(self) -> _TrackedOperations:
+        return self.tracked_operations
 
 
 class TrackedCopy:
@@ -162,9 +170,11 @@ class Tracker:
             if self.skips_trials
             else self._database.adapter.run_trial(steps, *arguments)
         )
-        trial.operations = operations = _TrackedOperations(trial.operations)
+        operations = _TrackedOperations(trial.operations)
         operations.changes = {}
         for step, result in zip(steps, trial.steps, strict=True):
+            if not isinstance(result, Accepted):
+                continue
             if not step.is_probe:
                 for view, changes in result.changes.items():
                     operations.changes.setdefault(view, []).extend(changes)
@@ -173,10 +183,10 @@ class Tracker:
                 # The copy would undo this local write, so the executor must see and refuse it.
                 visible = self._select_changes(result.changes, Stage.COPYING)
             result.changes = visible
-        return trial
+        return _TrackedTrial(trial.steps, trial.locks, operations)
 
     def _create_empty_trial(self, steps: Sequence[Step]) -> Trial:
-        return Trial([StepResult(None, {}, [], []) for _ in steps], [], {})
+        return Trial([Accepted([], {}) for _ in steps], {})
 
     def _select_changes(
         self, changes: dict[str, list[RowChange]], *stages: Stage

@@ -1,0 +1,68 @@
+"""The only ways in which database code may wait.
+
+In a peer, that code runs in a `dejima.runtime.lanes.Lane`, and these functions let the event loop and other
+lanes run. Anywhere else, they block the calling thread.
+"""
+
+import select
+import threading
+import time
+from collections.abc import Callable
+from typing import TypeVar
+
+Result = TypeVar("Result")
+
+
+class Waiter:
+    """Blocks the calling thread. The functions of this module document its methods."""
+
+    def wait_for_socket(self, descriptor: int, timeout_seconds: float | None, needs_write: bool) -> bool:
+        poller = select.poll()
+        poller.register(descriptor, select.POLLIN | (select.POLLOUT if needs_write else 0))
+        return bool(poller.poll(None if timeout_seconds is None else timeout_seconds * 1000))
+
+    def sleep(self, seconds: float) -> None:
+        time.sleep(seconds)
+
+    def run_in_thread(self, call: Callable[[], Result]) -> Result:
+        return call()
+
+    def yield_if_due(self) -> None:
+        """No other work shares this thread."""
+
+
+class _ThreadState(threading.local):
+    waiter = Waiter()
+
+
+_state = _ThreadState()
+
+
+def replace_waiter(waiter: Waiter) -> Waiter:
+    """Make the calling thread wait through `waiter`, and return the previous one."""
+    previous, _state.waiter = _state.waiter, waiter
+    return previous
+
+
+def wait_for_socket(
+    descriptor: int, timeout_seconds: float | None = None, *, needs_write: bool = False
+) -> bool:
+    """Wait until `descriptor` is readable, or with `needs_write` also writable. Return False at the timeout.
+
+    Nothing else may wait for `descriptor`, or close it, meanwhile.
+    """
+    return _state.waiter.wait_for_socket(descriptor, timeout_seconds, needs_write)
+
+
+def sleep(seconds: float) -> None:
+    _state.waiter.sleep(seconds)
+
+
+def run_in_thread(call: Callable[[], Result]) -> Result:
+    """Return the result of a call that blocks without the interpreter lock, such as a file sync."""
+    return _state.waiter.run_in_thread(call)
+
+
+def yield_if_due() -> None:
+    """Let the event loop run one pass, if the caller has kept it waiting for several milliseconds."""
+    _state.waiter.yield_if_due()
