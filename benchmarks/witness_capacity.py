@@ -1,4 +1,4 @@
-"""CPU time per commit record of three real witness processes, with TLS and fsync, under both orderings.
+"""CPU time per commit record of three real witness processes, with TLS and fsync.
 
 This process stands in for the coordinators. Each has one record in flight, so no frame holds two records.
 
@@ -6,7 +6,6 @@ Usage: python -m benchmarks.witness_capacity
 """
 
 import asyncio
-from itertools import product
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -16,8 +15,9 @@ from msgspec import msgpack
 from dejima.bench.directory import AllianceBuilder, define_table
 from dejima.bench.parameters import DatabaseKind
 from dejima.config.launch import PeerLaunch
-from dejima.protocol.messages import BOOT_SHIFT, Accept, BallotReply, CommitRecord, Message, Trim
-from dejima.protocol.single_log.sequencer import resolve_witnesses
+from dejima.protocol.identifiers import BOOT_SHIFT
+from dejima.protocol.messages import Message
+from dejima.protocol.witness_messages import Accept, BallotReply, CommitRecord, Trim
 from dejima.runtime.tls import TlsIdentity
 from dejima.runtime.transport import Transport
 from dejima.tools import cluster
@@ -34,7 +34,7 @@ class Coordinator:
         self.transport = Transport(
             launch.alliance, TlsIdentity(launch), msgpack.Decoder(list[Message]).decode
         )
-        (self.witnesses,) = resolve_witnesses(launch.alliance).witness_sets.values()
+        (self.witnesses,) = launch.alliance.witness_sets.values()
         (self.group,) = launch.alliance.get_groups(launch.name).values()
         self.number = 1 << BOOT_SHIFT
         self.reply_count = 0
@@ -84,8 +84,8 @@ async def measure_witnesses(directory):
     return f"{record_count / DURATION_SECONDS:.0f} records/s, CPU microseconds per record by witness {costs}"
 
 
-def report_ordering(ordering):
-    builder = AllianceBuilder("capacity", DatabaseKind.SQLITE, {"ordering": ordering})
+def report_capacity():
+    builder = AllianceBuilder("capacity", DatabaseKind.SQLITE, {})
     for index in range(COORDINATOR_COUNT):
         peer, group = f"peer_{index}", f"group_{index // PARTICIPANT_COUNT}"
         builder.add_peer(peer, "CREATE TABLE item (id BIGINT PRIMARY KEY, value BIGINT)")
@@ -96,11 +96,11 @@ def report_ordering(ordering):
         try:
             cluster.start_prepared_nodes(directory, witnesses)
             cluster.wait_until_ready(directory, witnesses)
-            print(f"{ordering}: {asyncio.run(measure_witnesses(directory))}", flush=True)
+            print(asyncio.run(measure_witnesses(directory)), flush=True)
         finally:
             cluster.stop_cluster(directory)
 
 
 if __name__ == "__main__":
-    for _, ordering in product(range(3), ("timestamps", "single_log")):
-        report_ordering(ordering)
+    for _ in range(3):
+        report_capacity()

@@ -11,7 +11,7 @@ import pytest
 from msgspec import Struct, msgpack, structs
 
 from dejima.config.document import split_address
-from dejima.protocol import messages
+from dejima.protocol import messages, witness_messages
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.runtime.framing import NODE_GREETING, FrameDecoder, decode_payload, encode_frame
 from dejima.runtime.mirror_protocol import MirrorRequest
@@ -122,7 +122,7 @@ def test_delegated_update_of_another_group_closes_only_its_connection(cluster):
         (encode_frame(b"dejima-node/99"), "unsupported wire protocol b'dejima-node/99'; this node supports"),
         (encode_frame(NODE_GREETING) + b"\xff\xff\xff\xff", "exceeds max_frame_bytes"),
         (encode_stream([99]), "malformed frame"),
-        (encode_stream(generate_value(messages.Recover, random.Random(1))), "c may not send Recover"),
+        (encode_stream(generate_value(witness_messages.Recover, random.Random(1))), "c may not send Recover"),
     ],
     ids=["version", "size", "type", "role"],
 )

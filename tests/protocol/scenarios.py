@@ -95,7 +95,7 @@ class Scenario:
 class LayoutScenario(Scenario):
     """A scenario on the simulator's schema, which the reference model checks too."""
 
-    def __init__(self, topology, default_peer=None, witness_count=3, ordering="timestamps", **peers):
+    def __init__(self, topology, default_peer=None, witness_count=3, **peers):
         """In `topology`, "ab:01 bc" means that a and b share zones 0 and 1, and b and c share all zones.
 
         "ab:0:left" also shares that side of the pairs.
@@ -106,9 +106,7 @@ class LayoutScenario(Scenario):
             groups[members] = GroupLayout(tuple(members), tuple(map(int, zones)), tuple(pair_sides))
         names = sorted(set("".join(groups)))
         peers = {name: peers.get(name, default_peer or PeerLayout()) for name in names}
-        self.layout = Layout(
-            groups, peers, witness_set_sizes=(witness_count,), settings=Settings(ordering=ordering)
-        )
+        self.layout = Layout(groups, peers, witness_set_sizes=(witness_count,), settings=Settings())
         super().__init__(build_alliance(self.layout), open_databases(self.layout), STATE_QUERY)
         self.cluster.network.observers.append(PrivacyChecker(self.layout).check_packet)
 

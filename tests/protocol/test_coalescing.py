@@ -1,7 +1,8 @@
 import pytest
 
 from dejima.database.engine import Engine
-from dejima.protocol.messages import Accept, Decision, Vote
+from dejima.protocol.messages import Decision, Vote
+from dejima.protocol.witness_messages import Accept
 from dejima.simulation.actions import IncrementCounter, UpdateItem
 from dejima.simulation.layout import PeerLayout
 from dejima.transactions import Status

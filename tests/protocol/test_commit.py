@@ -1,17 +1,7 @@
 import pytest
 
-from dejima.protocol.messages import (
-    Accept,
-    BallotReply,
-    Decision,
-    Delta,
-    Pong,
-    Promise,
-    Query,
-    Trim,
-    Verdict,
-    Vote,
-)
+from dejima.protocol.messages import Decision, Delta, Pong, Query, Verdict, Vote
+from dejima.protocol.witness_messages import Accept, BallotReply, Promise, Trim
 from dejima.simulation.actions import IncrementCounter, UpdateItem, UpdatePair
 from dejima.transactions import Refusal, Status
 from tests.protocol.scenarios import LayoutScenario

@@ -2,7 +2,8 @@ from collections import Counter
 
 import pytest
 
-from dejima.protocol.messages import Accept, Delegate, Delta, Vote
+from dejima.protocol.messages import Delegate, Delta, Vote
+from dejima.protocol.witness_messages import Accept
 from dejima.simulation.actions import ClaimItem, CopyItem, UpdateItem, UpdatePair
 from dejima.simulation.layout import PeerLayout
 from dejima.transactions import Status

@@ -1,17 +1,13 @@
 """Schedules that break the protocol without one of its rules. Most are also mutants in model/."""
 
-from dejima.protocol.messages import (
+from dejima.protocol.messages import Confirm, Decision, Delta, Verdict, Vote
+from dejima.protocol.witness_messages import (
     Accept,
     BallotReply,
-    Confirm,
-    Decision,
-    Delta,
     Promise,
     Recover,
     RecoverReply,
     RegisterReply,
-    Verdict,
-    Vote,
 )
 from dejima.simulation.actions import IncrementCounter, UpdateItem
 from dejima.simulation.layout import PeerLayout

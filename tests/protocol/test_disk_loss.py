@@ -1,4 +1,5 @@
-from dejima.protocol.messages import Accept, BallotReply, Decision, Delta, Voided, Vote
+from dejima.protocol.messages import Decision, Delta, Vote
+from dejima.protocol.witness_messages import Accept, BallotReply, Voided
 from dejima.simulation.actions import IncrementCounter, UpdateItem
 from dejima.simulation.log import SimulatedLog
 from dejima.transactions import Status

@@ -2,7 +2,8 @@
 
 import pytest
 
-from dejima.protocol.messages import Accept, Pong, Verdict, Vote
+from dejima.protocol.messages import Pong, Verdict, Vote
+from dejima.protocol.witness_messages import Accept
 from dejima.simulation.actions import AnnotateItem, UpdateItem
 from dejima.simulation.layout import PeerLayout
 from dejima.simulation.network import Conditions

@@ -1,7 +1,8 @@
 import pytest
 
 from dejima.config.model import Share
-from dejima.protocol.messages import Accept, Decision, Delta, Verdict, Vote
+from dejima.protocol.messages import Decision, Delta, Verdict, Vote
+from dejima.protocol.witness_messages import Accept
 from dejima.simulation.actions import UpdateItem, UpdatePair
 from dejima.transactions import Status
 from tests.protocol.scenarios import LayoutScenario, SqlAction, create_rule_scenario

@@ -6,8 +6,6 @@ from typing import Literal
 
 from msgspec import Struct, field
 
-Ordering = Literal["timestamps", "single_log"]
-
 
 class ColumnType(StrEnum):
     INTEGER = "integer"
@@ -33,7 +31,7 @@ class Group(Struct, frozen=True):
 
 
 class Settings(Struct, frozen=True, forbid_unknown_fields=True):
-    """The `[settings]` table of alliance.toml. Only `ordering` must be equal at all nodes."""
+    """The `[settings]` table of alliance.toml. Nodes may have different values."""
 
     unreachable_timeout_ms: int = 600
     """A node that answers no ping for this long is unreachable."""
@@ -57,15 +55,7 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     """Writes to a contended row run in batches, in turns."""
     pipelining: bool = True
     """A turn starts on the undecided result of the turn before it."""
-    ordering: Ordering = "timestamps"
-    """With "single_log", the first witness of the first witness set numbers every commit.
-
-    Gain: a dead coordinator delays only conflicting writes. It is off because each commit takes one more
-    round trip, one process bounds the alliance's throughput, and there is no election: no shared write
-    commits while the leader is down or partitioned, and the leader restarts only with a majority that does
-    not count itself. Turn it on to compare the designs (journal/single-log.md). Every node needs the same
-    value, and refuses to start on a log that was written with the other one.
-    """
+    ordering: Literal["timestamps"] = "timestamps"
 
 
 class Alliance(Struct, frozen=True, dict=True):

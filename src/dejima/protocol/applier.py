@@ -6,8 +6,8 @@ from functools import partial
 
 from dejima.database.interface import Commit, Database
 from dejima.protocol.context import Context
-from dejima.protocol.messages import CommitRecord
 from dejima.protocol.records import Applied, Prepared, Written
+from dejima.protocol.witness_messages import CommitRecord
 
 _CHUNKS_PER_DELAY_TICK = 50
 _MAX_DELAY_TICKS = 15

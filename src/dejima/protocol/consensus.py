@@ -10,8 +10,9 @@ from dataclasses import dataclass, field
 
 from dejima.protocol.context import Context
 from dejima.protocol.fencing import Fencing
+from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.messages import Accept, AttemptId, BallotReply, CommitRecord, Forgotten, Promise, Voided
+from dejima.protocol.witness_messages import Accept, BallotReply, CommitRecord, Forgotten, Promise, Voided
 from dejima.protocol.witness_view import WitnessView
 
 DecisionCallback = Callable[[AttemptId, CommitRecord | None], None]

@@ -10,15 +10,14 @@ from dejima.protocol.delivery import Delivery
 from dejima.protocol.executor import create_non_convergence_refusal, create_witness_refusal
 from dejima.protocol.fencing import Fencing
 from dejima.protocol.hot_keys import HotKeys
+from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.protocol.labels import GroupsByLabel, get_group_name
 from dejima.protocol.ledger import Ledger
 from dejima.protocol.liveness import FailureDetector, create_unreachable_refusal
 from dejima.protocol.messages import (
-    AttemptId,
     Batch,
     Blocking,
-    CommitRecord,
     Finished,
     Floor,
     FloorRequest,
@@ -37,6 +36,7 @@ from dejima.protocol.messages import (
 from dejima.protocol.participant import Participant
 from dejima.protocol.participation import Participation
 from dejima.protocol.requests import Request
+from dejima.protocol.witness_messages import CommitRecord
 from dejima.protocol.witness_view import WitnessView
 from dejima.transactions import Refusal
 

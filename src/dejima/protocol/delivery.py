@@ -4,19 +4,13 @@ from dataclasses import dataclass
 
 from dejima.protocol.context import Context
 from dejima.protocol.fencing import Fencing
+from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.ledger import Ledger
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.messages import (
-    AttemptId,
-    CommitRecord,
-    Confirm,
-    Decision,
-    Finished,
-    Trim,
-    Trimmed,
-)
+from dejima.protocol.messages import Confirm, Decision, Finished
 from dejima.protocol.records import Released
 from dejima.protocol.recovery import RecoveredState
+from dejima.protocol.witness_messages import CommitRecord, Trim, Trimmed
 from dejima.protocol.witness_view import WitnessView
 
 _RETRY_TICKS = 15
@@ -86,12 +80,10 @@ class Delivery:
         self.unconfirmed[number] = _Committed(record, record.revisions.copy(), origins, retry_tick)
         for peer, revision in record.revisions.items():
             if peer != name:
-                context.send(peer, Decision(number, record.timestamp, revision, record.get_predecessor(peer)))
+                context.send(peer, Decision(number, record.timestamp, revision))
         participation = self._ledger.participations[attempt_id]
         participation.commit_record = record
-        self._ledger.commit_revision(
-            participation, record.timestamp, record.revisions[name], record.get_predecessor(name)
-        )
+        self._ledger.commit_revision(participation, record.timestamp, record.revisions[name])
 
     def answer_query(self, sender: str, number: int) -> None:
         """Tell a participant what became of an attempt, unless it is still undecided."""
@@ -100,7 +92,7 @@ class Delivery:
         if committed is not None:
             record = committed.record
             revision = record.revisions.get(sender, 0)
-            context.send(sender, Decision(number, record.timestamp, revision, record.get_predecessor(sender)))
+            context.send(sender, Decision(number, record.timestamp, revision))
         elif self._fencing.is_registered and (context.name, number) not in self._ledger.participations:
             context.send(sender, Finished(number))
 

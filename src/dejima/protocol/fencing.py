@@ -5,9 +5,10 @@ from collections.abc import Callable
 
 from dejima.errors import OrderingChangedError
 from dejima.protocol.context import Context
-from dejima.protocol.messages import BOOT_SHIFT, AttemptId, Enlist, Enlisted, Register, RegisterReply
+from dejima.protocol.identifiers import BOOT_SHIFT, AttemptId
 from dejima.protocol.records import Identity
 from dejima.protocol.recovery import RecoveredState
+from dejima.protocol.witness_messages import Enlist, Enlisted, Register, RegisterReply
 from dejima.protocol.witness_view import WitnessView
 
 _RETRY_TICKS = 5
@@ -35,8 +36,6 @@ class Fencing:
         """The witnesses have approved this boot, and no resynchronization is in progress."""
         self.lost_attempts: set[int] = set()
         """Attempts of a resynchronizing peer that only its witnesses remember."""
-        self.last_timestamp = 0
-        """In a single log, that of the last record that names an earlier boot of this peer."""
         self.unresolved = set(recovered.prepared)
         """Attempts that were prepared before this boot and are still without an outcome here."""
         self.enlisted_sets = {view.home_set}
@@ -99,7 +98,6 @@ class Fencing:
             )
             return
         self.lost_attempts.update(reply.numbers)
-        self.last_timestamp = reply.last_timestamp
         witness_sets = self._context.alliance.witness_sets
         self._approvals.setdefault(self._view.locations[sender][0], set()).add(sender)
         new_sets = [name for name in reply.witness_sets if name in witness_sets.keys() - self._approvals]

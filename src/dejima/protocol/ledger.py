@@ -9,15 +9,9 @@ from dejima.database.interface import Commit, Database, Refused
 from dejima.protocol.applier import Applier
 from dejima.protocol.context import Context
 from dejima.protocol.fencing import Fencing
+from dejima.protocol.identifiers import AttemptId, format_attempt_id
 from dejima.protocol.locks import LockTable
-from dejima.protocol.messages import (
-    AttemptId,
-    Confirm,
-    Decision,
-    Finished,
-    Header,
-    format_attempt_id,
-)
+from dejima.protocol.messages import Confirm, Decision, Finished, Header
 from dejima.protocol.ordering import TimestampOrder
 from dejima.protocol.participation import Participation, Revision
 from dejima.protocol.pipeline import Pipeline
@@ -102,9 +96,7 @@ class Ledger:
         else:
             self._report_local(participation)
 
-    def commit_revision(
-        self, participation: Participation, timestamp: int, revision_id: int | None, predecessor: int
-    ) -> None:
+    def commit_revision(self, participation: Participation, timestamp: int, revision_id: int | None) -> None:
         """Act on a commit decision that names `revision_id` for this peer."""
         revision = participation.revisions.get(revision_id or 0)
         if revision is None:
@@ -114,7 +106,7 @@ class Ledger:
             self.pipeline.handle_decision(participation, revision is participation.revision)
         participation.is_decided = True
         participation.revision = revision
-        self._order.add_decision(participation.attempt_id, timestamp, predecessor)
+        self._order.add_decision(participation.attempt_id, timestamp)
         for request in participation.requests.values():
             request.outcome = revision.outcomes.get(request, request.outcome)
             if request.outcome is None:
@@ -153,7 +145,7 @@ class Ledger:
             if self._fencing.verify_revision(sender, decision.revision):
                 self._send_confirmation(sender, decision.number)
         elif not participation.is_decided:
-            self.commit_revision(participation, decision.timestamp, decision.revision, decision.predecessor)
+            self.commit_revision(participation, decision.timestamp, decision.revision)
 
     def handle_finished(self, sender: str, message: Finished) -> None:
         attempt_id = (sender, message.number)

@@ -1,4 +1,4 @@
-"""Every message between nodes.
+"""The messages between peers.
 
 `number` identifies an attempt together with its coordinator, which is the sender or the receiver unless the
 message names it. Only `Delta`, `ChunkReply`, `Delegate` and the group messages hold anything derived from
@@ -11,21 +11,12 @@ from msgspec import Struct
 
 from dejima.changes import Row, RowChange, RowUpdate
 from dejima.database.ranges import KeyRanges, RangeSummary
+from dejima.protocol.identifiers import AttemptId
+from dejima.protocol.witness_messages import WitnessMessage
 from dejima.transactions import Refusal
-
-AttemptId = tuple[str, int]
-"""(coordinator, number)."""
 
 Hint = tuple[str, str, int]
 """A peer, and its digests of a shape to withhold and of the count of changed cells that ends the wait."""
-
-BOOT_SHIFT = 40
-"""Attempt numbers and vote identifiers are `boot << BOOT_SHIFT | counter`, so they never decrease."""
-
-
-def format_attempt_id(attempt_id: AttemptId) -> str:
-    coordinator, number = attempt_id
-    return f"{coordinator}-{number >> BOOT_SHIFT}-{number & ((1 << BOOT_SHIFT) - 1)}"
 
 
 class _Message(Struct, array_like=True, gc=False):
@@ -142,7 +133,6 @@ class Decision(_Message, tag=3):
     number: int
     timestamp: int
     revision: int
-    predecessor: int = 0
 
 
 class Confirm(_Message, tag=4):
@@ -390,211 +380,6 @@ class VerifyReply(_Message, tag=35):
     summary: RangeSummary | None = None
 
 
-# Between a peer and a witness.
-
-
-class CommitRecord(_Message):
-    timestamp: int
-    revisions: dict[str, int]
-    """The revision that each participant applies."""
-    predecessors: dict[str, int] | None = None
-    """In a single log, the timestamp of the previous record that names each participant."""
-
-    def get_predecessor(self, peer: str) -> int:
-        return self.predecessors.get(peer, 0) if self.predecessors else 0
-
-
-class Stamp(_Message, tag=40):
-    """A witness's knowledge of its set when it replied."""
-
-    incarnations: tuple[int, ...]
-    is_recovering: bool
-
-
-class Promise(_Message, tag=41):
-    """Paxos phase 1: accept nothing below `ballot`."""
-
-    coordinator: str
-    number: int
-    ballot: int
-
-
-class Accept(_Message, tag=42):
-    """Paxos phase 2. An even ballot carries the commit record, and an odd ballot aborts."""
-
-    coordinator: str
-    number: int
-    ballot: int
-    record: CommitRecord | None
-
-
-class BallotReply(_Message, tag=43):
-    coordinator: str
-    number: int
-    stamp: Stamp
-    promised: int
-    accepted: int
-    is_copied: bool
-    """`accepted` is not a vote: a recovery copied it, or a higher promise, from another witness."""
-    record: CommitRecord | None
-
-
-class Voided(_Message, tag=44):
-    """The commit record names a revision that its peer has lost. The sender never accepts it."""
-
-    coordinator: str
-    number: int
-
-
-class Forgotten(_Message, tag=45):
-    """The attempt was trimmed. If it committed, the receiver applied it at or before `position`."""
-
-    coordinator: str
-    number: int
-    position: int
-
-
-class Trim(_Message, tag=46):
-    """Nobody needs the sender's attempts below `watermark`, except those in `retained`."""
-
-    watermark: int
-    retained: frozenset[int]
-    positions: dict[str, int]
-
-
-class Trimmed(_Message, tag=47):
-    watermark: int
-
-
-class Register(_Message, tag=48):
-    """A starting peer states how far its log reaches."""
-
-    boot: int
-    nonce: int
-    last_revision: int
-    position: int
-    is_resynchronizing: bool
-
-
-class PeerMark(_Message):
-    """The latest evidence that a witness has of one peer's log."""
-
-    boot: int = 0
-    nonce: int = 0
-    last_revision: int = 0
-    position: int = 0
-    witness_sets: tuple[str, ...] = ()
-    """The other sets whose coordinators the peer has voted for."""
-    last_timestamp: int = 0
-    """In a single log, that of the last record that names the peer."""
-
-
-class RegisterReply(_Message, tag=49):
-    nonce: int
-    stamp: Stamp
-    is_stale: bool
-    witness_sets: tuple[str, ...]
-    boot: int
-    numbers: list[int]
-    """For a resynchronizing peer, its attempts that have a commit record at this witness."""
-    last_timestamp: int = 0
-
-
-class Enlist(_Message, tag=50):
-    """The sender is about to vote for a coordinator of `witness_set`."""
-
-    witness_set: str
-
-
-class Enlisted(_Message, tag=51):
-    witness_set: str
-
-
-# Between witnesses.
-
-
-class Ballots(_Message):
-    """A witness's Paxos state for one attempt."""
-
-    promised: int = 0
-    accepted: int = -1
-    record: CommitRecord | None = None
-    is_copied: bool = False
-
-
-class DecisionLog(_Message):
-    """What a witness stores for one coordinator."""
-
-    ballots: dict[int, Ballots] = {}
-    watermark: int = 0
-    retained: frozenset[int] = frozenset()
-
-
-class Recover(_Message, tag=60):
-    incarnation: int
-
-
-class RecoverReply(_Message, tag=61):
-    incarnations: tuple[int, ...]
-    logs: dict[str, DecisionLog]
-    marks: dict[str, PeerMark]
-    is_recovering: bool
-
-
-# With `ordering = "single_log"`: between the leader and a peer or a follower.
-
-
-class GapRequest(_Message, tag=90):
-    """The sender lacks a record of its subsequence, which belongs to one of `attempt_ids`."""
-
-    attempt_ids: list[AttemptId]
-
-
-class GapReply(_Message, tag=91):
-    attempt_id: AttemptId
-    record: CommitRecord
-
-
-class LogAppend(_Message, tag=92):
-    epoch: int
-    index: int
-    payload: bytes
-    """An encoded list of the sequencer's records."""
-
-
-class LogAppended(_Message, tag=93):
-    """The sender has synced every entry up to `index`."""
-
-    epoch: int
-    index: int
-
-
-class LogSnapshot(_Message):
-    """The records in `payload` replace every entry up to `index`."""
-
-    epoch: int
-    index: int
-    payload: bytes
-
-
-class SnapshotRequest(_Message, tag=94):
-    nonce: int
-
-
-class SnapshotReply(_Message, tag=95):
-    nonce: int
-    snapshot: LogSnapshot
-
-
-class EpochRequest(_Message, tag=96):
-    epoch: int
-
-
-class EpochReply(_Message, tag=97):
-    promised_epoch: int
-    snapshot: LogSnapshot
-
-
 Message = (
     Delta
     | DeltaOffer
@@ -629,26 +414,5 @@ Message = (
     | CopyChunk
     | VerifyRequest
     | VerifyReply
-    | Stamp
-    | Promise
-    | Accept
-    | BallotReply
-    | Voided
-    | Forgotten
-    | Trim
-    | Trimmed
-    | Register
-    | RegisterReply
-    | Enlist
-    | Enlisted
-    | Recover
-    | RecoverReply
-    | GapRequest
-    | GapReply
-    | LogAppend
-    | LogAppended
-    | SnapshotRequest
-    | SnapshotReply
-    | EpochRequest
-    | EpochReply
+    | WitnessMessage
 )

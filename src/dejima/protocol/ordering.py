@@ -9,8 +9,9 @@ import heapq
 import math
 
 from dejima.protocol.context import Context
+from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.messages import AttemptId, Floor, FloorRequest
+from dejima.protocol.messages import Floor, FloorRequest
 
 _SLOW_FACTOR = 1.25
 _SLOW_MARGIN_SECONDS = 0.002
@@ -66,16 +67,11 @@ class TimestampOrder:
         del self._lower_bounds[attempt_id], self._vote_times[attempt_id]
         self._floor_requests.pop(attempt_id, None)
 
-    def get_checkpoint_timestamp(self) -> int:
-        """Return the `last_timestamp` of a boot that recovers from a checkpoint taken now."""
-        return self.clock
-
     def skip_commits(self, timestamp: int) -> None:
         """Continue after `timestamp`, up to which a resynchronization has copied the commits' effects."""
         self.clock = max(self.clock, timestamp)
 
-    def add_decision(self, attempt_id: AttemptId, timestamp: int, predecessor: int) -> None:
-        """Only the subclass `LogOrder` uses `predecessor`."""
+    def add_decision(self, attempt_id: AttemptId, timestamp: int) -> None:
         self._context.record_decision_time(self._context.now - self._vote_times[attempt_id])
         self.remove_proposal(attempt_id)
         self.clock = max(self.clock, timestamp)

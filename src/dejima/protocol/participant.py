@@ -7,26 +7,15 @@ from dejima.protocol.context import Context, get_size_allowance
 from dejima.protocol.executor import Executor, create_witness_refusal
 from dejima.protocol.fencing import Fencing
 from dejima.protocol.groups import Groups
+from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.protocol.large.cascade import PackedCascade, PackedDelta, expand_delta
 from dejima.protocol.ledger import Ledger
 from dejima.protocol.liveness import FailureDetector, create_unreachable_refusal
-from dejima.protocol.messages import (
-    AttemptId,
-    Blocking,
-    CommitRecord,
-    Delta,
-    GapReply,
-    Header,
-    Proceed,
-    Query,
-    Recheck,
-    Stalled,
-    Verdict,
-    Vote,
-)
+from dejima.protocol.messages import Blocking, Delta, Header, Proceed, Query, Recheck, Stalled, Verdict, Vote
 from dejima.protocol.participation import Participation
 from dejima.protocol.requests import Request, RequestTable, remove_detail
+from dejima.protocol.witness_messages import CommitRecord
 from dejima.transactions import Refusal
 
 _COORDINATOR_PROBE_TICKS = 3
@@ -119,10 +108,6 @@ class Participant:
         attempt_id = (sender, message.number)
         if self._fencing.is_registered and not self._is_decided(attempt_id):
             self._seal_attempt(self._ledger.participations[attempt_id])
-
-    def handle_gap_reply(self, sender: str, reply: GapReply) -> None:
-        if self._fencing.is_registered:
-            self._handle_sealed(reply.attempt_id, reply.record)
 
     def advance_attempt(self, participation: Participation) -> None:
         """Bring a runnable participation up to date with its inputs, and vote."""
@@ -240,9 +225,7 @@ class Participant:
             self._on_own_attempt_sealed(attempt_id, record)
         elif record is not None:
             name = self._context.name
-            self._ledger.commit_revision(
-                participation, record.timestamp, record.revisions.get(name), record.get_predecessor(name)
-            )
+            self._ledger.commit_revision(participation, record.timestamp, record.revisions.get(name))
         else:
             self._ledger.discard_attempt(participation)
             participation.refusals = None

@@ -6,9 +6,10 @@ from dejima.database.interface import Accepted, Operations, StepResult
 from dejima.protocol.cascade import Cascade
 from dejima.protocol.context import Context
 from dejima.protocol.locks import LockOwner
-from dejima.protocol.messages import CommitRecord, Header, Hint, Verdict
+from dejima.protocol.messages import Header, Hint, Verdict
 from dejima.protocol.records import Prepared
 from dejima.protocol.requests import Request
+from dejima.protocol.witness_messages import CommitRecord
 from dejima.transactions import Outcome, Refusal
 
 

@@ -9,7 +9,7 @@ from typing import Any
 from dejima.config.model import Alliance
 from dejima.database.managed import ManagedDatabase
 from dejima.database.scans import ScanRunner
-from dejima.protocol import messages
+from dejima.protocol import messages, witness_messages
 from dejima.protocol.applier import Applier
 from dejima.protocol.barrier import SnapshotBarrier
 from dejima.protocol.batching import BatchQueue
@@ -37,8 +37,6 @@ from dejima.protocol.recovery import replay_log
 from dejima.protocol.requests import Request, RequestTable
 from dejima.protocol.scheduler import Scheduler
 from dejima.protocol.sessions import Session, Sessions
-from dejima.protocol.single_log.order import LogOrder
-from dejima.protocol.single_log.sequencer import resolve_witnesses
 from dejima.protocol.status import create_status
 from dejima.protocol.turns import TurnHost
 from dejima.protocol.witness_view import WitnessView
@@ -64,7 +62,7 @@ class Peer:
     ) -> None:
         name, database = files.config.name, managed_database.handle
         recovered = replay_log(records, database, now)
-        self._context = context = Context(name, resolve_witnesses(files.alliance), random, now)
+        self._context = context = Context(name, files.alliance, random, now)
         self._detector = detector = FailureDetector(context)
         self._view = view = WitnessView(context, detector)
         self._applier = applier = Applier(context, database, recovered.position)
@@ -72,8 +70,7 @@ class Peer:
         self._consensus = consensus = Consensus(context, view, detector, fencing)
         groups = Groups(context, recovered.groups)
         self._locks = locks = LockTable()
-        order_class = LogOrder if files.alliance.settings.ordering == "single_log" else TimestampOrder
-        self._order = order = order_class(context, detector, recovered.timestamp)
+        self._order = order = TimestampOrder(context, detector, recovered.timestamp)
         self._hot_keys = hot_keys = HotKeys(context)
         self._requests = requests = RequestTable(context, database, applier, recovered.unacknowledged)
         self._ledger = ledger = Ledger(context, fencing, locks, order, applier, requests)
@@ -148,14 +145,13 @@ class Peer:
 
     def _create_witness_handlers(self) -> _Handlers:
         return {
-            messages.BallotReply: self._consensus.handle_reply,
-            messages.Voided: self._consensus.handle_voided,
-            messages.Forgotten: self._consensus.handle_forgotten,
-            messages.GapReply: self._participant.handle_gap_reply,
-            messages.Stamp: self._view.handle_stamp,
-            messages.Trimmed: self._delivery.handle_trimmed,
-            messages.RegisterReply: self._fencing.handle_register_reply,
-            messages.Enlisted: self._fencing.handle_enlisted,
+            witness_messages.BallotReply: self._consensus.handle_reply,
+            witness_messages.Voided: self._consensus.handle_voided,
+            witness_messages.Forgotten: self._consensus.handle_forgotten,
+            witness_messages.Stamp: self._view.handle_stamp,
+            witness_messages.Trimmed: self._delivery.handle_trimmed,
+            witness_messages.RegisterReply: self._fencing.handle_register_reply,
+            witness_messages.Enlisted: self._fencing.handle_enlisted,
             **self._create_liveness_handlers(),
         }
 
@@ -250,7 +246,7 @@ class Peer:
     def create_checkpoint(self) -> list[Any]:
         checkpoint = PeerCheckpoint(
             self._applier.position,
-            self._order.get_checkpoint_timestamp(),
+            self._order.clock,
             self._delivery.list_unreleased(),
             list(self._requests.unacknowledged),
         )

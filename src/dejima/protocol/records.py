@@ -5,7 +5,9 @@ from msgspec import Struct, msgpack
 from dejima.changes import LockSet
 from dejima.config.model import Group, Share
 from dejima.database.interface import Commit
-from dejima.protocol.messages import AttemptId, CommitRecord, DecisionLog, LogSnapshot, PeerMark, Stage, Trim
+from dejima.protocol.identifiers import AttemptId
+from dejima.protocol.messages import Stage
+from dejima.protocol.witness_messages import CommitRecord, DecisionLog, PeerMark, Trim
 
 
 class _Record(Struct, array_like=True, gc=False):
@@ -146,7 +148,8 @@ class EntryAppended(_Record, tag=40):
 
 
 class SnapshotInstalled(_Record, tag=41):
-    snapshot: LogSnapshot
+    snapshot: tuple[int, int, bytes]
+    """(epoch, index, encoded records that replace every entry up to that index)."""
 
 
 class EpochPromised(_Record, tag=42):

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from dejima.database.interface import Commit, CommitStore, apply_in_order
 from dejima.errors import LogGapError
-from dejima.protocol.messages import AttemptId, CommitRecord
+from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.records import (
     Acknowledged,
     Applied,
@@ -20,6 +20,7 @@ from dejima.protocol.records import (
     Written,
     decode_configuration,
 )
+from dejima.protocol.witness_messages import CommitRecord
 
 
 @dataclass

@@ -14,8 +14,9 @@ from dejima.database.interface import Commit, Database, Operations
 from dejima.protocol.admission import AdmissionLimit
 from dejima.protocol.applier import Applier
 from dejima.protocol.context import Context
+from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.interface import ReplyCallback
-from dejima.protocol.messages import AttemptId, Delegate, DelegateReply
+from dejima.protocol.messages import Delegate, DelegateReply
 from dejima.protocol.recent import RecentMap
 from dejima.protocol.records import Acknowledged
 from dejima.transactions import Outcome, Refusal, Statement, Status

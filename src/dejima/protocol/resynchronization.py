@@ -146,7 +146,6 @@ class Resynchronizer:
     def _finish_repair(self) -> None:
         for name in self._list_groups():
             self._groups.set_stage(name, Stage.STARTED, self._get_copy(name).compute_checksum())
-        self._order.skip_commits(self._fencing.last_timestamp)
         unreleased = self._delivery.list_unreleased()
         self._context.log(PeerCheckpoint(self._applier.position, self._order.clock, unreleased, []))
         self._fencing.complete_registration()

@@ -2,11 +2,11 @@
 
 from dejima.protocol.context import TICK_SECONDS, Context
 from dejima.protocol.hot_keys import HotKeys
+from dejima.protocol.identifiers import format_attempt_id
 from dejima.protocol.interface import PeerStatus
 from dejima.protocol.ledger import Ledger
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.locks import LockOwner
-from dejima.protocol.messages import format_attempt_id
 from dejima.protocol.requests import RequestTable
 
 

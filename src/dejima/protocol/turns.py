@@ -3,8 +3,9 @@
 from dataclasses import dataclass
 
 from dejima.protocol.context import Context
+from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.messages import AttemptId, TurnEnd, TurnGrant, TurnRequest
+from dejima.protocol.messages import TurnEnd, TurnGrant, TurnRequest
 from dejima.protocol.ordering import TimestampOrder
 
 _PROBE_TICKS = 3

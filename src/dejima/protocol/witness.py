@@ -8,11 +8,13 @@ from typing import Any
 from msgspec.structs import replace
 
 from dejima.config.model import Alliance
-from dejima.protocol import messages
+from dejima.protocol import messages, witness_messages
 from dejima.protocol.context import Context
+from dejima.protocol.identifiers import BOOT_SHIFT
 from dejima.protocol.interface import Effects, ProtocolViolationError
-from dejima.protocol.messages import BOOT_SHIFT, BallotReply, Message, PeerMark, Stamp
+from dejima.protocol.messages import Message
 from dejima.protocol.records import BallotCast, IncarnationsSeen, LogTrimmed, PeerMarked, Record
+from dejima.protocol.witness_messages import BallotReply, PeerMark, Stamp
 from dejima.protocol.witness_store import WitnessStore, is_forgotten
 
 _RETRY_TICKS = 5
@@ -47,11 +49,11 @@ class Witness:
         """Peers that have answered this process or are down. Any other may still deem it unreachable."""
         self._is_starting = True
         self._peer_handlers: dict[type, Callable[[str, Any], None]] = {
-            messages.Accept: self._handle_accept,
-            messages.Promise: self._handle_promise,
-            messages.Trim: self._handle_trim,
-            messages.Register: self._handle_register,
-            messages.Enlist: self._handle_enlist,
+            witness_messages.Accept: self._handle_accept,
+            witness_messages.Promise: self._handle_promise,
+            witness_messages.Trim: self._handle_trim,
+            witness_messages.Register: self._handle_register,
+            witness_messages.Enlist: self._handle_enlist,
             messages.Ping: self._handle_ping,
             messages.Pong: lambda sender, _: self._notified_peers.add(sender),
         }
@@ -79,9 +81,9 @@ class Witness:
         if handler is not None and sender in self._context.alliance.peers:
             if self.is_serving():
                 handler(sender, message)
-        elif sender in self._members and isinstance(message, messages.Recover):
+        elif sender in self._members and isinstance(message, witness_messages.Recover):
             self._handle_recover(sender, message)
-        elif sender in self._members and isinstance(message, messages.RecoverReply):
+        elif sender in self._members and isinstance(message, witness_messages.RecoverReply):
             self._handle_recover_reply(sender, message)
         else:
             raise ProtocolViolationError(f"{sender} may not send {type(message).__name__} to a witness")
@@ -119,27 +121,27 @@ class Witness:
 
     # Requests from peers.
 
-    def _handle_promise(self, sender: str, request: messages.Promise) -> None:
+    def _handle_promise(self, sender: str, request: witness_messages.Promise) -> None:
         self._handle_ballot(
             sender, BallotCast(request.coordinator, request.number, request.ballot, False, None)
         )
 
-    def _handle_accept(self, sender: str, request: messages.Accept) -> None:
+    def _handle_accept(self, sender: str, request: witness_messages.Accept) -> None:
         coordinator, ballot = request.coordinator, request.ballot
         if (ballot == 0 and sender != coordinator) or (request.record is None) != (ballot % 2 == 1):
             raise ProtocolViolationError(f"{sender} may not propose this value at ballot={ballot}")
         self._handle_ballot(sender, BallotCast(coordinator, request.number, ballot, True, request.record))
 
-    def _handle_ballot(self, sender: str, cast: BallotCast, returns_record: bool = False) -> None:
+    def _handle_ballot(self, sender: str, cast: BallotCast) -> None:
         coordinator, number = cast.coordinator, cast.number
         log = self.store.logs[coordinator]
         if is_forgotten(log, number):
             position = self.store.marks[sender].position
-            self._context.send(sender, messages.Forgotten(coordinator, number, position))
+            self._context.send(sender, witness_messages.Forgotten(coordinator, number, position))
             return
         entry = log.ballots.get(number)
         if cast.record and not (entry and entry.record) and self.store.names_lost_revision(cast.record):
-            self._send_when_durable(sender, messages.Voided(coordinator, number))
+            self._send_when_durable(sender, witness_messages.Voided(coordinator, number))
             return
         if (
             entry is None
@@ -148,7 +150,7 @@ class Witness:
         ):
             entry = self.store.cast_ballot(cast)
             self._context.log(cast)
-        record = entry.record if cast.record is None or returns_record else None
+        record = entry.record if cast.record is None else None
         self._send_when_durable(
             sender,
             BallotReply(
@@ -156,11 +158,11 @@ class Witness:
             ),
         )
 
-    def _handle_trim(self, sender: str, trim: messages.Trim) -> None:
+    def _handle_trim(self, sender: str, trim: witness_messages.Trim) -> None:
         self._store_record(LogTrimmed(sender, trim))
-        self._send_when_durable(sender, messages.Trimmed(trim.watermark))
+        self._send_when_durable(sender, witness_messages.Trimmed(trim.watermark))
 
-    def _handle_register(self, sender: str, request: messages.Register) -> None:
+    def _handle_register(self, sender: str, request: witness_messages.Register) -> None:
         """Check a starting peer's log, and promise to accept no revision that it lacks."""
         mark = self.store.marks[sender]
         is_repeated = (mark.boot, mark.nonce) == (request.boot, request.nonce)
@@ -173,14 +175,14 @@ class Witness:
         if not is_stale:
             lost_revisions = (request.last_revision, request.boot << BOOT_SHIFT)
             self._store_record(PeerMarked(sender, PeerMark(request.boot, request.nonce), lost_revisions))
-        reply = messages.RegisterReply(
-            request.nonce, self._stamp, is_stale, mark.witness_sets, mark.boot, numbers, mark.last_timestamp
+        reply = witness_messages.RegisterReply(
+            request.nonce, self._stamp, is_stale, mark.witness_sets, mark.boot, numbers
         )
         self._send_when_durable(sender, reply)
 
-    def _handle_enlist(self, sender: str, request: messages.Enlist) -> None:
+    def _handle_enlist(self, sender: str, request: witness_messages.Enlist) -> None:
         self._store_record(PeerMarked(sender, PeerMark(witness_sets=(request.witness_set,))))
-        self._send_when_durable(sender, messages.Enlisted(request.witness_set))
+        self._send_when_durable(sender, witness_messages.Enlisted(request.witness_set))
 
     def _handle_ping(self, sender: str, ping: messages.Ping) -> None:
         self._context.send(sender, self._stamp)
@@ -210,16 +212,19 @@ class Witness:
     def _request_states(self) -> None:
         for member in self._members:
             if member != self._context.name and member not in self._merged_from:
-                self._send_when_durable(member, messages.Recover(self._stamp.incarnations[self._index]))
+                self._send_when_durable(
+                    member, witness_messages.Recover(self._stamp.incarnations[self._index])
+                )
 
-    def _handle_recover(self, sender: str, request: messages.Recover) -> None:
+    def _handle_recover(self, sender: str, request: witness_messages.Recover) -> None:
         self._record_incarnation(self._members.index(sender), request.incarnation)
         state, stamp = self.store.create_checkpoint(), self._stamp
         self._send_when_durable(
-            sender, messages.RecoverReply(stamp.incarnations, state.logs, state.marks, stamp.is_recovering)
+            sender,
+            witness_messages.RecoverReply(stamp.incarnations, state.logs, state.marks, stamp.is_recovering),
         )
 
-    def _handle_recover_reply(self, sender: str, reply: messages.RecoverReply) -> None:
+    def _handle_recover_reply(self, sender: str, reply: witness_messages.RecoverReply) -> None:
         if len(reply.incarnations) != len(self._members):
             raise ProtocolViolationError(f"{sender} is configured with another witness set")
         own, reported = self._stamp.incarnations[self._index], reply.incarnations[self._index]

@@ -4,8 +4,8 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
-from dejima.protocol.messages import Ballots, CommitRecord, DecisionLog, PeerMark
 from dejima.protocol.records import BallotCast, LogTrimmed, PeerMarked, Record, WitnessCheckpoint
+from dejima.protocol.witness_messages import Ballots, CommitRecord, DecisionLog, PeerMark
 
 
 def is_forgotten(log: DecisionLog, number: int) -> bool:

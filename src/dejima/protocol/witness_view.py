@@ -3,7 +3,7 @@
 from dejima.protocol.context import Context
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.messages import Stamp
+from dejima.protocol.witness_messages import Stamp
 
 
 class WitnessView:

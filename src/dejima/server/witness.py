@@ -7,7 +7,7 @@ from contextlib import closing
 from random import SystemRandom
 
 from dejima.config.launch import WitnessLaunch
-from dejima.protocol.single_log.selection import WitnessNode, create_witness
+from dejima.protocol.witness import Witness
 from dejima.runtime.writer import LogWriter
 from dejima.server.node import read_current_records, start_driver
 from dejima.server.process import READY_CHECK_SECONDS, NodeProcess
@@ -19,15 +19,13 @@ logger = logging.getLogger(__name__)
 
 async def start_witness(process: NodeProcess, launch: WitnessLaunch) -> None:
     local = process.resources.enter_context(closing(LogDirectory(process.data_directory, process.owner)))
-    witness = create_witness(
-        launch.name, launch.alliance, read_current_records(local), SystemRandom(), time.time()
-    )
+    witness = Witness(launch.name, launch.alliance, read_current_records(local), SystemRandom(), time.time())
     process.reload_hooks.append(lambda new_launch: witness.reload_alliance(new_launch.alliance))
     await start_driver(process, witness, LogWriter(Log(local)))
     process.resources.callback(asyncio.create_task(_log_recovery(witness)).cancel)
 
 
-async def _log_recovery(witness: WitnessNode) -> None:
+async def _log_recovery(witness: Witness) -> None:
     while witness.is_recovering:
         await asyncio.sleep(READY_CHECK_SECONDS)
     logger.info("recovered")

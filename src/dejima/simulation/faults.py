@@ -4,7 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any, get_args
 
-from dejima.protocol import messages
+from dejima.protocol import messages, witness_messages
 from dejima.simulation.cluster import Cluster
 from dejima.simulation.disk_faults import DiskFaults
 from dejima.simulation.network import Conditions, Filter, Packet
@@ -13,9 +13,14 @@ from dejima.simulation.process import DATABASE_CRASH_POINTS, LOG_CRASH_POINTS, N
 _TRIGGER_TYPES: list[tuple[type, ...]] = [
     get_args(messages.Message),
     (messages.Delta, messages.Vote),
-    (messages.Accept, messages.BallotReply, messages.Promise),
-    (messages.Accept, messages.RegisterReply, messages.RecoverReply, messages.CopyChunk),
-    (messages.Decision, messages.Confirm, messages.Floor, messages.Trim),
+    (witness_messages.Accept, witness_messages.BallotReply, witness_messages.Promise),
+    (
+        witness_messages.Accept,
+        witness_messages.RegisterReply,
+        witness_messages.RecoverReply,
+        messages.CopyChunk,
+    ),
+    (messages.Decision, messages.Confirm, messages.Floor, witness_messages.Trim),
     (messages.TurnGrant, messages.Delegate, messages.DelegateReply),
 ]
 """Each run concentrates faults on one of these parts of the protocol."""

@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from random import Random
 
-from dejima.config.model import Ordering, Settings
+from dejima.config.model import Settings
 from dejima.simulation.tags import get_zone_scope
 
 ZONES = (0, 1, 2)
@@ -111,7 +111,7 @@ def _generate_topology(random: Random) -> list[str]:
     return tree + ["".join(random.sample(names, size)) for size in additional_sizes]
 
 
-def generate_layout(random: Random, ordering: Ordering = "timestamps") -> Layout:
+def generate_layout(random: Random) -> Layout:
     """Every group shares zone 0, so the hot rows reach all peers."""
     member_lists = _generate_topology(random)
     groups = {
@@ -138,7 +138,6 @@ def generate_layout(random: Random, ordering: Ordering = "timestamps") -> Layout
         for name in sorted(set("".join(member_lists)))
     }
     settings = Settings(
-        ordering=ordering,
         pipelining=random.random() < 0.9,
         max_active_transactions=random.choice([2, 256, 256, 256]),
         max_queued_transactions=random.choice([6, 2048, 2048, 2048]),

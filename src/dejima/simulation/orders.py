@@ -5,7 +5,8 @@ from collections.abc import Hashable, Iterable, Sequence
 from graphlib import CycleError, TopologicalSorter
 from typing import TypeVar
 
-from dejima.protocol.messages import BOOT_SHIFT, Verdict, Vote
+from dejima.protocol.identifiers import BOOT_SHIFT
+from dejima.protocol.messages import Verdict, Vote
 from dejima.simulation.network import Packet
 from dejima.simulation.scheduler import ViolationError
 

@@ -21,7 +21,7 @@ from dejima.protocol.reconfiguration.plan import Files
 from dejima.protocol.records import Prepared
 from dejima.protocol.recovery import replay_log
 from dejima.protocol.resynchronization import RESYNCHRONIZATION_ID, create_resynchronization_log
-from dejima.protocol.single_log.selection import WitnessNode, create_witness
+from dejima.protocol.witness import Witness
 from dejima.simulation.database import AppliedCommit, ObservedDatabase, ReusableDatabase, encode_operations
 from dejima.simulation.log import SimulatedLog
 from dejima.simulation.network import Network, Packet
@@ -218,9 +218,9 @@ class NodeProcess(ABC, Generic[NodeType]):
         self._call_handler(lambda node, now: node.handle_durable(record_count, now))
 
 
-class WitnessProcess(NodeProcess[WitnessNode]):
-    def _create_node(self, records: list[Any], random: Random) -> WitnessNode:
-        return create_witness(self.name, self._alliance, records, random, self.now)
+class WitnessProcess(NodeProcess[Witness]):
+    def _create_node(self, records: list[Any], random: Random) -> Witness:
+        return Witness(self.name, self._alliance, records, random, self.now)
 
     def restore_log(self, log: SimulatedLog) -> None:
         """Crash, and replace the disk with a copy of `log`."""

@@ -4,7 +4,6 @@ from collections import Counter
 from contextlib import closing
 from random import Random
 
-from dejima.config.model import Ordering
 from dejima.simulation.actions import UpdateItem
 from dejima.simulation.clients import Clients, Transaction
 from dejima.simulation.cluster import Cluster
@@ -27,20 +26,18 @@ from dejima.transactions import Status
 _FAULT_FREE_PROBABILITY = 0.12
 
 
-def run_seed(
-    seed: int, write_trace: TraceWriter | None = None, ordering: Ordering = "timestamps"
-) -> Counter[str]:
+def run_seed(seed: int, write_trace: TraceWriter | None = None) -> Counter[str]:
     """Return counts of the run's outcomes, faults and messages, or raise `ViolationError`.
 
     The run depends on its arguments alone. Any other exception is a failure of the simulated code too.
     """
-    with closing(_Run(seed, write_trace, ordering)) as run:
+    with closing(_Run(seed, write_trace)) as run:
         return run.execute_phases()
 
 
 class _Run:
-    def __init__(self, seed: int, write_trace: TraceWriter | None, ordering: Ordering) -> None:
-        self._layout = layout = generate_layout(Random(f"layout {seed}"), ordering)
+    def __init__(self, seed: int, write_trace: TraceWriter | None) -> None:
+        self._layout = layout = generate_layout(Random(f"layout {seed}"))
         self._cluster = Cluster(
             build_alliance(layout), open_databases(layout), STATE_QUERY, seed, write_trace
         )

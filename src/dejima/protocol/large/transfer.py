@@ -9,11 +9,12 @@ from msgspec import DecodeError, structs
 from dejima.database.chunks import MAX_PACKED_BYTES, unpack_changes
 from dejima.protocol.context import Context
 from dejima.protocol.groups import Groups
+from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.protocol.large.cascade import PackedDelta, create_packed_change, get_chunks
 from dejima.protocol.ledger import Ledger
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.messages import AttemptId, ChunkReply, ChunkRequest, Delta, DeltaOffer
+from dejima.protocol.messages import ChunkReply, ChunkRequest, Delta, DeltaOffer
 
 WINDOW_CHUNK_COUNT = 16
 _RETRY_TICKS = 25

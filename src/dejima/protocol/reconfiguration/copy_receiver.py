@@ -9,8 +9,9 @@ from dejima.database.interface import Commit, Database, Step, Trial
 from dejima.database.scans import ScanRunner, TableKey
 from dejima.protocol.applier import Applier
 from dejima.protocol.context import Context
+from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.locks import PEER_LOCK, LockOwner, LockTable
-from dejima.protocol.messages import AttemptId, CopyChunk, CopyRequest, CopyState
+from dejima.protocol.messages import CopyChunk, CopyRequest, CopyState
 from dejima.protocol.reconfiguration.key_queue import CHUNK_ROW_COUNT, KeyQueue
 from dejima.protocol.reconfiguration.tracking import COPY_ID, TrackedCopy
 from dejima.transactions import RefusalError

@@ -10,8 +10,9 @@ from dejima.database.ranges import SUBRANGE_COUNT, KeyRanges, list_different_res
 from dejima.database.scans import ScanRunner
 from dejima.protocol.context import Context
 from dejima.protocol.groups import Groups
+from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.ledger import Ledger
-from dejima.protocol.messages import AttemptId, CopyChunk, CopyRequest, CopyState
+from dejima.protocol.messages import CopyChunk, CopyRequest, CopyState
 from dejima.protocol.ordering import TimestampOrder
 from dejima.protocol.reconfiguration.key_queue import KeyQueue
 from dejima.protocol.reconfiguration.tracking import TrackedCopy

@@ -8,9 +8,11 @@ from dejima.protocol.consensus import Consensus
 from dejima.protocol.context import Context
 from dejima.protocol.delivery import Delivery
 from dejima.protocol.groups import Groups
+from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.ledger import Ledger
-from dejima.protocol.messages import AttemptId, CommitRecord, Confirm, ReleaseReply, ReleaseRequest
+from dejima.protocol.messages import Confirm, ReleaseReply, ReleaseRequest
 from dejima.protocol.requests import RequestTable
+from dejima.protocol.witness_messages import CommitRecord
 
 
 class Evictions:

@@ -22,7 +22,6 @@ from dejima.protocol.reconfiguration import plan
 from dejima.protocol.reconfiguration.plan import Files
 from dejima.protocol.reconfiguration.tracking import Tracker
 from dejima.protocol.records import GroupRecord, Installed
-from dejima.protocol.single_log.sequencer import resolve_witnesses
 
 _LOCK_WAIT_TICKS = 25
 _LOCK_RETRY_TICKS = 100
@@ -204,7 +203,7 @@ class Installer:
 
     def _record_nodes(self, alliance: Alliance) -> None:
         """Refuse to look for a decision at other witnesses than those that may hold it."""
-        record, alliance = self.record, resolve_witnesses(alliance)
+        record = self.record
         changed = [
             f"witness_sets.{name}"
             for name, old in record.witness_sets.items()

@@ -12,10 +12,11 @@ from dejima.protocol.context import Context
 from dejima.protocol.coordinator import Abort, Attempt, Coordinator
 from dejima.protocol.fencing import Fencing
 from dejima.protocol.groups import Groups
+from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.labels import format_label
 from dejima.protocol.ledger import Ledger
 from dejima.protocol.locks import LockTable
-from dejima.protocol.messages import AttemptId, SwitchRequest, Verdict
+from dejima.protocol.messages import SwitchRequest, Verdict
 from dejima.protocol.participant import Participant
 from dejima.protocol.participation import Execution, Participation
 from dejima.protocol.reconfiguration.copy_receiver import Receivers
