@@ -101,8 +101,7 @@ def describe_transaction(engine: Engine, statements: list[Statement]) -> Iterato
     """Yield the lines that describe a trial of `statements`, or raise `DejimaError` with its refusal."""
     trial = engine.run_trial([Step(statements=statements)])
     [step] = trial.steps
-    if isinstance(step, Refused):
-        refusal = step.refusal
+    if refusal := step.refusal:
         raise DejimaError(
             ": ".join(filter(None, [refusal.status, refusal.code, refusal.message, refusal.detail]))
         )
