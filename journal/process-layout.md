@@ -51,6 +51,10 @@ The time slice helps because a slow pass of a dispatcher was mostly waiting: for
 run queue. `SCHED_BATCH` without the longer slice had shown no gain. With 76 nodes on 32 cores the slice gains nothing
 either, so it applies only above four nodes per core.
 
+`MADV_COLLAPSE` and the time slice were later removed; befe0ab is the last commit with them. Both need raw system calls, and
+their gains were measured only with about ten nodes per core, which no member runs. Neither was timed on separate machines. The
+forks stay, because they also share the imported modules.
+
 ## What did not
 
 | Attempt | Result |

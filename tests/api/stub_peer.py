@@ -115,7 +115,7 @@ class StubPeer:
 
     def reload_credentials(self, **launch_fields):
         self.call_on_loop(
-            self.apis.context.reload_credentials, msgspec.structs.replace(self.launch, **launch_fields)
+            self.apis.context.prepare_reload(msgspec.structs.replace(self.launch, **launch_fields))
         )
 
     def drop_connections(self):

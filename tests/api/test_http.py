@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from dejima.api import limits
+from dejima.client import Client
 from dejima.transactions import Outcome, Status
 from tests.api.stub_peer import READ_TOKEN, SLOW_SQL, WAIT_SECONDS, WRITE_TOKEN, create_refusal
 from tests.support.clusters import wait_until
@@ -194,3 +195,72 @@ def test_close_waits_for_a_running_request(peer):
         peer.call_on_loop(peer.held_replies[0], Outcome(Status.COMMITTED))
         closed.result(WAIT_SECONDS)
         assert connection.recv(1000).startswith(b"HTTP/1.1 200")
+
+
+def format_head(request_line, *headers):
+    return "\r\n".join([request_line, f"Authorization: Bearer {WRITE_TOKEN}", *headers, "", ""]).encode()
+
+
+def test_trailers_are_ignored(peer):
+    head = format_head(
+        "POST /v1/transactions HTTP/1.1", "Idempotency-Key: header", "Transfer-Encoding: chunked"
+    )
+    body = json.dumps(create_transaction()).encode()
+    chunks = b"%x\r\n%b\r\n0\r\nIdempotency-Key: trailer\r\n\r\n" % (len(body), body)
+    exchange_bytes(peer, head + chunks + format_request("Connection: close"))
+
+    assert [request.idempotency_key for request in peer.requests] == ["header", None]
+
+
+@pytest.mark.parametrize(
+    ("data", "expected_cause"),
+    [
+        (
+            b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n" + b"a: b\r\n" * 20_000,
+            b"header_bytes",
+        ),
+        (
+            format_head("POST / HTTP/1.1", "Transfer-Encoding: chunked") + b"0\r\n" + b"a" * 99_000,
+            b"header_bytes",
+        ),
+        (format_request(*(f"h{index}: v" for index in range(200))), b"max_header_count"),
+        (format_request("Idempotency-Key: a", "idempotency-key: b"), b"is repeated"),
+        (format_request('Idempotency-Key: "a', "Connection: close"), b"not a quoted string"),
+        (b"GET / HTTP/1.1\r\n\r\n" * 100, b"too many pipelined"),
+    ],
+    ids=lambda value: str(len(value)),
+)
+def test_ambiguous_or_unbounded_fields_are_refused(peer, data, expected_cause):
+    assert expected_cause in exchange_bytes(peer, data)
+    assert peer.requests == []
+
+
+def test_quoted_idempotency_key_is_unquoted(peer, http):
+    http.post("/v1/transactions", json=create_transaction(), headers={"Idempotency-Key": r'"a\"b\\"'})
+    with Client(peer.url, WRITE_TOKEN) as client:
+        client.execute_statement("UPDATE cab", idempotency_key='"é\\"')
+
+    assert [request.idempotency_key for request in peer.requests] == ['a"b\\', '"é\\"']
+
+
+def test_head_gets_the_headers_of_get_with_an_absolute_target_too(peer):
+    requests = format_head("HEAD /health HTTP/1.1") + format_head(f"GET {peer.url}/health HTTP/1.1")
+    responses = exchange_bytes(peer, requests + format_head("HEAD /v1/changes HTTP/1.1")).split(b"\r\n\r\n")
+
+    assert responses[0].startswith(b"HTTP/1.1 200") and responses[0] == responses[1]
+    assert responses[2].startswith(b'{"status":"ready"}HTTP/1.1 200') and responses[3:] == [b""]
+
+
+def test_feed_is_not_chunked_in_http_1_0(peer):
+    with peer.open_socket(peer.http_port) as connection, connection.makefile("rb") as response:
+        connection.sendall(format_head("GET /v1/changes HTTP/1.0"))
+
+        assert b"chunked" not in b"".join(iter(response.readline, b"\r\n"))
+        assert response.readline().startswith(b"id: ")
+
+
+def test_value_limit_ignores_punctuation_in_strings(http):
+    value = [[]] * limits.MAX_JSON_VALUE_COUNT
+
+    assert "max_json_value_count" in http.post("/v1/transactions", json=create_transaction(a=value)).text
+    assert http.post("/v1/transactions", json=create_transaction(a=f'"{value}')).status_code == 200

@@ -6,19 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from dejima.runtime import memory
-from dejima.runtime.memory import MIN_GROWTH_BYTES, list_heap_ranges
-
-MEMORY_MAP = b"""\
-00100000-00700000 rw-p 00000000 00:00 0 [heap]
-00800000-00a00000 rw-p 00000000 00:00 0
-00b00000-00d00000 rw-p 00000000 00:00 0
-01000000-01400000 rw-p 00000000 fe:00 77 /lib/a library.so
-02000000-02400000 ---p 00000000 00:00 0
-"""
-
-
-def test_only_aligned_ranges_of_writable_anonymous_mappings_are_listed():
-    assert list_heap_ranges(MEMORY_MAP) == [0x200000, 0x400000, 0x800000]
+from dejima.runtime.memory import MIN_GROWTH_BYTES
 
 
 def test_heap_is_compacted_once_after_it_has_grown_and_only_while_idle(monkeypatch):

@@ -3,10 +3,11 @@ import functools
 import random
 import socket
 from contextlib import ExitStack
+from types import SimpleNamespace
 
 import pytest
 import uvloop
-from msgspec import msgpack
+from msgspec import msgpack, structs
 
 from dejima.certificates import create_authority, issue_credentials
 from dejima.config.launch import WitnessLaunch
@@ -22,6 +23,7 @@ from dejima.runtime.transport import Transport
 class Endpoint:
     def __init__(self, alliance, identity):
         self.transport = Transport(alliance, identity, msgpack.Decoder(list[str]).decode)
+        self.identity = identity
         self.events = asyncio.Queue()
 
     def handle_messages(self, sender, messages):
@@ -144,7 +146,7 @@ GREETING_FRAME = encode_frame(NODE_GREETING)
 @run_on_event_loop
 async def test_invalid_input_closes_only_its_connection(network, caplog, data, expected_cause):
     a, b = await network.start_endpoint("a"), await network.start_endpoint("b")
-    context = TlsIdentity(network.create_launch("c")).client_context
+    context = TlsIdentity(network.create_launch("c")).contexts.client
     reader, writer = await asyncio.open_connection(
         *parse_address(network.alliance.addresses["b"]), ssl=context
     )
@@ -181,3 +183,26 @@ async def test_handshakes_on_threads_admit_only_certificates_of_the_authority(ne
     assert await c.events.get() == ("b", "unreachable")
     a.transport.send_messages("b", ["accepted"])
     assert await b.events.get() == ("a", ["accepted"])
+
+
+@pytest.mark.parametrize("expected_cause", ["revoked generation", "has expired", "authority was removed"])
+@run_on_event_loop
+async def test_open_connection_ends_with_its_certificate(network, caplog, monkeypatch, expected_cause):
+    monkeypatch.setattr("dejima.runtime.connection.MAX_CHECK_INTERVAL_SECONDS", 0.05)
+    a, b = await network.start_endpoint("a"), await network.start_endpoint("b")
+    a.transport.send_messages("b", ["before"])
+    await b.events.get()
+    if expected_cause == "has expired":
+        monkeypatch.setattr("dejima.runtime.tls.time", SimpleNamespace(time=lambda: 2**40))
+    else:
+        if expected_cause == "revoked generation":
+            network.alliance = structs.replace(network.alliance, generations={"a": 2})
+        else:
+            network.authority = create_authority("other")
+        b.identity.prepare_reload(network.create_launch("b"))()
+    while a.identity.reload_listeners:
+        await asyncio.sleep(0.01)
+    a.transport.send_messages("b", ["after"])
+
+    assert await a.events.get() == ("b", "unreachable")
+    assert any(expected_cause in record.cause for record in caplog.records)

@@ -8,25 +8,26 @@ from dejima.errors import ConfigurationError
 
 class ClientCertificate:
     def __init__(self, launch: PeerLaunch) -> None:
-        self.tls_context = self._current_context = _load_tls_context(launch)
+        self.tls_context = self._current_context = load_tls_context(launch)
         """None without TLS. It stays valid across reloads."""
         if self.tls_context is not None:
             self.tls_context.sni_callback = self._select_certificate
 
-    def reload_files(self, launch: PeerLaunch) -> None:
-        self._current_context = _load_tls_context(launch) or self._current_context
+    def replace_context(self, tls_context: ssl.SSLContext | None) -> None:
+        self._current_context = tls_context or self._current_context
 
     def _select_certificate(self, connection: ssl.SSLObject, *_: object) -> None:
         assert self._current_context is not None
         connection.context = self._current_context
 
 
-def _load_tls_context(launch: PeerLaunch) -> ssl.SSLContext | None:
+def load_tls_context(launch: PeerLaunch) -> ssl.SSLContext | None:
     if launch.client_certificate_file is None:
         return None
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
     try:
-        context.load_cert_chain(launch.client_certificate_file, launch.client_private_key_file)
+        # Without `password`, OpenSSL would prompt on the terminal for that of an encrypted key.
+        context.load_cert_chain(launch.client_certificate_file, launch.client_private_key_file, password="")
     except OSError as error:
         raise ConfigurationError(
             launch.peer.file,

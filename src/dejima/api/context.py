@@ -1,7 +1,10 @@
 """The state that all client connections of a peer share."""
 
+from collections.abc import Callable
+
 from dejima.api import limits
-from dejima.api.certificate import ClientCertificate
+from dejima.api.buffers import BufferBudget
+from dejima.api.certificate import ClientCertificate, load_tls_context
 from dejima.api.monitor import TransactionMonitor
 from dejima.api.queries import QueryCounts, QueryExecutor
 from dejima.api.tokens import TokenSet
@@ -29,11 +32,20 @@ class DataContext:
         self.certificate = ClientCertificate(launch)
         self.tokens = TokenSet(launch.write_tokens, launch.read_tokens)
         self.queries = QueryExecutor(service, is_embedded=self.dialect == "sqlite")
+        self.buffers = BufferBudget()
+        self.reload_listeners: list[Callable[[], None]] = []
 
-    def reload_credentials(self, launch: PeerLaunch) -> None:
-        """Switch to the tokens and the certificate of `launch`. A removed token stops working at once."""
-        self.certificate.reload_files(launch)
-        self.tokens = TokenSet(launch.write_tokens, launch.read_tokens)
+    def prepare_reload(self, launch: PeerLaunch) -> Callable[[], None]:
+        """Return a function that switches to the credentials of `launch`, on open connections too."""
+        tls_context = load_tls_context(launch)
+
+        def apply_reload() -> None:
+            self.certificate.replace_context(tls_context)
+            self.tokens = TokenSet(launch.write_tokens, launch.read_tokens)
+            for listener in self.reload_listeners:
+                listener()
+
+        return apply_reload
 
 
 class ApiContext(DataContext):

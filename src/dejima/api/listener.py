@@ -1,4 +1,4 @@
-"""A client port: the connection limit, idle timeouts and draining, for either client protocol."""
+"""A client port: authentication, limits, idle timeouts and draining, for either client protocol."""
 
 import asyncio
 import socket
@@ -7,6 +7,11 @@ from collections.abc import Callable
 from typing import Self, cast
 
 from dejima.api import limits
+from dejima.api.buffers import UNCOUNTED_BYTES
+from dejima.api.context import DataContext
+from dejima.api.tokens import NO_ACCESS
+from dejima.errors import DejimaError
+from dejima.runtime.descriptors import add_unauthenticated, discard_unauthenticated, get_descriptor_share
 from dejima.runtime.tls_stream import TlsTransport
 
 SWEEP_INTERVAL_SECONDS = 5
@@ -23,30 +28,97 @@ async def open_listening_sockets(host: str, port: int) -> list[socket.socket]:
     return sockets
 
 
+class TooManyConnectionsError(DejimaError):
+    """The port has its maximum of authenticated connections."""
+
+
 class ClientConnection(asyncio.Protocol):
     transport: asyncio.Transport
 
     def __init__(self, listener: "Listener") -> None:
         self.listener = listener
+        self.token = b""
+        self.access = NO_ACCESS
+        """What `token` grants now."""
         self.is_busy = False
         """A request is running. A busy connection neither times out nor is closed by a drain."""
         self.remaining_idle_seconds: float = limits.AUTHENTICATION_TIMEOUT_SECONDS
+        self.reserved_request_bytes = 0
+        """From `reserve_request`. The subclass resets it when it has answered."""
+        self._response_bytes = 0
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self.transport = cast(asyncio.Transport, transport)
-        if len(self.listener.connections) < limits.MAX_CONNECTION_COUNT:
-            self.listener.connections.add(self)
-        else:
-            self.refuse_connection(
-                f"too many connections: max_connection_count={limits.MAX_CONNECTION_COUNT}"
-            )
+        self._set_transport(cast(asyncio.Transport, transport))
+        self.listener.connections.add(self)
 
     def connection_lost(self, error: Exception | None) -> None:
+        discard_unauthenticated(self.transport)
         self.listener.connections.discard(self)
+        self.listener.authenticated_connections.discard(self)
 
-    def refuse_connection(self, message: str) -> None:
-        """Send `message` as an overload error and close the connection."""
+    async def upgrade_to_tls(self, tls_context: ssl.SSLContext) -> None:
+        """Encrypt an open connection before it authenticates, or raise `ConnectionResetError`."""
+        tls_transport = TlsTransport(self, tls_context)
+        tls_transport.take_over(self.transport, self._set_transport)
+        if not await asyncio.shield(tls_transport.handshake):
+            self.listener.connections.discard(self)
+            raise ConnectionResetError(tls_transport.violation)
+
+    def authenticate(self, token: bytes) -> None:
+        """Set `token` and `access`, or raise `TooManyConnectionsError`."""
+        access, authenticated = (
+            self.listener.context.tokens.get_access(token),
+            self.listener.authenticated_connections,
+        )
+        if access and self not in authenticated:
+            max_connection_count = min(limits.MAX_CONNECTION_COUNT, get_descriptor_share())
+            if len(authenticated) >= max_connection_count:
+                raise TooManyConnectionsError(f"too many connections: {max_connection_count=}")
+            authenticated.add(self)
+            discard_unauthenticated(self.transport)
+        self.token, self.access = token, access
+
+    def check_token(self) -> None:
+        """After a reload, end whatever the connection does with access that its token has lost."""
         raise NotImplementedError
+
+    def reserve_request(self, byte_count: int) -> bool:
+        """Return whether the connection may hold `byte_count` bytes of requests in all."""
+        growth_bytes = limits.REQUEST_MEMORY_FACTOR * byte_count - self.reserved_request_bytes
+        if byte_count > UNCOUNTED_BYTES and growth_bytes > 0:
+            if not self.listener.context.buffers.reserve_bytes(self, growth_bytes):
+                return False
+            self.reserved_request_bytes += growth_bytes
+        return True
+
+    def reserve_response(self, byte_count: int) -> bool:
+        """Return whether `write_data` could take `byte_count` bytes without closing a prompt client."""
+        return byte_count <= UNCOUNTED_BYTES or self.listener.context.buffers.reserve_bytes(self, byte_count)
+
+    def write_data(self, data: bytes) -> None:
+        """Send `data`. If the memory budget lacks room for it, other clients lose their connections."""
+        if self.transport.is_closing():
+            return
+        if len(data) > UNCOUNTED_BYTES:
+            self.listener.context.buffers.reserve_bytes(self, len(data), is_required=True)
+            self._response_bytes = self.transport.get_write_buffer_size() + len(data)
+        self.transport.write(data)
+
+    def count_buffered_bytes(self) -> int:
+        if self not in self.listener.connections:
+            return self.reserved_request_bytes if self.is_busy else 0
+        if not self.transport.get_write_buffer_size():  # The transport frees a write only as a whole.
+            self._response_bytes = 0
+        return self.reserved_request_bytes + self._response_bytes
+
+    def discard_buffers(self) -> None:
+        if self._response_bytes or not self.is_busy:
+            self.listener.connections.discard(self)
+            self.transport.abort()
+
+    def _set_transport(self, transport: asyncio.Transport) -> None:
+        self.transport = transport
+        add_unauthenticated(transport)
 
     def close_if_idle(self) -> None:
         if not self.is_busy:
@@ -57,8 +129,11 @@ class Listener:
     _servers: list[asyncio.Server]
     _sweep_timer: asyncio.TimerHandle
 
-    def __init__(self) -> None:
+    def __init__(self, context: DataContext) -> None:
+        self.context = context
         self.connections: set[ClientConnection] = set()
+        self.authenticated_connections: set[ClientConnection] = set()
+        context.reload_listeners.append(self._check_tokens)
         self.loop = asyncio.get_running_loop()
 
     async def start(
@@ -93,6 +168,10 @@ class Listener:
             await asyncio.sleep(DRAIN_POLL_INTERVAL_SECONDS)
         for connection in list(self.connections):
             connection.transport.abort()
+
+    def _check_tokens(self) -> None:
+        for connection in list(self.authenticated_connections):
+            connection.check_token()
 
     def _close_idle_connections(self) -> bool:
         """Return whether any connection still has a running request or an unsent response."""

@@ -26,9 +26,9 @@ class ClientApis:
         sql_address = _parse_client_address(launch, launch.sql_address) if launch.sql_address else None
         self.http_sockets = await open_listening_sockets(*http_address)
         if not launch.http_workers:
-            create_http_connection = partial(HttpConnection, self.context, self.router.handle_request)
+            create_http_connection = partial(HttpConnection, self.router.handle_request)
             self.listeners.append(
-                await Listener().start(create_http_connection, self.http_sockets, tls_context)
+                await Listener(self.context).start(create_http_connection, self.http_sockets, tls_context)
             )
         if sql_address is not None:  # Its modules take 2 MB.
             from dejima.api.postgres.connection import SqlConnection
@@ -38,7 +38,7 @@ class ClientApis:
                 SqlConnection, SqlServer(self.context, tls_context).serve_connection
             )
             sql_sockets = await open_listening_sockets(*sql_address)
-            self.listeners.append(await Listener().start(create_sql_connection, sql_sockets))
+            self.listeners.append(await Listener(self.context).start(create_sql_connection, sql_sockets))
 
     async def close(self) -> None:
         """Stop accepting requests and wait for the running ones. The peer must keep running meanwhile."""

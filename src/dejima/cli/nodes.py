@@ -1,5 +1,6 @@
 """`dejima peer run`, `dejima witness run` and `dejima mirror run`: one node in the foreground."""
 
+import os
 from pathlib import Path
 from typing import Annotated
 
@@ -14,6 +15,11 @@ ListenAddress = Annotated[
 peer_app = typer.Typer(no_args_is_help=True, help="Operate one member's peer.")
 witness_app = typer.Typer(no_args_is_help=True, help="Operate one witness.")
 mirror_app = typer.Typer(no_args_is_help=True, help="Operate the mirror process of one peer.")
+
+
+@peer_app.callback()
+def restrict_new_files() -> None:
+    os.umask(0o077)  # Each command may create a copy of the member's rows.
 
 
 @peer_app.command("run")

@@ -24,8 +24,14 @@ class AsyncClient:
         authority_file: str | None = None,
         timeout_seconds: float = operations.DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
-        self._http = httpx.AsyncClient(**operations.create_http_options(url, token, authority_file))
+        self._pools = operations.ConnectionPools(
+            httpx.AsyncClient, operations.create_http_options(url, token, authority_file)
+        )
         self._timeout_seconds = timeout_seconds
+
+    @property
+    def _http(self) -> httpx.AsyncClient:
+        return self._pools.get_client()
 
     async def execute_statement(
         self,

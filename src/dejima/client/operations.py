@@ -2,11 +2,12 @@
 
 import base64
 import json
+import os
 import random
 import ssl
 import time
 import uuid
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from math import isfinite
 from typing import Any, Generic, TypeVar
 from urllib.parse import quote
@@ -21,6 +22,7 @@ from dejima.transactions import Statement
 
 T = TypeVar("T")
 HttpClient = httpx.Client | httpx.AsyncClient
+HttpClientT = TypeVar("HttpClientT", httpx.Client, httpx.AsyncClient)
 
 POOL_SIZE = 100
 DEFAULT_TIMEOUT_SECONDS = 10.0
@@ -49,6 +51,24 @@ ERROR_TYPES_BY_CODE: dict[str, type[errors.RefusedError]] = {
     "read_only_token": errors.AuthenticationError,
     "cursor_expired": errors.CursorExpiredError,
 }
+
+
+class ConnectionPools(Generic[HttpClientT]):
+    """One HTTP client per process. A fork that used an inherited socket would read others' responses."""
+
+    def __init__(self, create_client: Callable[..., HttpClientT], options: dict[str, Any]) -> None:
+        self._create_client: Callable[[], HttpClientT] = lambda: create_client(**options)
+        self._current: tuple[int, HttpClientT] = os.getpid(), self._create_client()
+        self._inherited_clients: list[HttpClientT] = []
+        """Kept open: closing a TLS or asyncio connection would also end it for the parent."""
+
+    def get_client(self) -> HttpClientT:
+        pid, client = self._current
+        if pid != os.getpid():
+            self._inherited_clients.append(client)
+            client = self._create_client()
+            self._current = os.getpid(), client
+        return client
 
 
 class RetryPolicy:
@@ -127,7 +147,8 @@ class TransactionOperation(Operation[TransactionResult]):
         self._may_have_committed = False
 
     def build_request(self, http: HttpClient) -> httpx.Request:
-        header = (b"Idempotency-Key", self._key.encode())
+        key = json.dumps(self._key, ensure_ascii=False) if self._key.startswith('"') else self._key
+        header = (b"Idempotency-Key", key.encode())
         return self._build_post(http, "/v1/transactions", {"statements": self._statements}, header)
 
     def parse_response(self, response: httpx.Response) -> TransactionResult:

@@ -14,7 +14,7 @@ from dejima.transactions import Statement
 
 
 class Client:
-    """A thread-safe connection pool to one peer.
+    """A connection pool to one peer, which threads and forked processes may share.
 
     Each call retries for up to `timeout_seconds` and then raises a `ClientError`. `authority_file` is the
     PEM certificate to trust for an https `url`, in place of the system's authorities.
@@ -28,8 +28,14 @@ class Client:
         authority_file: str | None = None,
         timeout_seconds: float = operations.DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
-        self._http = httpx.Client(**operations.create_http_options(url, token, authority_file))
+        self._pools = operations.ConnectionPools(
+            httpx.Client, operations.create_http_options(url, token, authority_file)
+        )
         self._timeout_seconds = timeout_seconds
+
+    @property
+    def _http(self) -> httpx.Client:
+        return self._pools.get_client()
 
     def execute_statement(
         self,

@@ -1,5 +1,6 @@
 """Loading and validating a member's private peer.toml."""
 
+import re
 from pathlib import Path
 
 import msgspec
@@ -16,6 +17,15 @@ NO_MIRROR = "none"
 MAX_HTTP_WORKERS = 16
 
 _SQL_KEYS = ("view", "on_insert", "on_update", "on_delete")
+_POSTGRESQL_URL_PATTERN = re.compile(
+    r"""(?!.*(%(?![0-9a-fA-F]{2})|%00))postgres(ql)?://
+    ([^/@\ ]*@)?
+    ((\[[^\]/@]+\]|[^\[/@?:,]*+)(:\d*+)?(,|(?=[/?])|$))*+  # Hosts and ports.
+    (/[^?@]*)?
+    (\?(password=[^&=\ ]*(&|$)|(?!password=)\w+=[^&=]*(&|$))*)?""",
+    re.VERBOSE,
+)
+"""The errors of libpq quote a malformed part of a URL, or the rest of a password that it took for a host."""
 
 
 def get_peer_directory(directory: Path, name: str) -> Path:
@@ -64,7 +74,16 @@ def load_peer(directory: Path, alliance: Alliance, name: str) -> PeerConfig:
 
 def _load_database(document: Section) -> str | None:
     url: str | None = document.get_value("database", str, None)
-    if url is None or url == MANAGED_POSTGRESQL or url.startswith(("postgresql://", "postgres://")):
+    if url is None or url == MANAGED_POSTGRESQL:
+        return url
+    if url.startswith(("postgresql://", "postgres://")):
+        if not _POSTGRESQL_URL_PATTERN.fullmatch(url):
+            raise document.create_error(
+                "database",
+                "the PostgreSQL URL is malformed",
+                "percent-encode special characters, above all in the password: % as %25, @ as %40, "
+                "/ as %2F and a space as %20",
+            )
         return url
     path = url.removeprefix(SQLITE_PREFIX)
     if path in (url, "", ":memory:"):

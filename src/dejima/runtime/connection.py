@@ -2,18 +2,21 @@
 
 import asyncio
 import ssl
+import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol, cast
 
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.runtime.framing import FrameDecoder, check_greeting, encode_frame
 from dejima.runtime.sockets import configure_socket
-from dejima.runtime.tls import get_common_name, get_generation
+from dejima.runtime.tls import Certificate, TlsIdentity, read_certificate
 from dejima.runtime.tls_stream import TlsStream
 
 MAX_SEND_BUFFER_BYTES = 32 << 20
 MAX_INLINE_HANDSHAKES = 2
 """With more in progress, their steps run on threads: OpenSSL releases the interpreter lock."""
+MAX_CHECK_INTERVAL_SECONDS = 60.0
+"""A timer does not follow a step of the wall clock, by which certificates expire."""
 
 _handshake_executor = ThreadPoolExecutor(4, "tls-handshake")
 _handshaking_connections: set["Connection"] = set()
@@ -21,8 +24,6 @@ _handshaking_connections: set["Connection"] = set()
 
 class ConnectionHandler(Protocol):
     """Raising `ProtocolViolationError` from a method closes the connection."""
-
-    def check_identity(self, connection: "Connection", common_name: str) -> None: ...
 
     def handle_established(self, connection: "Connection") -> None:
         """Each side has accepted the other's identity, and the wire versions match."""
@@ -34,16 +35,27 @@ class ConnectionHandler(Protocol):
 
 
 class Connection(TlsStream):
+    """Closes as soon as the other side's certificate is revoked or expires."""
+
+    _certificate: Certificate
+
     def __init__(
-        self, handler: ConnectionHandler, context: ssl.SSLContext, greeting: bytes, node: str = ""
+        self,
+        handler: ConnectionHandler,
+        identity: TlsIdentity,
+        greeting: bytes,
+        node: str = "",
+        *,
+        is_outbound: bool = False,
     ) -> None:
-        """`node` is the destination of an outbound connection. An inbound one learns it in the handshake."""
-        super().__init__(context, is_server=not node)
+        """The other side must be `node`. Without one, the handshake tells which other node it is."""
+        contexts = identity.contexts
+        super().__init__(contexts.client if is_outbound else contexts.server, is_server=not is_outbound)
         self.node = node
-        self.is_outbound = bool(node)
+        self.is_outbound = is_outbound
         self.is_established = False
-        self.generation = 0
-        """Of the other side's certificate."""
+        self._identity = identity
+        self._expiry_timer: asyncio.TimerHandle | None = None
         self._handler = handler
         self._greeting = greeting
         self._decoder = FrameDecoder()
@@ -65,6 +77,9 @@ class Connection(TlsStream):
     def connection_lost(self, error: Exception | None) -> None:
         super().connection_lost(error)
         _handshaking_connections.discard(self)
+        self._identity.reload_listeners.discard(self._check_certificate)
+        if self._expiry_timer is not None:
+            self._expiry_timer.cancel()
         self._handler.handle_closed(self)
 
     def pause_writing(self) -> None:
@@ -88,14 +103,21 @@ class Connection(TlsStream):
 
     def _handle_handshake(self) -> None:
         _handshaking_connections.discard(self)
-        common_name, self.generation = get_common_name(self._tls), get_generation(self._tls)
+        self._certificate = read_certificate(self._tls)
+        self._identity.reload_listeners.add(self._check_certificate)
+        self._check_certificate()
+        self.send_frame(self._greeting)
+
+    def _check_certificate(self) -> None:
+        if self._expiry_timer is not None:
+            self._expiry_timer.cancel()
         try:
-            self._handler.check_identity(self, common_name)
+            self._identity.check_certificate(self._certificate, self.node)
         except ProtocolViolationError as error:
-            self.abort(str(error))
-        else:
-            self.node = common_name
-            self.send_frame(self._greeting)
+            return self.abort(str(error))
+        self.node = self._certificate.name
+        delay = min(self._certificate.expiry_time - time.time(), MAX_CHECK_INTERVAL_SECONDS)
+        self._expiry_timer = asyncio.get_running_loop().call_later(delay, self._check_certificate)
 
     def _handle_plaintext(self, plaintext: bytes) -> None:
         try:
@@ -109,6 +131,6 @@ class Connection(TlsStream):
 
     def _handle_greeting(self, greeting: bytes) -> None:
         check_greeting(greeting, self._greeting)
-        self._handshake_timer.cancel()
+        self._end_handshake_limits()
         self.is_established = True
         self._handler.handle_established(self)

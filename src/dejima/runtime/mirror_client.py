@@ -16,7 +16,7 @@ from dejima.runtime import mirror_protocol as requests
 from dejima.runtime.exchanges import EventLoopExchange, Exchange, retry_until_ready, wait_for_reply
 from dejima.runtime.framing import MIRROR_GREETING, FrameDecoder, check_greeting, encode_frame
 from dejima.runtime.sockets import CONNECT_TIMEOUT_SECONDS, configure_socket, parse_address
-from dejima.runtime.tls import MAX_RECORD_BYTES, TlsIdentity, check_common_name, get_common_name
+from dejima.runtime.tls import MAX_RECORD_BYTES, TlsIdentity, read_certificate
 from dejima.storage.interface import LogFrame, LogSummary, MirrorUnavailableError
 
 WRITE_TIMEOUT_SECONDS = 1.0
@@ -46,10 +46,10 @@ class RemoteMirror:
                 parse_address(self._address), CONNECT_TIMEOUT_SECONDS
             ) as plain_socket:
                 configure_socket(plain_socket)
-                self._socket = self._identity.client_context.wrap_socket(plain_socket)
+                self._socket = self._identity.contexts.client.wrap_socket(plain_socket)
                 self._socket.setblocking(False)
             self._decoder = FrameDecoder()
-            check_common_name(get_common_name(self._socket), self._identity.name)
+            self._certificate = read_certificate(self._socket)
             greeting = wait_for_reply(self._exchange_frames(MIRROR_GREETING), WRITE_TIMEOUT_SECONDS)
             check_greeting(greeting, MIRROR_GREETING)
 
@@ -105,6 +105,7 @@ class RemoteMirror:
     def _exchange_frames(self, payload: bytes) -> Exchange[bytes]:
         with self._translate_errors():
             if connection := self._socket:
+                self._identity.check_certificate(self._certificate, self._identity.name)
                 frame = memoryview(encode_frame(payload))
                 while frame:
                     sent_bytes = yield from retry_until_ready(connection, connection.send, frame)

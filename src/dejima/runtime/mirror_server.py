@@ -9,7 +9,7 @@ from dejima.protocol.interface import ProtocolViolationError
 from dejima.runtime.connection import Connection
 from dejima.runtime.framing import MIRROR_GREETING, decode_payload
 from dejima.runtime.mirror_protocol import MirrorRequest
-from dejima.runtime.tls import TlsIdentity, check_common_name
+from dejima.runtime.tls import TlsIdentity
 from dejima.storage.mirror import CompactionError, DirectoryMirror
 
 logger = logging.getLogger(__name__)
@@ -31,15 +31,12 @@ class MirrorServer:
         self._decoder: msgpack.Decoder[MirrorRequest] = msgpack.Decoder(MirrorRequest)
 
     def create_connection(self) -> Connection:
-        return Connection(self, self._identity.server_context, MIRROR_GREETING)
+        return Connection(self, self._identity, MIRROR_GREETING, self._identity.name)
 
     def close_connection(self) -> None:
         if self._connection is not None:
             self._connection.abort()
             self._connection = None
-
-    def check_identity(self, connection: Connection, common_name: str) -> None:
-        check_common_name(common_name, self._identity.name)
 
     def handle_established(self, connection: Connection) -> None:
         self.close_connection()

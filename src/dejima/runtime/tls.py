@@ -1,73 +1,128 @@
 """Mutual TLS 1.3, where the common name of a certificate is the identity of a node."""
 
 import ssl
+import time
+from collections.abc import Callable
 from contextlib import suppress
-from typing import Any
+from typing import Any, NamedTuple
 
 from dejima.config.launch import NodeLaunch
+from dejima.config.model import Alliance
 from dejima.errors import ConfigurationError
 from dejima.protocol.interface import ProtocolViolationError
 
 MAX_RECORD_BYTES = 16384
 
 
+class Certificate(NamedTuple):
+    """What a handshake has proved about the other side."""
+
+    name: str
+    """Empty unless the certificate has exactly one common name."""
+    generation: int
+    expiry_time: float
+    """Of the certificate or of its authority, whichever is earlier."""
+    authorities: frozenset[bytes]
+    """Those that this side trusted at the handshake."""
+
+
+class TlsContexts(NamedTuple):
+    server: ssl.SSLContext
+    client: ssl.SSLContext
+    own_certificate: Certificate
+
+
 class TlsIdentity:
-    """The contexts for new connections. Established connections outlive a reload."""
+    """The credentials of a node, and the one check of other nodes' credentials."""
+
+    contexts: TlsContexts
+    _alliance: Alliance
 
     def __init__(self, launch: NodeLaunch) -> None:
         self.name = launch.name
-        self.reload_certificates(launch)
+        self.reload_listeners: set[Callable[[], None]] = set()
+        """Each open connection repeats `check_certificate` in one."""
+        self.prepare_reload(launch)()
 
-    def reload_certificates(self, launch: NodeLaunch) -> None:
-        """Read the files again. On `ConfigurationError` the previous contexts stay in use."""
-        fix = f"use a current certificate for {self.name!r}, signed by {launch.authority_file}"
-        fix += f", whose private key is {launch.private_key_file}"
-        try:
-            server_context = _create_context(ssl.PROTOCOL_TLS_SERVER, launch)
-            server_context.num_tickets = 0
-            client_context = _create_context(ssl.PROTOCOL_TLS_CLIENT, launch)
-            connection = _connect_to_self(server_context, client_context)
-        except OSError as error:
-            raise ConfigurationError(launch.certificate_file, "certificate", str(error), fix) from error
-        if (common_name := get_common_name(connection)) != self.name:
-            cause = f"the common name is {common_name!r}"
-            raise ConfigurationError(launch.certificate_file, "certificate", cause, fix)
-        if (generation := get_generation(connection)) < launch.alliance.generations.get(self.name, 1):
-            cause = f"alliance.toml has revoked {generation=}"
-            raise ConfigurationError(launch.certificate_file, "certificate", cause, fix)
-        self.server_context = server_context
-        self.client_context = client_context
+    def prepare_reload(self, launch: NodeLaunch) -> Callable[[], None]:
+        """Read the files of `launch`, and return a function that puts them into effect."""
+        files = launch.authority_file, launch.certificate_file, launch.private_key_file
+        contexts = load_contexts(self.name, launch.alliance, *files)
 
+        def apply_reload() -> None:
+            self.contexts, self._alliance = contexts, launch.alliance
+            for listener in list(self.reload_listeners):
+                listener()
 
-def get_common_name(connection: ssl.SSLObject | ssl.SSLSocket) -> str:
-    """Return the identity of the other side, or "" unless its certificate has exactly one."""
-    names = _list_subject_values(connection, "commonName")
-    return names[0] if len(names) == 1 else ""
+        return apply_reload
 
+    def check_certificate(self, certificate: Certificate, expected_name: str = "") -> None:
+        """Raise `ProtocolViolationError` unless `certificate` is valid now.
 
-def get_generation(connection: ssl.SSLObject) -> int:
-    values = _list_subject_values(connection, "generationQualifier")
-    return max((int(value) for value in values if value.isdecimal()), default=1)
-
-
-def _list_subject_values(connection: ssl.SSLObject | ssl.SSLSocket, attribute: str) -> list[str]:
-    certificate: Any = connection.getpeercert()
-    return [value for part in certificate["subject"] for key, value in part if key == attribute]
+        It must name `expected_name` or, without one, any other node of the alliance.
+        """
+        name, generation = certificate.name, certificate.generation
+        if expected_name and name != expected_name:
+            raise ProtocolViolationError(f"the certificate names {name!r}; expected {expected_name!r}")
+        if name not in self._alliance.addresses or (name == self.name and not expected_name):
+            raise ProtocolViolationError(f"{name!r} is not another node of the alliance")
+        if _is_revoked(certificate, self._alliance):
+            raise ProtocolViolationError(f"the certificate of {name!r} has the revoked {generation=}")
+        if certificate.expiry_time <= time.time():
+            raise ProtocolViolationError(f"the certificate of {name!r} has expired")
+        if not certificate.authorities <= self.contexts.own_certificate.authorities:
+            raise ProtocolViolationError(f"an authority was removed after the handshake with {name!r}")
 
 
-def check_common_name(common_name: str, expected_name: str) -> None:
-    if common_name != expected_name:
-        raise ProtocolViolationError(f"the certificate names {common_name!r}; expected {expected_name!r}")
+def load_contexts(
+    name: str, alliance: Alliance, authority_file: str, certificate_file: str, private_key_file: str
+) -> TlsContexts:
+    """Raise `ConfigurationError` unless other nodes would accept the files as the credentials of `name`."""
+    fix = f"use a current certificate for {name!r}, signed by {authority_file}"
+    fix += f", whose private key is {private_key_file}"
+    server, client = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    server.num_tickets = 0
+    try:
+        for context in (server, client):
+            context.minimum_version = ssl.TLSVersion.TLSv1_3
+            context.check_hostname = False
+            context.verify_mode = ssl.CERT_REQUIRED
+            context.load_verify_locations(authority_file)
+            context.load_cert_chain(certificate_file, private_key_file, password="")
+        certificate = read_certificate(_connect_to_self(server, client))
+    except OSError as error:
+        raise ConfigurationError(certificate_file, "certificate", str(error), fix) from error
+    if certificate.name != name:
+        cause = f"the common name is {certificate.name!r}"
+        raise ConfigurationError(certificate_file, "certificate", cause, fix)
+    if _is_revoked(certificate, alliance):
+        cause = f"alliance.toml has revoked generation={certificate.generation}"
+        raise ConfigurationError(certificate_file, "certificate", cause, fix)
+    return TlsContexts(server, client, certificate)
 
 
-def _create_context(protocol: int, launch: NodeLaunch) -> ssl.SSLContext:
-    context = ssl.SSLContext(protocol)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
-    context.check_hostname = False
-    context.verify_mode = ssl.CERT_REQUIRED
-    context.load_verify_locations(launch.authority_file)
-    context.load_cert_chain(launch.certificate_file, launch.private_key_file, password="")
-    return context
+def read_certificate(connection: ssl.SSLObject | ssl.SSLSocket) -> Certificate:
+    """Return the certificate of the other side of a completed handshake."""
+    fields: Any = connection.getpeercert()
+    subject = [attribute for part in fields["subject"] for attribute in part]
+    names = [value for key, value in subject if key == "commonName"]
+    generations = [int(value) for key, value in subject if key == "generationQualifier" and value.isdecimal()]
+    expiry_time = _get_expiry_time(fields)
+    issuers = [entry for entry in connection.context.get_ca_certs() if entry["subject"] == fields["issuer"]]
+    return Certificate(
+        names[0] if len(names) == 1 else "",
+        max(generations, default=1),
+        min(expiry_time, max(map(_get_expiry_time, issuers), default=expiry_time)),
+        frozenset(connection.context.get_ca_certs(binary_form=True)),
+    )
+
+
+def _get_expiry_time(fields: Any) -> float:
+    return ssl.cert_time_to_seconds(fields["notAfter"])
+
+
+def _is_revoked(certificate: Certificate, alliance: Alliance) -> bool:
+    return certificate.generation < alliance.generations.get(certificate.name, 1)
 
 
 def _connect_to_self(server_context: ssl.SSLContext, client_context: ssl.SSLContext) -> ssl.SSLObject:

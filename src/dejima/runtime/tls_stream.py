@@ -2,11 +2,18 @@
 
 import asyncio
 import ssl
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import Any, cast
 
+from dejima.runtime.descriptors import add_unauthenticated, discard_unauthenticated
 from dejima.runtime.sockets import HANDSHAKE_TIMEOUT_SECONDS
 from dejima.runtime.tls import MAX_RECORD_BYTES
+
+
+def split_into_records(data: bytes) -> Iterator[bytes]:
+    """Yield slices of `MAX_RECORD_BYTES`. An OpenSSL memory buffer never shrinks below its largest input."""
+    return (data[offset : offset + MAX_RECORD_BYTES] for offset in range(0, len(data), MAX_RECORD_BYTES))
 
 
 class TlsStream(asyncio.Protocol):
@@ -27,8 +34,14 @@ class TlsStream(asyncio.Protocol):
         raise NotImplementedError
 
     def write(self, plaintext: bytes) -> None:
-        self._tls.write(plaintext)
-        self._transport.write(self._outgoing.read())
+        if len(plaintext) <= MAX_RECORD_BYTES:
+            self._tls.write(plaintext)
+            return self._transport.write(self._outgoing.read())
+        records = []
+        for fragment in split_into_records(plaintext):
+            self._tls.write(fragment)
+            records.append(self._outgoing.read())
+        self._transport.writelines(records)
 
     def abort(self, violation: str = "") -> None:
         self.violation = self.violation or violation
@@ -36,15 +49,25 @@ class TlsStream(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        if self._tls.server_side:
+            add_unauthenticated(self._transport)
         self._handshake_timer = asyncio.get_running_loop().call_later(
             HANDSHAKE_TIMEOUT_SECONDS, self.abort, f"no handshake within {HANDSHAKE_TIMEOUT_SECONDS} s"
         )
         self._finish_handshake_step(self._run_handshake_step())
 
     def connection_lost(self, error: Exception | None) -> None:
+        self._end_handshake_limits()
+
+    def _end_handshake_limits(self) -> None:
         self._handshake_timer.cancel()
+        discard_unauthenticated(self._transport)
 
     def data_received(self, data: bytes) -> None:
+        if len(data) > MAX_RECORD_BYTES and self._is_secure:
+            for fragment in split_into_records(data):
+                self.data_received(fragment)
+            return
         incoming = self._incoming
         incoming.write(data)
         if not self._is_secure:
@@ -92,11 +115,18 @@ class TlsTransport(TlsStream):
         self.handshake: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
         """Whether the handshake succeeded."""
         self._protocol = protocol
+        self._on_secure: Callable[[asyncio.Transport], None] = protocol.connection_made
+
+    def take_over(self, transport: asyncio.Transport, on_secure: Callable[[asyncio.Transport], None]) -> None:
+        """Start TLS on the protocol's open `transport`. `on_secure` replaces a second `connection_made`."""
+        self._on_secure = on_secure
+        transport.set_protocol(self)
+        self.connection_made(transport)
 
     def _handle_handshake(self) -> None:
-        self._handshake_timer.cancel()
+        self._end_handshake_limits()
         self.handshake.set_result(True)
-        self._protocol.connection_made(cast(asyncio.Transport, self))
+        self._on_secure(cast(asyncio.Transport, self))
 
     def _handle_plaintext(self, plaintext: bytes) -> None:
         self._protocol.data_received(plaintext)

@@ -9,11 +9,10 @@ from typing import Any, Protocol
 from msgspec import msgpack
 
 from dejima.config.model import Alliance
-from dejima.protocol.interface import ProtocolViolationError
 from dejima.runtime.connection import MAX_SEND_BUFFER_BYTES, Connection
 from dejima.runtime.framing import MAX_FRAME_BYTES, NODE_GREETING, decode_payload
 from dejima.runtime.sockets import CONNECT_TIMEOUT_SECONDS, parse_address, start_listener
-from dejima.runtime.tls import TlsIdentity, check_common_name
+from dejima.runtime.tls import TlsIdentity
 
 MIN_CONNECT_INTERVAL_SECONDS = 0.05
 MAX_CONNECTIONS_PER_NODE = 4
@@ -60,17 +59,16 @@ class Transport:
     async def start(self, listen_address: str, receiver: Receiver) -> None:
         self._receiver = receiver
         self._listener = await start_listener(
-            lambda: Connection(self, self._identity.server_context, NODE_GREETING), listen_address
+            lambda: Connection(self, self._identity, NODE_GREETING), listen_address
         )
 
     def reload_alliance(self, alliance: Alliance) -> None:
-        """Use the addresses of `alliance`, and close the connections that it no longer permits."""
+        """Use the addresses of `alliance`, and close the connections with nodes that have moved."""
         previous, self._alliance = self._alliance, alliance
         for node, route in self._routes.items():
-            for connection in route.connections.copy():
-                violation = self._find_violation(node, connection.generation)
-                if violation or alliance.addresses[node] != previous.addresses.get(node):
-                    connection.abort(violation)
+            if alliance.addresses.get(node) != previous.addresses.get(node):
+                for connection in route.connections.copy():
+                    connection.abort()
 
     def close(self) -> None:
         self._is_closed = True
@@ -97,21 +95,8 @@ class Transport:
             route.queued_bytes += len(payload)
         self._start_connect(node, route)
 
-    def check_identity(self, connection: Connection, common_name: str) -> None:
-        if connection.is_outbound:
-            check_common_name(common_name, connection.node)
-        if violation := self._find_violation(common_name, connection.generation):
-            raise ProtocolViolationError(violation)
-
-    def _find_violation(self, node: str, generation: int) -> str:
-        if node not in self._alliance.addresses or node == self._identity.name:
-            return f"{node!r} is not another node of the alliance"
-        if generation < self._alliance.generations.get(node, 1):
-            return f"the certificate of {node!r} has the revoked {generation=}"
-        return ""
-
     def handle_established(self, connection: Connection) -> None:
-        if self._is_closed or self._find_violation(connection.node, connection.generation):
+        if self._is_closed:
             connection.abort()
         route = self._routes.setdefault(connection.node, _Route())
         route.connections.append(connection)
@@ -173,7 +158,7 @@ class Transport:
         if stream.is_closing():
             self._fail_connect(node, "closed during the handshake")
             return
-        connection = Connection(self, self._identity.client_context, NODE_GREETING, node)
+        connection = Connection(self, self._identity, NODE_GREETING, node, is_outbound=True)
         stream.set_protocol(connection)
         connection.connection_made(stream)
 

@@ -15,6 +15,7 @@ import uvloop
 
 from dejima.config.launch import Launch, PeerLaunch, WitnessLaunch
 from dejima.errors import DatabaseUnavailableError, DejimaError, StorageError
+from dejima.runtime.descriptors import raise_descriptor_limit
 from dejima.runtime.memory import compact_heap, compact_heap_when_idle, retain_free_memory
 from dejima.server.logs import configure_logging
 from dejima.server.process import NodeProcess
@@ -36,6 +37,8 @@ def read_launch(launch_file: Path) -> Launch:
 def run_node(launch: Launch, reload_launch: Callable[[], Launch] | None = None) -> None:
     """Run until SIGTERM or SIGINT, or raise `DejimaError`. SIGHUP calls `reload_launch`."""
     configure_logging(launch.name)
+    os.umask(0o077)  # Logs, snapshots and restored databases hold private rows.
+    raise_descriptor_limit()
     signal.signal(signal.SIGHUP, signal.SIG_IGN)
     with ExitStack() as stack:
         if profile_directory := os.environ.get(PROFILE_DIRECTORY_VARIABLE):

@@ -86,10 +86,11 @@ async def start_peer(process: NodeProcess, launch: PeerLaunch) -> None:
 
     def reload_files(new_launch: Launch) -> None:
         assert isinstance(new_launch, PeerLaunch)
-        apis.context.reload_credentials(new_launch)
+        reload_credentials = apis.context.prepare_reload(new_launch)
+        service.reload_files(new_launch)
+        reload_credentials()
         if workers is not None:
             workers.reload_credentials(new_launch)
-        service.reload_files(new_launch)
 
     process.get_fence_reason = lambda: service.get_status().fence_reason
     process.drain = drain

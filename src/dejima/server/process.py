@@ -46,7 +46,8 @@ class NodeProcess:
         self.is_ready: Callable[[], bool] = lambda: True
         self.get_fence_reason: Callable[[], str] = lambda: ""
         self.drain: Callable[[], Awaitable[None]] | None = None
-        self.reload_hooks: list[Callable[[Launch], None]] = [self.identity.reload_certificates]
+        self.reload_hooks: list[Callable[[Launch], None]] = []
+        """Called in reverse order. Only the last may refuse a launch, and it must then change nothing."""
 
     async def run_until_stopped(self, reload_launch: Callable[[], Launch]) -> None:
         loop = asyncio.get_running_loop()
@@ -83,8 +84,10 @@ class NodeProcess:
         try:
             launch = reload_launch()
             _check_fixed_keys(self.launch, launch)
-            for hook in self.reload_hooks:
+            reload_identity = self.identity.prepare_reload(launch)
+            for hook in reversed(self.reload_hooks):
                 hook(launch)
+            reload_identity()
         except (DejimaError, OSError) as error:
             cause = str(error)
             logger.error("reload_failed", extra={"cause": cause})

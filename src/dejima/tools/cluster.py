@@ -156,7 +156,7 @@ def _write_launches(directory: Path, alliance: Alliance, plan: Plan, names: list
         entries[name].data_directory = launch.data_directory
         entries[name].log_file = str(run_directory.get_log_file(name))
         if isinstance(launch, PeerLaunch):
-            manifest.peers[name].database_url = launch.database_url
+            manifest.peers[name].database_url = factory.operator_urls.get(name, launch.database_url)
             manifest.peers[name].mirror = launch.mirror
     _write_manifest(run_directory, manifest)
     return manifest

@@ -11,6 +11,7 @@ from dejima.config.document import read_text, suggest_name
 from dejima.config.model import Alliance
 from dejima.config.peer import get_peer_directory
 from dejima.errors import ConfigurationError, DejimaError
+from dejima.storage.files import replace_file
 from dejima.tools.files import write_private_file
 
 AUTHORITY_FILE_NAME = "authority.crt"
@@ -56,7 +57,8 @@ def create_authority(directory: Path, key_file: Path) -> Path:
         if file.exists():
             raise DejimaError(f"{file} exists; replacing the authority would invalidate every certificate")
     write_private_file(key_file, authority.private_key)
-    authority_file.write_bytes(authority.certificate)
+    write_private_file(authority_file, authority.certificate)
+    authority_file.chmod(0o644)
     return authority_file
 
 
@@ -101,7 +103,10 @@ def install_certificate(directory: Path, name: str, certificate_file: Path) -> P
     from cryptography import x509
     from cryptography.exceptions import InvalidSignature
 
-    node = NodeDirectory(directory, load_alliance(directory), name)
+    from dejima.runtime.tls import load_contexts
+
+    alliance = load_alliance(directory)
+    node = NodeDirectory(directory, alliance, name)
     if not node.request_key_file.exists():
         raise DejimaError(f"{name} has no outstanding request; run `dejima certificate request` first")
     content = certificate_file.read_bytes()
@@ -117,7 +122,16 @@ def install_certificate(directory: Path, name: str, certificate_file: Path) -> P
     request = x509.load_pem_x509_csr(node.request_file.read_bytes())
     if certificate.public_key() != request.public_key() or not {*request.subject} <= {*certificate.subject}:
         raise DejimaError(f"{certificate_file} was not issued for the request {node.request_file}")
-    node.write_file(node.credentials_file, node.request_key_file.read_bytes() + content)
+    staged_file = node.credentials_file.with_suffix(".staged")
+    try:
+        node.write_file(staged_file, node.request_key_file.read_bytes() + content)
+        load_contexts(name, alliance, str(node.authority_file), str(staged_file), str(staged_file))
+        replace_file(staged_file, node.credentials_file)
+    except ConfigurationError as error:
+        fix = "have the request signed again, with the current alliance.toml and a correct clock"
+        raise ConfigurationError(str(certificate_file), "certificate", error.cause, fix) from None
+    finally:
+        staged_file.unlink(missing_ok=True)
     node.request_key_file.unlink()
     node.request_file.unlink()
     return node.credentials_file

@@ -1,7 +1,7 @@
 """Starts the nodes of one machine as forks of one process.
 
-Forks have the same address layout, so a core's branch predictions stay valid when it switches from one node
-to another (journal/process-layout.md). The parent reads no configuration, so no node inherits a secret.
+The forks share its imported modules, which saves start-up time and memory (journal/process-layout.md).
+The parent reads no configuration, so no node inherits a secret.
 """
 
 import ctypes
@@ -16,7 +16,6 @@ from contextlib import contextmanager
 from pathlib import Path
 from threading import Lock
 
-from dejima.runtime.scheduling import request_long_time_slices
 from dejima.tools.manifest import ClusterError, RunDirectory
 from dejima.tools.processes import open_process_files, start_process
 
@@ -28,7 +27,6 @@ _SHARED_MODULES = (
     "dejima.database.sqlite.database",
 )
 """Importing them must not start a thread or generate a random value."""
-_MAX_PREEMPTIVE_NODES_PER_CORE = 4
 _PR_SET_CHILD_SUBREAPER = 36
 
 _subreaper_lock = Lock()
@@ -87,8 +85,6 @@ def _fork_node(run_directory: RunDirectory, name: str) -> bool:
 
 
 def _fork_nodes(run_directory: RunDirectory, names: list[str]) -> None:
-    if len(names) > _MAX_PREEMPTIVE_NODES_PER_CORE * len(os.sched_getaffinity(0)):
-        request_long_time_slices()
     gc.disable()
     for module in _SHARED_MODULES:
         importlib.import_module(module)

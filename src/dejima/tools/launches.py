@@ -30,6 +30,8 @@ def get_storage_directory(directory: Path, host: Host) -> Path:
 
 class LaunchFactory:
     def __init__(self, directory: Path, alliance: Alliance, plan: Plan) -> None:
+        self.operator_urls: dict[str, str] = {}
+        """For direct connections to each database that `create_launch` has set up."""
         self._directory = directory
         self._run_directory = RunDirectory(directory)
         self._plan = plan
@@ -66,11 +68,13 @@ class LaunchFactory:
         plan, name = self._plan, peer.name
         database_url = peer.database or f"{SQLITE_PREFIX}{fields['data_directory']}/{EMBEDDED_DATABASE_NAME}"
         if database_url == MANAGED_POSTGRESQL:
-            from dejima.tools import postgresql
+            from dejima.tools.member_roles import SCHEMA_EPILOGUE, create_member_database
 
-            database_url = postgresql.select_unix_socket(
-                postgresql.create_database(storage_directory / "postgresql", name)
+            database_url, self.operator_urls[name] = create_member_database(
+                storage_directory / "postgresql", name, has_schema=bool(peer.schema_sql)
             )
+            if peer.schema_sql:
+                peer = msgspec.structs.replace(peer, schema_sql=peer.schema_sql + SCHEMA_EPILOGUE)
         if name + MIRROR_SUFFIX in plan.nodes:
             default_mirror = plan.get_address(name + MIRROR_SUFFIX)
         else:

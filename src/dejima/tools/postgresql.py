@@ -5,6 +5,7 @@ import secrets
 import shutil
 import subprocess
 from collections.abc import Mapping
+from contextlib import suppress
 from functools import cache
 from importlib.util import find_spec
 from pathlib import Path
@@ -12,14 +13,21 @@ from urllib.parse import quote
 
 from dejima.errors import DejimaError
 from dejima.rules.views.text import quote_name, quote_text
-from dejima.tools.ports import allocate_ports
+from dejima.storage.files import create_directory, replace_file
+from dejima.tools.files import write_private_file
+from dejima.tools.ports import allocate_ports, is_port_free
 
 SUPERUSER = "dejima"
 SERVICE_ACCOUNT = "postgres"
 """The operating-system user and group of a server that root starts: PostgreSQL refuses to run as root."""
 SOCKET_DIRECTORY = "@dejima"
 """An abstract socket leaves no file behind."""
-CLUSTER_SETTINGS = {"max_connections": 1000, "shared_buffers": "1GB", "max_wal_size": "4GB"}
+CLUSTER_SETTINGS = {
+    "max_prepared_transactions": 1000,
+    "max_connections": 1000,
+    "shared_buffers": "1GB",
+    "max_wal_size": "4GB",
+}
 """One server holds the databases of all members on a host."""
 
 
@@ -35,7 +43,9 @@ def start_server(directory: Path, port: int, settings: Mapping[str, object] | No
     }
     lines = (f"{name} = '{value}'\n" for name, value in settings.items())
     (directory / "data" / "postgresql.auto.conf").write_text("".join(lines))
-    (directory / "port").write_text(str(port))
+    write_private_file(directory / "port", str(port).encode())
+    if not is_server_running(directory):  # The server refuses a pid file that is empty or has a reused pid.
+        (directory / "data" / "postmaster.pid").unlink(missing_ok=True)
     _run_server_program(directory, "pg_ctl", "start", "--wait", "--log={directory}/server.log")
     return get_database_url(directory, "postgres")
 
@@ -47,13 +57,24 @@ def stop_server(directory: Path, mode: str = "fast") -> None:
 
 
 def is_server_running(directory: Path) -> bool:
-    has_pid_file = (directory / "data" / "postmaster.pid").exists()
-    return has_pid_file and _run_server_program(directory, "pg_ctl", "status", check=False) == 0
+    """After a power loss, the pid file may be incomplete or name an unrelated process."""
+    import psutil
+
+    try:
+        pid, _, _, port, *_ = (directory / "data" / "postmaster.pid").read_text().splitlines()
+        return psutil.Process(int(pid)).name() == "postgres" and not is_port_free(int(port))
+    except (FileNotFoundError, ValueError, psutil.NoSuchProcess):
+        return False
 
 
-def get_database_url(directory: Path, name: str) -> str:
-    password, port = (directory / "password").read_text(), (directory / "port").read_text()
-    return f"postgresql://{SUPERUSER}:{password}@127.0.0.1:{port}/{quote(name)}"
+def read_password(directory: Path) -> str:
+    return (directory / "password").read_text()
+
+
+def get_database_url(directory: Path, name: str, user: str = SUPERUSER, password: str = "") -> str:
+    """`password` defaults to that of the superuser."""
+    password, port = password or read_password(directory), (directory / "port").read_text()
+    return f"postgresql://{user}:{password}@127.0.0.1:{port}/{quote(name)}"
 
 
 def select_unix_socket(url: str) -> str:
@@ -66,9 +87,7 @@ def create_database(directory: Path, name: str, *, durable: bool = True) -> str:
     if find_spec("psycopg") is None:
         raise DejimaError("the PostgreSQL driver is not installed; pip install 'dejima-peer[postgres]'")
     if not is_server_running(directory):
-        port_file = directory / "port"
-        port = int(port_file.read_text()) if port_file.exists() else allocate_ports(1)[0]
-        start_server(directory, port, CLUSTER_SETTINGS if durable else {"fsync": "off"})
+        start_server(directory, _choose_port(directory), CLUSTER_SETTINGS if durable else {"fsync": "off"})
     command = quote_text(f"CREATE DATABASE {quote_name(name)}")
     is_missing = f"NOT EXISTS (SELECT FROM pg_database WHERE datname = {quote_text(name)})"
     run_script(get_database_url(directory, "postgres"), f"SELECT {command} WHERE {is_missing} \\gexec")
@@ -110,15 +129,26 @@ def get_program_path(program: str) -> str:
         raise DejimaError(f"install PostgreSQL 15 or later, with pg_config on PATH: {error}") from error
 
 
+def _choose_port(directory: Path) -> int:
+    """Return the server's previous port, unless it is unknown or another program has taken it."""
+    with suppress(FileNotFoundError, ValueError):
+        if is_port_free(port := int((directory / "port").read_text())):
+            return port
+    return allocate_ports(1)[0]
+
+
 def _initialize_server(directory: Path, *, durable: bool) -> None:
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    (directory / "password").write_text(secrets.token_hex(16))
+    """The directory `data` appears only when it is complete."""
+    create_directory(directory)
+    shutil.rmtree(directory / "data.new", ignore_errors=True)
+    write_private_file(directory / "password", secrets.token_hex(16).encode())
     if os.geteuid() == 0:
         for path in (directory, directory / "password"):
             shutil.chown(path, SERVICE_ACCOUNT)
     options = [f"--username={SUPERUSER}", "--auth=scram-sha-256", "--pwfile={directory}/password"]
     options += [] if durable else ["--no-sync"]
-    _run_server_program(directory, "initdb", *options, "--encoding=UTF8", "--locale=C")
+    _run_server_program(directory, "initdb", *options, "--encoding=UTF8", "--locale=C", data_name="data.new")
+    replace_file(directory / "data.new", directory / "data")
 
 
 def _run_client_program(program: str, url: str, *arguments: str, input_text: str = "") -> str:
@@ -144,18 +174,18 @@ def _run_client_program(program: str, url: str, *arguments: str, input_text: str
     return result.stdout
 
 
-def _run_server_program(directory: Path, program: str, *arguments: str, check: bool = True) -> int:
-    """Return the exit code. `{directory}` in `arguments` stands for `directory`.
+def _run_server_program(directory: Path, program: str, *arguments: str, data_name: str = "data") -> None:
+    """`{directory}` in `arguments` stands for `directory`.
 
     `SERVICE_ACCOUNT` reaches the directory through an inherited descriptor, so its parents can stay private.
     """
     account = SERVICE_ACCOUNT if os.geteuid() == 0 else None
     descriptor = os.open(directory, os.O_RDONLY)
     path = f"/proc/self/fd/{descriptor}" if account else directory.resolve()
-    options = [argument.format(directory=path) for argument in ("--pgdata={directory}/data", *arguments)]
+    options = [argument.format(directory=path) for argument in arguments]
     try:
         result = subprocess.run(
-            [get_program_path(program), *options],
+            [get_program_path(program), f"--pgdata={path}/{data_name}", *options],
             cwd="/",
             user=account,
             group=account,
@@ -166,6 +196,5 @@ def _run_server_program(directory: Path, program: str, *arguments: str, check: b
         )
     finally:
         os.close(descriptor)
-    if check and result.returncode != 0:
+    if result.returncode != 0:
         raise DejimaError(f"{program} failed in {directory}: {result.stderr.strip()}")
-    return result.returncode

@@ -7,6 +7,7 @@ Any other array or object parameter is bound as its JSON text.
 
 import base64
 import json
+import re
 from collections.abc import Callable, Sequence
 from math import isfinite
 from typing import Annotated, Any, TypeVar
@@ -74,6 +75,11 @@ TAG_DECODERS: dict[str, Callable[[str], Any]] = {
     "$integer": int,
 }
 
+_TOO_MANY_VALUES_PATTERN = re.compile(
+    rb'(?:(?:[^",\[{]++|"(?:[^"\\]++|\\.)*+")*+[,\[{]){%d}+' % limits.MAX_JSON_VALUE_COUNT
+)
+"""Counts the commas and opening brackets outside strings. Three bytes of JSON can decode to 64."""
+
 _transaction_decoder = msgspec.json.Decoder(TransactionBody)
 _query_decoder = msgspec.json.Decoder(QueryBody)
 encode_json = msgspec.json.Encoder().encode
@@ -127,6 +133,9 @@ def _encode_rows(rows: Sequence[Sequence[Any]]) -> Sequence[Sequence[Any]]:
 
 
 def _decode_body(decoder: msgspec.json.Decoder[T], body: bytes) -> T:
+    if len(body) > limits.MAX_JSON_VALUE_COUNT and _TOO_MANY_VALUES_PATTERN.match(body):
+        message = f"the body exceeds max_json_value_count={limits.MAX_JSON_VALUE_COUNT}"
+        raise InvalidRequestError("request_too_large", f"{message}; pass a large JSON parameter as a string")
     try:
         return decoder.decode(body.removeprefix(b"\xef\xbb\xbf"))
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

@@ -18,13 +18,7 @@ from dejima.transactions import Refusal, Status
 
 PAGE_COMMIT_COUNT = 128
 HEARTBEAT_INTERVAL_SECONDS = 15
-STREAM_HEAD = format_head(
-    200,
-    "Cache-Control: no-store",
-    "Connection: close",
-    "Transfer-Encoding: chunked",
-    content_type="text/event-stream; charset=utf-8",
-)
+STREAM_HEAD = format_head(200, "Cache-Control: no-store", content_type="text/event-stream; charset=utf-8")
 
 
 class Cursor(NamedTuple):
@@ -109,19 +103,18 @@ class ChangeStream:
         if isinstance(page, Refusal):
             return self._send_error(page)
         if self._heartbeat_timer is None:
-            self._connection.write_stream(STREAM_HEAD + b"\r\n")
+            self._connection.write_stream(STREAM_HEAD)
             self._send_heartbeat()
         self._cursor, events = page
         if events:
-            self._send_chunk(events)
+            self._connection.write_stream(events)
         if events or self._has_unread_commits:
             self.resume()
 
     def _send_error(self, refusal: Refusal) -> None:
         self.close()
         if self._heartbeat_timer is not None:
-            self._send_chunk(b"event: error\ndata: %b\n\n" % encode_refusal(refusal))
-            self._send_chunk(b"")
+            self._connection.write_stream(b"event: error\ndata: %b\n\n" % encode_refusal(refusal))
             self._connection.close()
         elif refusal.code == "cursor_expired":
             self._connection.send_response(format_head(410), encode_refusal(refusal))
@@ -131,12 +124,9 @@ class ChangeStream:
     def _send_heartbeat(self) -> None:
         """Send the cursor without data, so that a consumer can resume before its first commit too."""
         if self._connection.is_writable and self._is_open():
-            self._send_chunk(f"id: {self._cursor}\n\n".encode())
+            self._connection.write_stream(f"id: {self._cursor}\n\n".encode())
         loop = asyncio.get_running_loop()
         self._heartbeat_timer = loop.call_later(HEARTBEAT_INTERVAL_SECONDS, self._send_heartbeat)
-
-    def _send_chunk(self, data: bytes) -> None:
-        self._connection.write_stream(b"%x\r\n%b\r\n" % (len(data), data))
 
 
 def _parse_cursor(request: Request, position: int) -> Cursor:

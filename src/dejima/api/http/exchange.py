@@ -18,6 +18,7 @@ class Request(Struct, gc=False):
     token: bytes
     access: int
     is_keep_alive: bool
+    is_http_1_1: bool = True
 
 
 class ResponseStream(Protocol):
@@ -42,11 +43,16 @@ class Responder:
     def send_refusal(self, refusal: Refusal) -> None:
         self.send_response(STATUS_HEADS[refusal.status], encode_refusal(refusal))
 
+    def reserve_response(self, byte_count: int) -> bool:
+        """Return whether there is memory for a response of `byte_count` bytes, which could be refused."""
+        return True
+
     def start_stream(self, stream: ResponseStream) -> None:
         """Let `stream` answer the request, which is then the connection's last."""
         raise NotImplementedError
 
     def write_stream(self, data: bytes) -> None:
+        """Send a head from `format_head` in the first call, and a part of the body in each later one."""
         raise NotImplementedError
 
     def close(self) -> None:

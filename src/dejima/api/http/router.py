@@ -1,10 +1,12 @@
 """Authorizes HTTP requests and serves the two routes that carry the load: transactions and queries."""
 
 import logging
+import re
 from functools import partial
 from time import monotonic
 
 from dejima.api import limits
+from dejima.api.buffers import create_memory_refusal
 from dejima.api.context import DataContext, InvalidRequestError, decode_idempotency_key
 from dejima.api.http import bodies
 from dejima.api.http.exchange import Request, RequestHandler, Responder
@@ -21,6 +23,7 @@ from dejima.api.tokens import READ_ACCESS, WRITE_ACCESS
 from dejima.transactions import Outcome, Refusal, StatementResult, Status
 
 OUTCOME_PREFIX = b"/v1/transactions/"
+_QUOTED_KEY_PATTERN = re.compile(rb'"((?:[^"\\]|\\["\\])*)"')
 
 Route = tuple[bytes, int, RequestHandler]
 """(method, required access, handler). The handler may raise `InvalidRequestError` before it has an effect."""
@@ -40,6 +43,8 @@ class Router:
 
     def handle_request(self, connection: Responder, request: Request) -> None:
         route = self._routes.get(request.target) or self._find_route(request.target)
+        if request.method == b"HEAD":  # The connection omits the body.
+            request.method = b"GET"
         if route is None or request.method != route[0] or request.access < route[1]:
             return self._handle_unmatched_request(connection, request, route)
         try:
@@ -58,7 +63,7 @@ class Router:
         elif route is None:
             self._send_error(connection, NOT_FOUND_HEAD, "not_found", "unknown path; see GET /openapi.json")
         elif request.method != (method := route[0]):
-            head = format_head(405, f"Allow: {method.decode()}")
+            head = format_head(405, "Allow: GET, HEAD" if method == b"GET" else "Allow: POST")
             self._send_error(connection, head, "method_not_allowed", f"this path requires {method.decode()}")
         else:
             self._send_error(connection, format_head(403), "read_only_token", "the token is read-only")
@@ -73,7 +78,7 @@ class Router:
 
     def _submit_transaction(self, connection: Responder, request: Request) -> None:
         header = request.headers.get(b"idempotency-key")
-        idempotency_key = None if header is None else decode_idempotency_key(header.strip())
+        idempotency_key = None if header is None else _parse_key_header(header.strip())
         self._service.submit(
             bodies.decode_transaction(request.body, idempotency_key),
             partial(self._send_outcome, connection, monotonic()),
@@ -95,4 +100,16 @@ class Router:
         if len(body) > limits.MAX_RESULT_BYTES:
             message = f"result_bytes={len(body)} exceeds max_result_bytes={limits.MAX_RESULT_BYTES}"
             return self._send_error(connection, STATUS_HEADS[Status.INVALID], "result_too_large", message)
+        if not connection.reserve_response(len(body)):
+            return connection.send_refusal(create_memory_refusal(self._service.name))
         connection.send_response(OK_HEAD, body)
+
+
+def _parse_key_header(value: bytes) -> str:
+    """Accept a bare key, or a quoted string as in RFC 8941."""
+    if value.startswith(b'"'):
+        if (match := _QUOTED_KEY_PATTERN.fullmatch(value)) is None:
+            message = "the Idempotency-Key header starts with a quotation mark, but is not a quoted string"
+            raise InvalidRequestError("invalid_idempotency_key", message)
+        value = re.sub(rb"\\(.)", rb"\1", match[1])
+    return decode_idempotency_key(value)

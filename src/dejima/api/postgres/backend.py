@@ -31,12 +31,10 @@ class Backend:
         connection: SqlConnection,
         transactions: TransactionManager,
         cache: StatementCache,
-        check_token: Callable[[], None],
     ) -> None:
         self._connection = connection
         self._transactions = transactions
         self._cache = cache
-        self._check_token = check_token
         self._dialect = transactions.context.dialect
         self._output = OutputQueue(connection, transactions)
         self._statements: dict[str, PreparedStatement] = {}
@@ -165,7 +163,6 @@ class Backend:
     async def _execute_portal(
         self, portal: Portal, max_row_count: int, *, has_description: bool, is_simple: bool = False
     ) -> None:
-        self._check_token()
         if self._transactions.status is TransactionStatus.ERROR_TRANSACTION:
             if portal.tag not in ("COMMIT", "ROLLBACK"):
                 raise SqlError(errors.IN_FAILED_SQL_TRANSACTION, "the transaction has failed; send ROLLBACK")

@@ -8,7 +8,8 @@ from collections.abc import Awaitable, Callable
 from pygwire.messages import PGMessage
 
 from dejima.api import limits
-from dejima.api.listener import ClientConnection, Listener
+from dejima.api.buffers import create_memory_refusal
+from dejima.api.listener import ClientConnection, Listener, TooManyConnectionsError
 from dejima.api.postgres import errors
 from dejima.api.postgres.errors import FatalError, SqlError
 from dejima.api.postgres.messages import LENGTH, QUERY_DECODERS, STARTUP_DECODERS, Decoders, decode_message
@@ -16,6 +17,7 @@ from dejima.api.postgres.tasks import InlineTask
 
 MAX_STARTUP_MESSAGE_BYTES = 10_000
 READ_AHEAD_BYTES = 256 * 1024
+REVOCATION_MESSAGE = "the token was revoked"
 
 logger = logging.getLogger(__name__)
 
@@ -34,7 +36,13 @@ class SqlConnection(ClientConnection):
         self._is_writable = asyncio.Event()
         self._is_writable.set()
 
-    def mark_authenticated(self) -> None:
+    def authenticate(self, token: bytes) -> None:
+        try:
+            super().authenticate(token)
+        except TooManyConnectionsError as error:
+            raise FatalError(errors.TOO_MANY_CONNECTIONS, str(error)) from None
+        if not self.access:
+            raise FatalError(errors.INVALID_AUTHORIZATION, REVOCATION_MESSAGE)
         self._is_authenticated = True
         self._max_message_bytes = limits.MAX_REQUEST_BYTES
 
@@ -48,6 +56,8 @@ class SqlConnection(ClientConnection):
         if not LENGTH.size <= length <= self._max_message_bytes:
             message = f"message length={length} is outside {LENGTH.size} to {self._max_message_bytes}"
             raise FatalError(errors.PROTOCOL_VIOLATION, message)
+        if not self.reserve_request(self.unanswered_byte_count + length):
+            raise FatalError(errors.OUT_OF_MEMORY, create_memory_refusal("").message)
         end = length_offset + length
         while len(buffer) < end:
             await self._wait_for_data()
@@ -65,9 +75,8 @@ class SqlConnection(ClientConnection):
         self.is_busy = True
 
     async def send_data(self, data: bytes) -> None:
-        self.unanswered_byte_count = 0
-        if not self.transport.is_closing():
-            self.transport.write(data)
+        self.unanswered_byte_count = self.reserved_request_bytes = 0
+        self.write_data(data)
         if self._buffer or not self._is_writable.is_set():  # A long pipeline must not monopolize the loop.
             await self.wait_until_writable()
 
@@ -75,14 +84,15 @@ class SqlConnection(ClientConnection):
         if self._buffer:
             raise FatalError(errors.PROTOCOL_VIOLATION, "unencrypted data follows the TLS request")
         self.transport.write(b"S")
-        transport = await self.listener.loop.start_tls(self.transport, self, tls_context, server_side=True)
-        if transport is None:
-            raise ConnectionResetError
-        self.transport = transport
+        await self.upgrade_to_tls(tls_context)
 
-    def refuse_connection(self, message: str) -> None:
-        self.transport.write(FatalError(errors.TOO_MANY_CONNECTIONS, message).encode_response())
-        self.transport.close()
+    def check_token(self) -> None:
+        if self.listener.context.tokens.get_access(self.token) < self.access:
+            if self.transport.get_write_buffer_size():
+                self.transport.abort()
+            self.write_data(FatalError(errors.INVALID_AUTHORIZATION, REVOCATION_MESSAGE).encode_response())
+            self.transport.close()
+            self.task.cancel()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -124,10 +134,9 @@ class SqlConnection(ClientConnection):
             if not self.transport.is_closing():
                 self.transport.write(FatalError(error.sqlstate, str(error)).encode_response())
         except OSError as error:
-            logger.info("the TLS handshake of a SQL client failed: %s", error)
+            logger.warning("the TLS handshake of a SQL client failed: %s", error)
         except Exception:
             # An error response would promise that nothing was applied. A lost connection promises nothing.
             logger.exception("a SQL connection failed")
         finally:
-            self.listener.connections.discard(self)  # A failed handshake does not call `connection_lost`.
             self.transport.close()

@@ -3,7 +3,6 @@
 import re
 import secrets
 import ssl
-from functools import partial
 
 from pygwire import messages
 from pygwire.constants import TransactionStatus
@@ -40,18 +39,16 @@ class SqlServer:
             if target := self._managers_by_cancel_key.get((startup.process_id, startup.secret_key)):
                 target.cancel_statement()
             return
-        token = await self._authenticate_client(connection, startup)
-        access = self._context.tokens.get_access(token)
+        await self._authenticate_client(connection, startup)
         settings = Settings(_get_startup_settings(startup.params))
         transactions = TransactionManager(
-            self._context, connection.task, settings, has_write_access=access == WRITE_ACCESS
+            self._context, connection.task, settings, has_write_access=connection.access == WRITE_ACCESS
         )
         cancel_key = (secrets.randbits(31), secrets.token_bytes(4))
         self._managers_by_cancel_key[cancel_key] = transactions
         try:
             await connection.send_data(_encode_greeting(settings, cancel_key))
-            check_token = partial(self._check_token, token, access)
-            await Backend(connection, transactions, self._cache, check_token).serve_queries()
+            await Backend(connection, transactions, self._cache).serve_queries()
         finally:
             del self._managers_by_cancel_key[cancel_key]
             transactions.roll_back()
@@ -72,10 +69,7 @@ class SqlServer:
             else:
                 await connection.send_data(b"N")
 
-    async def _authenticate_client(
-        self, connection: SqlConnection, startup: messages.StartupMessage
-    ) -> bytes:
-        """Return the client's token."""
+    async def _authenticate_client(self, connection: SqlConnection, startup: messages.StartupMessage) -> None:
         extensions = [name for name in startup.params if name.startswith(EXTENSION_PREFIX)]
         if extensions or startup.protocol_version != PROTOCOL_VERSION:
             await connection.send_data(
@@ -102,12 +96,7 @@ class SqlServer:
             raise FatalError(errors.INVALID_AUTHORIZATION, f"unknown user {user!r}; expected {USER_NAME!r}")
         if (database or user) != peer:
             raise FatalError(errors.INVALID_CATALOG_NAME, f"unknown database {database!r}; expected {peer!r}")
-        connection.mark_authenticated()
-        return token
-
-    def _check_token(self, token: bytes, access: int) -> None:
-        if not access or self._context.tokens.get_access(token) < access:
-            raise FatalError(errors.INVALID_AUTHORIZATION, "the token was revoked")
+        connection.authenticate(token)
 
 
 def _get_startup_settings(parameters: dict[str, str]) -> dict[str, str]:

@@ -64,8 +64,8 @@ class Worker(Channel):
         await self._configured.wait()
         context = self._context
         self._report_statistics(None)
-        create_connection = partial(HttpConnection, context, _WorkerRouter(context, None).handle_request)
-        listener = await Listener().start(create_connection, sockets, context.certificate.tls_context)
+        create_connection = partial(HttpConnection, _WorkerRouter(context, None).handle_request)
+        listener = await Listener(context).start(create_connection, sockets, context.certificate.tls_context)
         try:
             await self._draining.wait()
             await listener.close()
@@ -128,7 +128,7 @@ class Worker(Channel):
     def _load_credentials(self, launch: PeerLaunch) -> None:
         try:
             if self._configured.is_set():
-                return self._context.reload_credentials(launch)
+                return self._context.prepare_reload(launch)()
             configure_logging(launch.name)
             self.name = launch.name
             self._context = DataContext(self, launch)

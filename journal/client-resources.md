@@ -1,0 +1,30 @@
+# Memory, descriptors and credentials of connections
+
+## Problem
+
+Each limit held for one request, and none for their sum. Sixty clients that asked for 40 MB and stopped reading took a peer past
+1 GiB. Trailers had no limit at all. With a soft limit of 1,024 descriptors, 1,100 idle connections without a token left the peer
+unable to open a file, and it stopped. Credentials were checked when a connection or a request began, in four places with different
+rules: the mirror process ignored generations, and nothing noticed an expiry.
+
+## Memory
+
+| Option | Verdict |
+|---|---|
+| A counter with reserve and release | Rejected on paper. A write's end has no callback below the transport's low-water mark, and each missed release would shrink the budget for good. |
+| Stream rows from an open cursor | Rejected on paper. A slow client would hold a database snapshot, which stops SQLite's checkpoints and PostgreSQL's vacuum. |
+| Always close the oldest holder | Under sustained overload no large response would finish. It remains for responses that cannot be refused: an outcome, a page of the feed, a SQL result. |
+| **Ask the holders for their sizes at each large reservation** | Chosen. Requests and responses up to 16 KiB cost one comparison. |
+
+OpenSSL's memory buffers keep their largest size, so a TLS connection would have retained its largest response until it closed.
+Data now passes through them one record at a time.
+
+## Descriptors
+
+Refusing new connections at the limit lets idle ones without a token exclude everybody. They now have their own pool, for all ports,
+in which a new one displaces the oldest.
+
+## TLS
+
+The SQL port used the event loop's TLS layer, and the other ports the memory-buffer layer, which
+[ordering-waits.md](ordering-waits.md) found cheaper. Only the second remains. The two were not timed against each other again.
