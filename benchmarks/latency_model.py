@@ -21,8 +21,8 @@ from dejima.bench.workload import LatencyClass, Shard
 from dejima.config.alliance import load_alliance
 from dejima.config.peer import load_peer
 from dejima.database.managed import ManagedDatabase
+from dejima.protocol.decision.witness import Witness
 from dejima.protocol.peer import Peer
-from dejima.protocol.witness import Witness
 from dejima.simulation.database import ReusableDatabase
 from dejima.simulation.scans import SimulatedScanRunner
 from dejima.simulation.scheduler import Scheduler

@@ -1,5 +1,5 @@
 from dejima.config.model import Settings
-from dejima.protocol.admission import AdmissionLimit
+from dejima.protocol.transactions.admission import AdmissionLimit
 
 MAX_LIMIT = Settings().max_queued_transactions
 

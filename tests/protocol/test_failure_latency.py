@@ -2,7 +2,7 @@
 
 import pytest
 
-from dejima.protocol.messages import Pong, Verdict, Vote
+from dejima.protocol.messages import Pong, Vote, VoteType
 from dejima.protocol.witness_messages import Accept
 from dejima.simulation.actions import AnnotateItem, UpdateItem
 from dejima.simulation.layout import PeerLayout
@@ -76,7 +76,7 @@ def test_write_that_needs_a_silent_member_yields_its_locks_within_250_ms(pause_s
 
 def test_earlier_aborts_do_not_delay_the_retry_after_a_lost_vote():
     scenario = LayoutScenario("ab")
-    votes = scenario.hold_messages(Vote, verdict=Verdict.YES)
+    votes = scenario.hold_messages(Vote, verdict=VoteType.YES)
     pongs = scenario.hold_messages(Pong, sender="a")  # So b seals each attempt.
     transaction = scenario.submit_transaction("a", UpdateItem(0), timeout_seconds=60.0)
     scenario.wait_until(lambda: scenario.get_counter("aborted_attempts") >= 8)
@@ -117,7 +117,7 @@ def test_hot_row_gets_a_queue_although_each_write_times_out_soon_after_taking_it
 
 
 def test_revoked_writes_that_passed_their_probes_are_discarded_in_a_few_turns(monkeypatch):
-    monkeypatch.setattr("dejima.protocol.batching.MAX_BATCH_SIZE", 32)
+    monkeypatch.setattr("dejima.protocol.transactions.turn_queue.MAX_BATCH_SIZE", 32)
     scenario = LayoutScenario("ab bc cd de", PeerLayout(delegates=True), e=PeerLayout(reject_modulus=2))
     scenario.create_contention("bd")
     scenario.cluster.network.conditions = Conditions(0.0025, 0.003, is_ordered=True)

@@ -5,23 +5,23 @@ import math
 import pytest
 
 from dejima.changes import READ
-from dejima.protocol import participant
-from dejima.protocol.applier import Applier
-from dejima.protocol.cascade import Cascade
-from dejima.protocol.context import Context
-from dejima.protocol.coordinator import Coordinator
-from dejima.protocol.delivery import Delivery
-from dejima.protocol.fencing import Fencing
-from dejima.protocol.ledger import Ledger
+from dejima.protocol.apply.ordering import TimestampOrder
+from dejima.protocol.apply.queue import ApplyQueue
+from dejima.protocol.attempts import participant
+from dejima.protocol.attempts.cascade import Cascade
+from dejima.protocol.attempts.coordinator import Coordinator
+from dejima.protocol.attempts.participant import Participant
+from dejima.protocol.attempts.pipeline import Pipeline
+from dejima.protocol.attempts.table import AttemptTable
+from dejima.protocol.decision.delivery import Delivery
+from dejima.protocol.decision.fencing import Fencing
+from dejima.protocol.decision.witness import Witness
+from dejima.protocol.decision.witness_store import WitnessStore
+from dejima.protocol.decision.witness_view import WitnessView
 from dejima.protocol.locks import LockTable
 from dejima.protocol.messages import Floor, Vote
-from dejima.protocol.ordering import TimestampOrder
-from dejima.protocol.participant import Participant
-from dejima.protocol.pipeline import Pipeline
-from dejima.protocol.requests import RequestTable
-from dejima.protocol.witness import Witness
-from dejima.protocol.witness_store import WitnessStore
-from dejima.protocol.witness_view import WitnessView
+from dejima.protocol.outbox import Outbox
+from dejima.protocol.transactions.table import TransactionTable
 from dejima.simulation.run import run_seed
 from dejima.simulation.scheduler import ViolationError
 from tests.protocol import test_commit, test_contention, test_disk_loss, test_ordering, test_propagation
@@ -40,21 +40,21 @@ def replace_method(owner, name):
     return lambda function: (owner, name, lambda *arguments: function(original, *arguments))
 
 
-@replace_method(Context, "call_when_durable")
-def vote_before_sync(original, context, function, *arguments):
+@replace_method(Outbox, "call_when_durable")
+def vote_before_sync(original, outbox, function, *arguments):
     if arguments and isinstance(arguments[-1], Vote):
         function(*arguments)
-        original(context, lambda: None)
+        original(outbox, lambda: None)
     else:
-        original(context, function, *arguments)
+        original(outbox, function, *arguments)
 
 
-@replace_method(Applier, "apply_ready")
+@replace_method(ApplyQueue, "apply_ready")
 def apply_before_sync(original, applier):
-    context = applier._context
-    durable_count, context.durable_count = context.durable_count, math.inf
+    outbox = applier._outbox
+    durable_count, outbox.durable_count = outbox.durable_count, math.inf
     original(applier)
-    context.durable_count = durable_count
+    outbox.durable_count = durable_count
 
 
 @replace_method(Coordinator, "_record_vote")
@@ -73,7 +73,7 @@ def apply_in_decision_order(original, order, attempt_id, proposal):
 
 @replace_method(Coordinator, "handle_floor_request")
 def forget_floor(original, coordinator, sender, request):
-    coordinator._context.send(sender, Floor(request.number, request.timestamp))
+    coordinator._outbox.send(sender, Floor(request.number, request.timestamp))
 
 
 @replace_method(LockTable, "acquire")
@@ -81,7 +81,7 @@ def omit_read_locks(original, table, owner, locks, *arguments):
     return original(table, owner, {key: mode for key, mode in locks.items() if mode != READ}, *arguments)
 
 
-@replace_method(Ledger, "restore_attempt")
+@replace_method(AttemptTable, "restore_attempt")
 def forget_prepared_attempts(original, ledger, records, database):
     ledger._fencing.unresolved.clear()
 
@@ -89,8 +89,8 @@ def forget_prepared_attempts(original, ledger, records, database):
 @replace_method(Delivery, "handle_confirm")
 def acknowledge_after_own_apply(original, delivery, sender, confirm):
     original(delivery, sender, confirm)
-    if sender == delivery._context.name:
-        delivery._ledger._requests.acknowledge_attempt((sender, confirm.number))
+    if sender == delivery._roster.name:
+        delivery._attempts._requests.acknowledge_attempt((sender, confirm.number))
 
 
 @replace_method(Participant, "_seal_attempt")
@@ -98,7 +98,7 @@ def presume_abort(original, self, participation):
     self._handle_sealed(participation.attempt_id, None)
 
 
-@replace_method(RequestTable, "find_request")
+@replace_method(TransactionTable, "find_request")
 def ignore_stored_results(original, requests, key):
     return requests.by_key.get(key)
 

@@ -4,12 +4,12 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from dejima.protocol.groups import compute_fingerprint
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.protocol.locks import LockTable
+from dejima.protocol.membership.groups import compute_fingerprint
+from dejima.protocol.membership.plan import Files
+from dejima.protocol.membership.tracking import TrackedCopy
 from dejima.protocol.messages import CopyChunk, CopyRequest, CopyState, Decision, Delta, GroupOffer, Stage
-from dejima.protocol.reconfiguration.plan import Files
-from dejima.protocol.reconfiguration.tracking import TrackedCopy
 from dejima.simulation.actions import UpdateItem
 from dejima.simulation.layout import PeerLayout
 from dejima.simulation.reconfiguration import run_seed

@@ -2,8 +2,10 @@
 
 from dataclasses import dataclass
 
-from dejima.protocol.context import TICK_SECONDS, Context
+from dejima.protocol.clock import TICK_SECONDS, Clock
+from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Ping
+from dejima.protocol.outbox import Outbox
 from dejima.transactions import Refusal, Status
 
 _PING_INTERVAL_TICKS = 5
@@ -22,26 +24,31 @@ def create_unreachable_refusal(node: str) -> Refusal:
     return Refusal(Status.UNAVAILABLE, "peer_unreachable", f"peer {node} is unreachable", node)
 
 
+@dataclass(eq=False)
 class FailureDetector:
     """Only a pong proves a node healthy, because other messages do not show that it can receive."""
 
-    def __init__(self, context: Context) -> None:
-        settings = context.alliance.settings
-        self._context = context
+    _roster: Roster
+    _clock: Clock
+    _outbox: Outbox
+
+    def __post_init__(self) -> None:
+        settings = self._roster.alliance.settings
         self.timeout_ticks = round(settings.unreachable_timeout_ms / 1000 / TICK_SECONDS)
         self._seal_ticks = round(settings.seal_timeout_ms / 1000 / TICK_SECONDS)
         self.probes: dict[str, _Probe] = {}
         self.unreachable: dict[str, bool] = {}
         """For each unreachable node, whether a connection failed, as opposed to a ping timing out."""
         self._round_trip_ticks: dict[str, float] = {}
+        self._clock.add_timer(self._handle_tick, lambda: self.probes)
 
     def probe_node(self, node: str) -> int:
         """Keep pinging `node` until it answers, and return the ticks since the first unanswered ping."""
-        tick = self._context.tick
+        tick = self._clock.tick
         probe = self.probes.get(node)
         if probe is None:
             probe = self.probes[node] = _Probe(tick, tick)
-            self._context.send(node, Ping())
+            self._outbox.send(node, Ping())
         probe.last_demand_tick = tick
         return tick - probe.first_ping_tick
 
@@ -52,20 +59,18 @@ class FailureDetector:
 
     def is_suspected(self, node: str, allowance_ticks: int = 0) -> bool:
         """Probe `node` with the short, adaptive timeout that suits actions which cost only a retry."""
-        timeout_ticks = (
-            self._seal_ticks + self._context.slack_ticks + 2 * self._round_trip_ticks.get(node, 0.0)
-        )
+        timeout_ticks = self._seal_ticks + self._clock.slack_ticks + 2 * self._round_trip_ticks.get(node, 0.0)
         return self.probe_node(node) >= timeout_ticks + allowance_ticks or self.unreachable.get(node, False)
 
     def handle_pong(self, node: str) -> None:
         probe = self.probes.pop(node, None)
         if self.unreachable.pop(node, None) is None and probe is not None:
-            sample = self._context.tick - probe.first_ping_tick
+            sample = self._clock.tick - probe.first_ping_tick
             self._round_trip_ticks[node] = (self._round_trip_ticks.get(node, sample) + sample) / 2
 
     def handle_connection_failure(self, node: str) -> None:
         self.unreachable[node] = True
-        tick = self._context.tick
+        tick = self._clock.tick
         self.probes.setdefault(node, _Probe(tick, tick))
 
     def handle_contact(self, node: str) -> None:
@@ -74,18 +79,18 @@ class FailureDetector:
             del self.unreachable[node], self.probes[node]
 
     def _get_probe_lifetime(self, node: str) -> int:
-        is_evicted = node in self._context.alliance.peers and node not in self._context.listed_peers
+        is_evicted = node in self._roster.alliance.peers and node not in self._roster.listed_peers
         return _EVICTED_PROBE_LIFETIME_TICKS if is_evicted else _PROBE_LIFETIME_TICKS
 
-    def handle_tick(self) -> None:
-        tick = self._context.tick
+    def _handle_tick(self) -> None:
+        tick = self._clock.tick
         for node, probe in list(self.probes.items()):
             if tick - probe.last_demand_tick > self._get_probe_lifetime(node):
                 del self.probes[node]
                 self.unreachable.pop(node, None)
                 continue
             silence_ticks = tick - probe.first_ping_tick
-            if silence_ticks >= self.timeout_ticks + self._context.slack_ticks:
+            if silence_ticks >= self.timeout_ticks + self._clock.slack_ticks:
                 self.unreachable.setdefault(node, False)
-            if silence_ticks % (_PING_INTERVAL_TICKS + self._context.slack_ticks // 4) == 0:
-                self._context.send(node, Ping())
+            if silence_ticks % (_PING_INTERVAL_TICKS + self._clock.slack_ticks // 4) == 0:
+                self._outbox.send(node, Ping())

@@ -92,7 +92,7 @@ class Progress(_Message, tag=73):
     number: int
 
 
-class Verdict(IntEnum):
+class VoteType(IntEnum):
     YES = 0
     """A prepare record is durable, and the net change of each group is exactly what it was told."""
     NO = 1
@@ -111,7 +111,7 @@ class Vote(_Message, tag=2):
     number: int
     sequence: int
     """A vote replaces the sender's votes with a lower sequence."""
-    verdict: Verdict
+    verdict: VoteType
     checksums: dict[str, int]
     """Per group label, the XOR of the tags of the deltas sent and consumed."""
     revision: int = 0

@@ -10,36 +10,38 @@ from dejima.config.model import Alliance
 from dejima.database.managed import ManagedDatabase
 from dejima.database.scans import ScanRunner
 from dejima.protocol import messages, witness_messages
-from dejima.protocol.applier import Applier
-from dejima.protocol.barrier import SnapshotBarrier
-from dejima.protocol.batching import BatchQueue
-from dejima.protocol.coalescing import Coalescer
-from dejima.protocol.consensus import Consensus
-from dejima.protocol.contention import ContentionRouter
-from dejima.protocol.context import Context
-from dejima.protocol.coordinator import Coordinator
-from dejima.protocol.delivery import Delivery
-from dejima.protocol.executor import Executor
-from dejima.protocol.fencing import Fencing
-from dejima.protocol.groups import Groups
-from dejima.protocol.hot_keys import HotKeys
+from dejima.protocol.apply.barrier import SnapshotBarrier
+from dejima.protocol.apply.ordering import TimestampOrder
+from dejima.protocol.apply.queue import ApplyQueue
+from dejima.protocol.attempts.coordinator import Coordinator
+from dejima.protocol.attempts.executor import Executor
+from dejima.protocol.attempts.participant import Participant
+from dejima.protocol.attempts.participant_state import ParticipantState
+from dejima.protocol.attempts.table import AttemptTable
+from dejima.protocol.clock import Clock
+from dejima.protocol.decision.consensus import Consensus
+from dejima.protocol.decision.delivery import Delivery
+from dejima.protocol.decision.fencing import Fencing
+from dejima.protocol.decision.witness_view import WitnessView
 from dejima.protocol.interface import Effects, PeerStatus, ProtocolViolationError, ReplyCallback
-from dejima.protocol.ledger import Ledger
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.locks import LockTable
-from dejima.protocol.ordering import TimestampOrder
-from dejima.protocol.participant import Participant
-from dejima.protocol.participation import Participation
-from dejima.protocol.reconfiguration.manager import Reconfiguration
-from dejima.protocol.reconfiguration.plan import Files
+from dejima.protocol.membership.groups import Groups
+from dejima.protocol.membership.manager import Reconfiguration
+from dejima.protocol.membership.plan import Files
+from dejima.protocol.membership.roster import Roster
+from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import PeerCheckpoint, Record
 from dejima.protocol.recovery import replay_log
-from dejima.protocol.requests import Request, RequestTable
-from dejima.protocol.scheduler import Scheduler
-from dejima.protocol.sessions import Session, Sessions
 from dejima.protocol.status import create_status
-from dejima.protocol.turns import TurnHost
-from dejima.protocol.witness_view import WitnessView
+from dejima.protocol.transactions.coalescing import Coalescer
+from dejima.protocol.transactions.delegation import ContentionRouter
+from dejima.protocol.transactions.hot_keys import HotKeys
+from dejima.protocol.transactions.scheduler import Scheduler
+from dejima.protocol.transactions.sessions import Session, Sessions
+from dejima.protocol.transactions.table import Transaction, TransactionTable
+from dejima.protocol.transactions.turn_host import TurnHost
+from dejima.protocol.transactions.turn_queue import TurnQueue
 from dejima.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
 
 _Handlers = dict[type, Callable[[str, Any], None]]
@@ -62,55 +64,105 @@ class Peer:
     ) -> None:
         name, database = files.config.name, managed_database.handle
         recovered = replay_log(records, database, now)
-        self._context = context = Context(name, files.alliance, random, now)
-        self._detector = detector = FailureDetector(context)
-        self._view = view = WitnessView(context, detector)
-        self._applier = applier = Applier(context, database, recovered.position)
-        self._fencing = fencing = Fencing(context, view, recovered)
-        self._consensus = consensus = Consensus(context, view, detector, fencing)
-        groups = Groups(context, recovered.groups)
+        self._roster = roster = Roster(name, files.alliance)
+        self._clock = clock = Clock(now)
+        self._outbox = outbox = Outbox(name)
+        self._detector = detector = FailureDetector(roster, clock, outbox)
+        self._view = view = WitnessView(roster, detector)
+        self._apply_queue = apply_queue = ApplyQueue(clock, outbox, database, recovered.position)
+        self._fencing = fencing = Fencing(roster, clock, outbox, random, view, recovered)
+        self._consensus = consensus = Consensus(roster, clock, outbox, random, view, detector, fencing)
+        groups = Groups(roster, outbox, recovered.groups)
         self._locks = locks = LockTable()
-        self._order = order = TimestampOrder(context, detector, recovered.timestamp)
-        self._hot_keys = hot_keys = HotKeys(context)
-        self._requests = requests = RequestTable(context, database, applier, recovered.unacknowledged)
-        self._ledger = ledger = Ledger(context, fencing, locks, order, applier, requests)
+        self._order = order = TimestampOrder(roster, clock, outbox, detector, recovered.timestamp)
+        self._hot_keys = hot_keys = HotKeys(roster, clock)
+        self._requests = requests = TransactionTable(
+            roster, clock, outbox, database, apply_queue, recovered.unacknowledged
+        )
+        self._attempts = attempts = AttemptTable(clock, outbox, fencing, locks, order, apply_queue, requests)
         for revisions in recovered.prepared.values():
-            ledger.restore_attempt(revisions, database)
-        self._delivery = delivery = Delivery(context, detector, view, fencing, ledger, recovered)
+            attempts.restore_attempt(revisions, database)
+        self._delivery = delivery = Delivery(
+            roster, clock, outbox, random, detector, view, fencing, attempts, recovered
+        )
         executor = self._executor = Executor(
-            context, database, detector, fencing, consensus, groups, locks, hot_keys, requests, ledger
+            roster,
+            clock,
+            outbox,
+            random,
+            database,
+            detector,
+            fencing,
+            consensus,
+            groups,
+            locks,
+            hot_keys,
+            requests,
+            attempts,
         )
         self._large_trials, self._transfer = executor.large_trials, executor.transfer
         self._participant = participant = Participant(
-            context, detector, fencing, consensus, groups, requests, ledger, executor, delivery.handle_sealed
+            roster,
+            clock,
+            outbox,
+            detector,
+            fencing,
+            consensus,
+            groups,
+            requests,
+            attempts,
+            executor,
+            delivery.handle_sealed,
         )
         self._coordinator = coordinator = Coordinator(
-            context, detector, view, fencing, consensus, hot_keys, ledger, participant, delivery
+            roster,
+            clock,
+            outbox,
+            detector,
+            view,
+            fencing,
+            consensus,
+            hot_keys,
+            attempts,
+            participant,
+            delivery,
         )
-        self._coalescer = Coalescer(context, database, locks, requests, coordinator, delivery)
+        self._coalescer = Coalescer(roster, clock, outbox, database, locks, requests, coordinator, delivery)
         self._scheduler = Scheduler(
-            context, database, detector, locks, hot_keys, requests, coordinator, self._coalescer
+            roster, clock, outbox, database, detector, locks, hot_keys, requests, coordinator, self._coalescer
         )
-        self._sessions = Sessions(context, database, fencing, locks, order, self._scheduler)
-        self._turns = TurnHost(context, detector, order)
-        self.barrier = SnapshotBarrier(context, fencing, groups, order, applier)
-        components = (detector, fencing, consensus, groups, locks, order, applier, requests, ledger, delivery)
+        self._sessions = Sessions(roster, clock, outbox, database, fencing, locks, order, self._scheduler)
+        self._turns = TurnHost(roster, clock, outbox, detector, order)
+        self.barrier = SnapshotBarrier(roster, outbox, fencing, groups, order, apply_queue)
+        components = (
+            detector,
+            fencing,
+            consensus,
+            groups,
+            locks,
+            order,
+            apply_queue,
+            requests,
+            attempts,
+            delivery,
+        )
         self.reconfiguration = Reconfiguration(
-            context, managed_database, scans, *components, participant, coordinator
+            roster, clock, outbox, random, managed_database, scans, *components, participant, coordinator
         )
 
-        def create_queue(host: str) -> BatchQueue:
-            return BatchQueue(host, context, detector, fencing, requests, ledger, coordinator)
+        def create_queue(host: str) -> TurnQueue:
+            return TurnQueue(host, roster, clock, outbox, detector, fencing, requests, attempts, coordinator)
 
-        self._router = ContentionRouter(context, database, detector, groups, order, requests, create_queue)
+        self._router = ContentionRouter(
+            roster, clock, outbox, random, database, detector, groups, order, requests, create_queue
+        )
         self.reconfiguration.listeners.append(self._router.clear_routes)
         self.reconfiguration.install_at_start(files, recovered.installed)
         self._handlers = {name: self._create_peer_handlers()}
         """By sender, for the nodes that have sent a message."""
         self._witness_handlers = self._create_witness_handlers()
         self._is_started = False
-        self._has_work = True
-        """Whether the last poll left anything that needs ticks."""
+        clock.add_timer(self._handle_tick, lambda: not self._is_started)
 
     def _create_peer_handlers(self) -> _Handlers:
         return {
@@ -126,8 +178,8 @@ class Peer:
             messages.Blocking: self._coordinator.handle_blocking,
             messages.FloorRequest: self._coordinator.handle_floor_request,
             messages.Floor: self._order.handle_floor,
-            messages.Decision: self._ledger.handle_decision,
-            messages.Finished: self._ledger.handle_finished,
+            messages.Decision: self._attempts.handle_decision,
+            messages.Finished: self._attempts.handle_finished,
             messages.Confirm: self._delivery.handle_confirm,
             messages.Query: self._coordinator.handle_query,
             messages.Recheck: self._participant.handle_recheck,
@@ -148,7 +200,7 @@ class Peer:
             witness_messages.BallotReply: self._consensus.handle_reply,
             witness_messages.Voided: self._consensus.handle_voided,
             witness_messages.Forgotten: self._consensus.handle_forgotten,
-            witness_messages.Stamp: self._view.handle_stamp,
+            witness_messages.IncarnationVector: self._view.handle_stamp,
             witness_messages.Trimmed: self._delivery.handle_trimmed,
             witness_messages.RegisterReply: self._fencing.handle_register_reply,
             witness_messages.Enlisted: self._fencing.handle_enlisted,
@@ -157,14 +209,14 @@ class Peer:
 
     def _create_liveness_handlers(self) -> _Handlers:
         return {
-            messages.Ping: lambda sender, _: self._context.send(sender, messages.Pong()),
+            messages.Ping: lambda sender, _: self._outbox.send(sender, messages.Pong()),
             messages.Pong: lambda sender, _: self._detector.handle_pong(sender),
         }
 
     def _find_handler(self, sender: str, message_type: type) -> Callable[[str, Any], None]:
-        alliance = self._context.alliance
+        alliance = self._roster.alliance
         if sender in alliance.peers:
-            self._handlers[sender] = self._handlers[self._context.name]
+            self._handlers[sender] = self._handlers[self._roster.name]
         elif sender in alliance.witness_locations:
             self._handlers[sender] = self._witness_handlers
         if message_type not in self._handlers.get(sender, ()):
@@ -175,12 +227,12 @@ class Peer:
 
     @property
     def position(self) -> int:
-        return self._applier.position
+        return self._apply_queue.position
 
     @property
     def alliance(self) -> Alliance:
         """With this peer's groups as they are in effect."""
-        return self._context.alliance
+        return self._roster.alliance
 
     def is_ready(self) -> bool:
         return self._is_started and not self._fencing.fence_reason
@@ -195,57 +247,45 @@ class Peer:
             handler = self._find_handler(sender, type(message))
         if self._fencing.fence_reason:
             return
-        if now != self._context.wall_time:
-            self._context.set_time(now)
+        if now != self._clock.wall_time:
+            self._clock.set_time(now)
         if self._detector.unreachable:
             self._detector.handle_contact(sender)
         handler(sender, message)
 
     def handle_durable(self, record_count: int, now: float) -> None:
-        self._context.handle_durable(record_count)
+        self._outbox.handle_durable(record_count)
 
     def handle_unreachable(self, node: str, now: float) -> None:
         self._detector.handle_connection_failure(node)
 
     def poll(self, now: float) -> Effects:
-        context = self._context
-        context.set_time(now)
+        self._clock.set_time(now)
         if self._fencing.fence_reason:
             self._requests.abandon_requests()
-            return context.take_effects()
+            return self._outbox.take_effects()
         self._run_until_idle()
+        self._delivery.trim_if_due()
         if self._large_trials.jobs:
             self._large_trials.advance_jobs()
             self._run_until_idle()
-        if not self._has_work and self._find_work() and not self._coalescer.attempts:
-            context.defer_tick()
-        if context.advance_tick():
-            self._handle_tick()
+        if self._clock.run_timers():
             self._run_until_idle()
         if self.reconfiguration.is_active:
             self.reconfiguration.advance_changes()
             self._run_until_idle()
-        self._has_work = self._find_work()
-        return context.take_effects()
+        return self._outbox.take_effects()
 
     def get_deadline(self) -> float:
         if self._fencing.fence_reason:
             return math.inf
-        if self._context.is_work_postponed or (self._large_trials.jobs and self._large_trials.is_runnable()):
+        if self._outbox.is_work_postponed or (self._large_trials.jobs and self._large_trials.is_runnable()):
             return 0.0
-        if self._has_work:
-            return self._context.convert_to_wall_time(
-                min(self._order.floor_deadline, self._context.next_tick_time)
-            )
-        if self._delivery.needs_trim():
-            return self._context.convert_to_wall_time(
-                max(self._delivery.trim_time, self._context.next_tick_time)
-            )
-        return math.inf
+        return self._clock.compute_deadline()
 
     def create_checkpoint(self) -> list[Any]:
         checkpoint = PeerCheckpoint(
-            self._applier.position,
+            self._apply_queue.position,
             self._order.clock,
             self._delivery.list_unreleased(),
             list(self._requests.unacknowledged),
@@ -255,36 +295,20 @@ class Peer:
             self._fencing.create_identity(),
             self._delivery.create_positions_record(),
             *self.reconfiguration.create_checkpoint(),
-            *self._ledger.list_prepared(),
-            *self._applier.create_checkpoint(),
+            *self._attempts.list_prepared(),
+            *self._apply_queue.create_checkpoint(),
         ]
-
-    def _find_work(self) -> bool:
-        return bool(
-            self._ledger.participations
-            or self._requests.open_requests
-            or self._requests.unacknowledged
-            or self._delivery.unconfirmed
-            or self._detector.probes
-            or self._turns.running
-            or self._transfer.downloads
-            or self._transfer.uploads
-            or self._sessions.open_sessions
-            or self.reconfiguration.is_active
-            or self._consensus.is_stalled
-            or not (self._is_started and self._fencing.is_registered)
-        )
 
     def _run_until_idle(self) -> None:
         """Run every internal work queue until all are empty."""
-        name, loopback = self._context.name, self._context.loopback
-        ledger, locks, requests = self._ledger, self._locks, self._requests
-        runnable = ledger.runnable
+        name, loopback = self._roster.name, self._outbox.loopback
+        attempts, locks, requests = self._attempts, self._locks, self._requests
+        runnable = attempts.runnable
         while True:
             while loopback:
                 message = loopback.popleft()
                 self._handlers[name][type(message)](name, message)
-            ledger.apply_decided()
+            attempts.apply_decided()
             if locks.woken or locks.wounded:
                 self._handle_lock_events()
             if requests.runnable and self._is_started:
@@ -295,7 +319,7 @@ class Peer:
                 queue.start_granted_turn()
             if not (runnable or loopback or locks.woken or locks.wounded):
                 return
-            if runnable and self._context.postpone_work():
+            if runnable and self._outbox.postpone_work():
                 return
             participations = list(runnable)
             runnable.clear()
@@ -316,50 +340,36 @@ class Peer:
             holder = locks.wounded.popleft()
             if isinstance(holder, Session):
                 self._sessions.handle_wound(holder)
-            elif isinstance(holder, Participation) and not holder.is_decided:
-                self._context.send(holder.header.coordinator, messages.Wound(holder.header.number))
+            elif isinstance(holder, ParticipantState) and not holder.is_decided:
+                self._outbox.send(holder.header.coordinator, messages.Wound(holder.header.number))
         while locks.woken:
             waiter = locks.woken.popleft()
             if isinstance(waiter, Session):
                 self._sessions.resume_session(waiter)
-            elif isinstance(waiter, Participation):
-                self._ledger.runnable[waiter] = None
+            elif isinstance(waiter, ParticipantState):
+                self._attempts.runnable[waiter] = None
 
     def _handle_tick(self) -> None:
-        fencing, tick = self._fencing, self._context.tick
+        fencing, tick = self._fencing, self._clock.tick
         if not (self._is_started or fencing.is_resynchronizing):
             is_announced = fencing.boot == 1 or tick >= _ANNOUNCE_TICKS
             self._is_started = (fencing.is_current and is_announced) or tick >= _LOCAL_ONLY_TICKS
-        self.reconfiguration.handle_tick()
-        self._detector.handle_tick()
-        fencing.handle_tick()
-        self._participant.handle_tick()
-        self._consensus.handle_tick()
-        self._coordinator.handle_tick()
-        self._delivery.handle_tick()
-        self._coalescer.handle_tick()
-        self._turns.handle_tick()
-        self._transfer.handle_tick()
-        self._large_trials.handle_tick()
-        self._router.handle_tick()
-        self._hot_keys.handle_tick()
-        self._sessions.handle_tick()
-        self._scheduler.handle_tick()
 
     # The clients' interface.
 
     def submit(self, request: TransactionRequest, reply: ReplyCallback, now: float) -> None:
-        context = self._context
-        context.set_time(now)
+        self._clock.set_time(now)
         if self._fencing.fence_reason or self._fencing.is_resynchronizing:
             # The lost part of the log may hold a commit of this key, so a refusal could be false.
             is_keyed = request.idempotency_key is not None
-            context.reply(reply, Outcome(Status.PENDING) if is_keyed else self._create_not_ready_outcome())
+            self._outbox.reply(
+                reply, Outcome(Status.PENDING) if is_keyed else self._create_not_ready_outcome()
+            )
             return
-        write = Request(
-            request.statements, self._order.create_timestamp(), context.now, request.idempotency_key
+        write = Transaction(
+            request.statements, self._order.create_timestamp(), self._clock.now, request.idempotency_key
         )
-        if self._scheduler.admit_request(write, context.now + request.timeout_seconds, reply):
+        if self._scheduler.admit_request(write, self._clock.now + request.timeout_seconds, reply):
             self._requests.runnable.append(write)
 
     def get_outcome(self, idempotency_key: str, now: float) -> Outcome | None:
@@ -368,17 +378,17 @@ class Peer:
         return self._requests.get_outcome(idempotency_key)
 
     def begin_session(self, now: float) -> int:
-        self._context.set_time(now)
+        self._clock.set_time(now)
         return self._sessions.begin_session()
 
     def execute_in_session(
         self, session_id: int, statement: Statement, reply: ReplyCallback, now: float
     ) -> None:
-        self._context.set_time(now)
+        self._clock.set_time(now)
         if self.is_ready():
             self._sessions.execute_statement(session_id, statement, reply)
         else:
-            self._context.reply(reply, self._create_not_ready_outcome())
+            self._outbox.reply(reply, self._create_not_ready_outcome())
 
     def rollback_session(self, session_id: int, statement_count: int, now: float) -> None:
         self._sessions.rollback_session(session_id, statement_count)
@@ -386,14 +396,21 @@ class Peer:
     def commit_session(
         self, session_id: int, idempotency_key: str | None, reply: ReplyCallback, now: float
     ) -> None:
-        self._context.set_time(now)
+        self._clock.set_time(now)
         self._sessions.commit_session(session_id, idempotency_key, reply)
 
     def close_session(self, session_id: int, now: float) -> None:
         self._sessions.close_session(session_id)
 
     def get_status(self, now: float) -> PeerStatus:
-        components = (self._context, self._detector, self._requests, self._ledger, self._hot_keys)
+        components = (
+            self._clock,
+            self._outbox,
+            self._detector,
+            self._requests,
+            self._attempts,
+            self._hot_keys,
+        )
         status = create_status(self._get_state(), self._fencing.fence_reason, self.position, *components)
         return self.reconfiguration.add_progress(status)
 
@@ -405,6 +422,6 @@ class Peer:
         return "ready" if self._fencing.is_registered else "local_only"
 
     def _create_not_ready_outcome(self) -> Outcome:
-        name = self._context.name
+        name = self._roster.name
         refusal = Refusal(Status.UNAVAILABLE, "not_ready", f"peer {name} is {self._get_state()}", name)
         return Outcome(Status.UNAVAILABLE, error=refusal)

@@ -1,13 +1,14 @@
 """Summarizes a peer's components for its operator."""
 
-from dejima.protocol.context import TICK_SECONDS, Context
-from dejima.protocol.hot_keys import HotKeys
+from dejima.protocol.attempts.table import AttemptTable
+from dejima.protocol.clock import TICK_SECONDS, Clock
 from dejima.protocol.identifiers import format_attempt_id
 from dejima.protocol.interface import PeerStatus
-from dejima.protocol.ledger import Ledger
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.locks import LockOwner
-from dejima.protocol.requests import RequestTable
+from dejima.protocol.outbox import Outbox
+from dejima.protocol.transactions.hot_keys import HotKeys
+from dejima.protocol.transactions.table import TransactionTable
 
 
 def _format_owner(owner: LockOwner) -> str:
@@ -18,14 +19,15 @@ def create_status(
     state: str,
     fence_reason: str,
     position: int,
-    context: Context,
+    clock: Clock,
+    outbox: Outbox,
     detector: FailureDetector,
-    requests: RequestTable,
-    ledger: Ledger,
+    requests: TransactionTable,
+    attempts: AttemptTable,
     hot_keys: HotKeys,
 ) -> PeerStatus:
     """`Reconfiguration.add_progress` adds the groups."""
-    participations, tick = ledger.participations.values(), context.tick
+    participations, tick = attempts.participations.values(), clock.tick
     return PeerStatus(
         state=state,
         fence_reason=fence_reason,
@@ -45,5 +47,5 @@ def create_status(
             if entry.blockers
         ],
         hot_keys=[(repr(key), host) for key, host in hot_keys.hosts.items() if host],
-        counters=dict(context.counters),
+        counters=dict(outbox.counters),
     )

@@ -16,7 +16,7 @@ class CommitRecord(_Message):
     """The revision that each participant applies."""
 
 
-class Stamp(_Message, tag=40):
+class IncarnationVector(_Message, tag=40):
     """A witness's knowledge of its set when it replied."""
 
     incarnations: tuple[int, ...]
@@ -43,7 +43,7 @@ class Accept(_Message, tag=42):
 class BallotReply(_Message, tag=43):
     coordinator: str
     number: int
-    stamp: Stamp
+    stamp: IncarnationVector
     promised: int
     accepted: int
     is_copied: bool
@@ -101,7 +101,7 @@ class PeerMark(_Message):
 
 class RegisterReply(_Message, tag=49):
     nonce: int
-    stamp: Stamp
+    stamp: IncarnationVector
     is_stale: bool
     witness_sets: tuple[str, ...]
     boot: int
@@ -151,7 +151,7 @@ class RecoverReply(_Message, tag=61):
 
 
 WitnessMessage = (
-    Stamp
+    IncarnationVector
     | Promise
     | Accept
     | BallotReply

@@ -11,8 +11,8 @@ from dejima.config.launch import PeerLaunch
 from dejima.database.connect import get_sqlite_path
 from dejima.database.interface import Database
 from dejima.errors import DejimaError, LogGapError
+from dejima.protocol.membership.resynchronization import create_resynchronization_log
 from dejima.protocol.recovery import replay_log
-from dejima.protocol.resynchronization import create_resynchronization_log
 from dejima.runtime.mirror_client import RemoteMirror
 from dejima.runtime.tls import TlsIdentity
 from dejima.server.node import read_current_records

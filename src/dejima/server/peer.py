@@ -17,8 +17,8 @@ from dejima.database.connect import get_sqlite_path, open_database
 from dejima.database.interface import Database
 from dejima.database.managed import ManagedDatabase
 from dejima.errors import DatabaseUnavailableError, StorageError
+from dejima.protocol.membership.plan import Files
 from dejima.protocol.peer import Peer
-from dejima.protocol.reconfiguration.plan import Files
 from dejima.runtime.driver import Driver
 from dejima.runtime.mirror_client import RemoteMirror
 from dejima.runtime.tls import TlsIdentity

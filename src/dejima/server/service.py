@@ -11,8 +11,8 @@ from dejima.config.model import Group
 from dejima.database.comparison import TableReport
 from dejima.database.interface import Database, Reader
 from dejima.protocol.interface import PeerStatus, ReplyCallback
+from dejima.protocol.membership.plan import Files
 from dejima.protocol.peer import Peer
-from dejima.protocol.reconfiguration.plan import Files
 from dejima.runtime.driver import Driver
 from dejima.server.verification.verifier import Verifier
 from dejima.transactions import Outcome, Refusal, Statement, Status, TransactionRequest

@@ -10,7 +10,7 @@ from dejima.config.model import Alliance, PeerConfig
 from dejima.database.chunks import iterate_operations
 from dejima.database.connect import MEMORY_URL, open_database
 from dejima.database.interface import Commit, Database, Step, Trial, exclude_committed
-from dejima.protocol.reconfiguration.plan import Files
+from dejima.protocol.membership.plan import Files
 from dejima.simulation.scheduler import Scheduler, ViolationError
 
 

@@ -6,7 +6,7 @@ from graphlib import CycleError, TopologicalSorter
 from typing import TypeVar
 
 from dejima.protocol.identifiers import BOOT_SHIFT
-from dejima.protocol.messages import Verdict, Vote
+from dejima.protocol.messages import Vote, VoteType
 from dejima.simulation.network import Packet
 from dejima.simulation.scheduler import ViolationError
 
@@ -21,7 +21,7 @@ class ProposalChecker:
 
     def check_packet(self, packet: Packet) -> None:
         vote = packet.message
-        if isinstance(vote, Vote) and vote.verdict is Verdict.YES:
+        if isinstance(vote, Vote) and vote.verdict is VoteType.YES:
             key = (packet.sender, vote.revision >> BOOT_SHIFT, packet.receiver, vote.number)
             if vote.proposal < self._proposals.get(key, 0):
                 raise ViolationError(f"P3: {packet.sender} lowers its proposal in {vote}")

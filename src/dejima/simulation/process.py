@@ -14,14 +14,14 @@ from msgspec import msgpack
 from dejima.config.model import Alliance
 from dejima.database.interface import Database
 from dejima.database.managed import ManagedDatabase
+from dejima.protocol.decision.witness import Witness
 from dejima.protocol.interface import Node, PeerStatus, ProtocolViolationError
+from dejima.protocol.membership.plan import Files
+from dejima.protocol.membership.resynchronization import RESYNCHRONIZATION_ID, create_resynchronization_log
 from dejima.protocol.messages import Message
 from dejima.protocol.peer import Peer
-from dejima.protocol.reconfiguration.plan import Files
 from dejima.protocol.records import Prepared
 from dejima.protocol.recovery import replay_log
-from dejima.protocol.resynchronization import RESYNCHRONIZATION_ID, create_resynchronization_log
-from dejima.protocol.witness import Witness
 from dejima.simulation.database import AppliedCommit, ObservedDatabase, ReusableDatabase, encode_operations
 from dejima.simulation.log import SimulatedLog
 from dejima.simulation.network import Network, Packet

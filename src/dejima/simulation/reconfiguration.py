@@ -12,9 +12,9 @@ from dataclasses import dataclass, replace
 from typing import Any
 
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Settings, Share, SharedTable
+from dejima.protocol.membership.plan import Files
+from dejima.protocol.membership.resynchronization import RESYNCHRONIZATION_ID
 from dejima.protocol.messages import CopyChunk, Delta, DeltaOffer
-from dejima.protocol.reconfiguration.plan import Files
-from dejima.protocol.resynchronization import RESYNCHRONIZATION_ID
 from dejima.simulation.clients import Clients
 from dejima.simulation.cluster import Cluster
 from dejima.simulation.database import ReusableDatabase

@@ -7,7 +7,7 @@ order, and must reproduce every observed database state and every result.
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
-from dejima.protocol.resynchronization import RESYNCHRONIZATION_ID
+from dejima.protocol.membership.resynchronization import RESYNCHRONIZATION_ID
 from dejima.simulation.actions import RejectionError, Rows, UpdatePair
 from dejima.simulation.clients import Transaction
 from dejima.simulation.cluster import Cluster

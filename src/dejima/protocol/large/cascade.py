@@ -6,7 +6,7 @@ from msgspec import structs
 
 from dejima.changes import RowChange
 from dejima.database.chunks import unpack_changes
-from dejima.protocol.cascade import Cascade, StepChanges
+from dejima.protocol.attempts.cascade import Cascade, StepChanges
 from dejima.protocol.messages import Delta
 
 _PACKED_ROWS_PER_ROW = 8
@@ -54,16 +54,16 @@ class PackedCascade(Cascade):
 
     def get_row_count(self) -> int:
         if not self.is_packed:
-            return len(self._told)
-        packed_count: int = sum(change[1][0] for _, _, change in self._told if not change[0])
-        return len(self._told) + packed_count // _PACKED_ROWS_PER_ROW
+            return len(self._propagated_changes)
+        packed_count: int = sum(change[1][0] for _, _, change in self._propagated_changes if not change[0])
+        return len(self._propagated_changes) + packed_count // _PACKED_ROWS_PER_ROW
 
     def add_delta(self, delta: Delta) -> bool:
         if self._delayed is not None:
             self._delayed.append(delta)
             return False
         entries = ((delta.group, index, change) for index in delta.steps for change in delta.steps[index])
-        if self.is_packed and not self._told.issuperset(entries):
+        if self.is_packed and not self._propagated_changes.issuperset(entries):
             self._expand_entries()
         return super().add_delta(delta if self.is_packed else expand_delta(delta))
 
@@ -82,4 +82,4 @@ class PackedCascade(Cascade):
         for output in self.outputs:
             output.groups.update({group: _expand_steps(steps) for group, steps in output.groups.items()})
             told += output.groups.items()
-        self._told = {(group, 0, change) for group, steps in told for change in steps[0]}
+        self._propagated_changes = {(group, 0, change) for group, steps in told for change in steps[0]}

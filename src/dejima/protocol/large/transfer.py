@@ -7,14 +7,15 @@ from dataclasses import dataclass, field
 from msgspec import DecodeError, structs
 
 from dejima.database.chunks import MAX_PACKED_BYTES, unpack_changes
-from dejima.protocol.context import Context
-from dejima.protocol.groups import Groups
+from dejima.protocol.attempts.table import AttemptTable
+from dejima.protocol.clock import Clock
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.protocol.large.cascade import PackedDelta, create_packed_change, get_chunks
-from dejima.protocol.ledger import Ledger
 from dejima.protocol.liveness import FailureDetector
+from dejima.protocol.membership.groups import Groups
 from dejima.protocol.messages import ChunkReply, ChunkRequest, Delta, DeltaOffer
+from dejima.protocol.outbox import Outbox
 
 WINDOW_CHUNK_COUNT = 16
 _RETRY_TICKS = 25
@@ -32,16 +33,20 @@ class _Download:
     byte_count: int = 0
 
 
+@dataclass(eq=False)
 class DeltaTransfer:
-    def __init__(self, context: Context, detector: FailureDetector, groups: Groups, ledger: Ledger) -> None:
-        self._context = context
-        self._detector = detector
-        self._groups = groups
-        self._ledger = ledger
+    _clock: Clock
+    _outbox: Outbox
+    _detector: FailureDetector
+    _groups: Groups
+    _attempts: AttemptTable
+
+    def __post_init__(self) -> None:
         self.uploads: dict[tuple[str, int], tuple[AttemptId, tuple[bytes, ...]]] = {}
         """By (group, tag)."""
         self.downloads: dict[tuple[str, str, int], _Download] = {}
         """By (sender, group, tag)."""
+        self._clock.add_timer(self._handle_tick, lambda: self.downloads or self.uploads)
 
     def create_offer(self, delta: Delta) -> Delta | DeltaOffer:
         """Return the message to send for `delta`."""
@@ -54,13 +59,13 @@ class DeltaTransfer:
         self._groups.get_common_group(request.group, sender)
         _, chunks = self.uploads.get((request.group, request.tag), (None, ()))
         chunk = chunks[request.index] if 0 <= request.index < len(chunks) else b""
-        self._context.send(sender, ChunkReply(request.group, request.tag, request.index, chunk))
+        self._outbox.send(sender, ChunkReply(request.group, request.tag, request.index, chunk))
 
     def handle_offer(self, sender: str, offer: DeltaOffer) -> None:
         self._groups.get_common_group(offer.delta.group, sender)
         if offer.chunk_count < 1 or offer.delta.header.batch is not None:
             raise ProtocolViolationError(f"{sender} offers a delta that is empty or part of a batch")
-        download = _Download(offer, self._context.tick + _RETRY_TICKS)
+        download = _Download(offer, self._clock.tick + _RETRY_TICKS)
         key = (sender, offer.delta.group, offer.delta.tag)
         self._fill_window(sender, self.downloads.setdefault(key, download))
 
@@ -82,7 +87,7 @@ class DeltaTransfer:
         del download.requested[reply.index]
         download.chunks[reply.index] = reply.chunk
         download.byte_count += len(reply.chunk)
-        download.retry_tick = self._context.tick + _RETRY_TICKS
+        download.retry_tick = self._clock.tick + _RETRY_TICKS
         self._fill_window(sender, download)
         if not download.requested:
             del self.downloads[key]
@@ -91,24 +96,24 @@ class DeltaTransfer:
             delta.steps = {0: [create_packed_change(chunks, download.row_count)]}
             on_complete(sender, delta)
 
-    def handle_tick(self) -> None:
-        context, ledger = self._context, self._ledger
+    def _handle_tick(self) -> None:
+        attempts = self._attempts
         self.uploads = {
-            key: entry for key, entry in self.uploads.items() if entry[0] in ledger.participations
+            key: entry for key, entry in self.uploads.items() if entry[0] in attempts.participations
         }
         for (sender, group, tag), download in list(self.downloads.items()):
             header = download.offer.delta.header
-            is_finished = ledger.finished.get((header.coordinator, header.number))
+            is_finished = attempts.finished.get((header.coordinator, header.number))
             if is_finished or self._detector.is_unreachable(sender, _SILENCE_ALLOWANCE_TICKS):
                 del self.downloads[sender, group, tag]
-            elif context.tick >= download.retry_tick and context.tick % _RETRY_TICKS == 0:
+            elif self._clock.tick >= download.retry_tick and self._clock.tick % _RETRY_TICKS == 0:
                 self._detector.probe_node(sender)
                 for index in download.requested:
-                    context.send(sender, ChunkRequest(group, tag, index))
+                    self._outbox.send(sender, ChunkRequest(group, tag, index))
 
     def _fill_window(self, sender: str, download: _Download) -> None:
         delta, received_count = download.offer.delta, len(download.chunks)
         end_index = min(received_count + WINDOW_CHUNK_COUNT, download.offer.chunk_count)
         for index in range(received_count + len(download.requested), end_index):
             download.requested[index] = None
-            self._context.send(sender, ChunkRequest(delta.group, delta.tag, index))
+            self._outbox.send(sender, ChunkRequest(delta.group, delta.tag, index))

@@ -1,6 +1,7 @@
 """Runs the trial of a large step one chunk per poll, so that other transactions run in between."""
 
 from collections.abc import Callable, Generator, Iterable
+from dataclasses import dataclass
 from functools import partial
 from typing import Any, TypeVar
 
@@ -8,13 +9,15 @@ from dejima.changes import LockSet
 from dejima.database.chunks import ChunkList, unpack_changes, unpack_operations
 from dejima.database.interface import Accepted, Database, Refused, Step, Trial
 from dejima.database.refusals import StepError
-from dejima.protocol.context import Context
+from dejima.protocol.attempts.participant_state import ParticipantState
+from dejima.protocol.attempts.table import AttemptTable
+from dejima.protocol.clock import Clock
 from dejima.protocol.large.cascade import PackedCascade, expand_changes, get_chunks
 from dejima.protocol.large.merging import BUCKET_COUNT, ConflictDetector, TrialMerger
-from dejima.protocol.ledger import Ledger
 from dejima.protocol.locks import LockTable
-from dejima.protocol.messages import Progress, Verdict
-from dejima.protocol.participation import Participation
+from dejima.protocol.membership.roster import Roster
+from dejima.protocol.messages import Progress, VoteType
+from dejima.protocol.outbox import Outbox
 from dejima.transactions import StatementResult
 
 _MAX_TABLE_KEY_COUNT = 64
@@ -36,24 +39,31 @@ def _unpack_steps(group: str | None, chunks: Iterable[bytes]) -> Iterable[Step]:
     return (Step(incoming=[(group, unpack_changes(chunk))]) for chunk in chunks)
 
 
+@dataclass(eq=False)
 class LargeTrials:
-    def __init__(self, context: Context, database: Database, locks: LockTable, ledger: Ledger) -> None:
-        self._context = context
-        self._settings = context.alliance.settings
-        self._database = database
-        self._locks = locks
-        self._ledger = ledger
-        self.jobs: dict[Participation, _Job[None]] = {}
-        self._finished: dict[Participation, Trial] = {}
+    _roster: Roster
+    _clock: Clock
+    _outbox: Outbox
+    _database: Database
+    _locks: LockTable
+    _attempts: AttemptTable
 
-    def take_trial(self, participation: Participation, step: Step, expected_locks: LockSet) -> Trial | None:
+    def __post_init__(self) -> None:
+        self._settings = self._roster.alliance.settings
+        self.jobs: dict[ParticipantState, _Job[None]] = {}
+        self._finished: dict[ParticipantState, Trial] = {}
+        self._clock.add_timer(self._handle_tick)
+
+    def take_trial(
+        self, participation: ParticipantState, step: Step, expected_locks: LockSet
+    ) -> Trial | None:
         """Return the finished trial of `step`, whose locks are granted. Otherwise make sure that it runs.
 
         The participation becomes runnable when it finishes. `expected_locks` are taken first, so that a long
         statement need not be repeated after a wait for them.
         """
         if participation not in self.jobs:
-            self._context.counters["large_trials"] += 1
+            self._outbox.counters["large_trials"] += 1
             step.max_row_count = 0
             locks = self._database.coarsen_locks(expected_locks, _MAX_TABLE_KEY_COUNT)
             self.jobs[participation] = self._run_job(participation, step, locks)
@@ -67,25 +77,25 @@ class LargeTrials:
             if participation.is_decided or not participation.blockers:
                 self._resume_job(participation, None)
 
-    def handle_tick(self) -> None:
-        if self.jobs and self._context.tick % _PROGRESS_INTERVAL_TICKS == 0:
+    def _handle_tick(self) -> None:
+        if self.jobs and self._clock.tick % _PROGRESS_INTERVAL_TICKS == 0:
             for participation in self.jobs:
                 if not participation.blockers:
                     coordinator, number = participation.attempt_id
-                    self._context.send(coordinator, Progress(number))
+                    self._outbox.send(coordinator, Progress(number))
 
-    def _resume_job(self, participation: Participation, result: Any) -> None:
-        if not (participation.is_decided or participation.verdict is Verdict.ABORTED):
+    def _resume_job(self, participation: ParticipantState, result: Any) -> None:
+        if not (participation.is_decided or participation.verdict is VoteType.ABORTED):
             try:
                 if call := self.jobs[participation].send(result):
-                    self._context.start_task(call, partial(self._resume_job, participation))
+                    self._outbox.start_task(call, partial(self._resume_job, participation))
                 return
             except StopIteration:
                 pass
         del self.jobs[participation]
         self._finished.pop(participation, None)
 
-    def _run_job(self, participation: Participation, step: Step, expected_locks: LockSet) -> _Job[None]:
+    def _run_job(self, participation: ParticipantState, step: Step, expected_locks: LockSet) -> _Job[None]:
         while not self._locks.acquire(participation, expected_locks):
             yield None
         try:
@@ -93,14 +103,14 @@ class LargeTrials:
         except StepError as error:
             trial = self._create_refused_trial(error)
         self._finished[participation] = Trial(trial.steps, {})
-        self._ledger.runnable[participation] = None
+        self._attempts.runnable[participation] = None
         while participation.cascade.needs_trial:
             yield None
         assert isinstance(participation.cascade, PackedCascade)
         if participation.cascade.release_deltas():
-            self._ledger.runnable[participation] = None
+            self._attempts.runnable[participation] = None
 
-    def _run_step(self, participation: Participation, step: Step) -> _Job[Trial]:
+    def _run_step(self, participation: ParticipantState, step: Step) -> _Job[Trial]:
         """Run the chunks independently, or else serially, or else the undivided step."""
         group: str | None = None
         results: list[StatementResult] = []
@@ -120,11 +130,11 @@ class LargeTrials:
             if trial is not None and (step.incoming or trial.steps[0].refusal is None):
                 return trial
             run_trial = partial(self._run_serially, step, list_steps, results)
-        self._context.counters["indivisible_large_trials"] += 1
+        self._outbox.counters["indivisible_large_trials"] += 1
         return (yield from self._run_task(participation, run_trial))
 
     def _merge_trials(
-        self, participation: Participation, steps: Iterable[Step], results: list[StatementResult]
+        self, participation: ParticipantState, steps: Iterable[Step], results: list[StatementResult]
     ) -> _Job[Trial | None]:
         """Return None if two steps conflict, or if a refused one may need writes that another omitted."""
         merger, detector = TrialMerger(self._settings), ConflictDetector()
@@ -147,7 +157,7 @@ class LargeTrials:
                 return None
         return Trial([refused], {}) if refused else merger.build_trial(results, {})
 
-    def _run_task(self, participation: Participation, run_trial: Callable[[], Trial]) -> _Job[Trial]:
+    def _run_task(self, participation: ParticipantState, run_trial: Callable[[], Trial]) -> _Job[Trial]:
         """Run a long trial as a task, and repeat it after each wait for its locks."""
         while True:
             yield None  # Only a poll may start a task.
@@ -186,9 +196,9 @@ class LargeTrials:
         merger.add_step(step, trial.operations, trial.steps[0].changes)
         return merger.build_trial(trial.steps[0].results, trial.locks)
 
-    def _acquire_locks(self, participation: Participation, locks: LockSet) -> bool:
+    def _acquire_locks(self, participation: ParticipantState, locks: LockSet) -> bool:
         max_key_count = _MAX_TABLE_KEY_COUNT if len(participation.held_locks) < _MAX_HELD_KEY_COUNT else 0
         return self._locks.acquire(participation, self._database.coarsen_locks(locks, max_key_count))
 
     def _create_refused_trial(self, error: StepError) -> Trial:
-        return Trial([Refused(error.build_refusal(self._context.name))], {})
+        return Trial([Refused(error.build_refusal(self._roster.name))], {})

@@ -10,8 +10,8 @@ from typing import Any
 
 from dejima.config.model import Group
 from dejima.database.comparison import TableComparison, TableReport
-from dejima.protocol.barrier import SnapshotBarrier
-from dejima.protocol.groups import compute_fingerprint
+from dejima.protocol.apply.barrier import SnapshotBarrier
+from dejima.protocol.membership.groups import compute_fingerprint
 from dejima.protocol.messages import VerifyReply, VerifyRequest, VerifyState
 from dejima.server.verification.responder import SILENCE_TIMEOUT_SECONDS
 

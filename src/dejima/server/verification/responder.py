@@ -8,7 +8,7 @@ from contextlib import closing, suppress
 from dejima.config.launch import PeerLaunch
 from dejima.database.interface import Database
 from dejima.database.scans import ScanError
-from dejima.protocol.barrier import SnapshotBarrier
+from dejima.protocol.apply.barrier import SnapshotBarrier
 from dejima.protocol.messages import VerifyReply, VerifyRequest, VerifyState
 from dejima.server.verification.scanner import Scanner
 

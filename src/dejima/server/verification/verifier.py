@@ -6,9 +6,9 @@ from dejima.config.launch import PeerLaunch
 from dejima.config.model import Group
 from dejima.database.comparison import TableReport
 from dejima.database.interface import Database
+from dejima.protocol.membership.proposal import Proposal
 from dejima.protocol.messages import VerifyRequest
 from dejima.protocol.peer import Peer
-from dejima.protocol.reconfiguration.proposal import Proposal
 from dejima.runtime.driver import Driver
 from dejima.server.verification.initiator import Verification
 from dejima.server.verification.responder import MAX_SESSION_COUNT, Responder

@@ -1,0 +1,135 @@
+"""The global commit order: Skeen's timestamp agreement, with floors.
+
+Safety needs that a proposal exceeds every decided timestamp that its peer has seen, and is not below that of
+an earlier revision. The rest makes timestamps predict the order in which decisions arrive, so that few
+commits wait (journal/ordering-waits.md).
+"""
+
+import heapq
+import math
+
+from dejima.protocol.clock import Clock
+from dejima.protocol.identifiers import AttemptId
+from dejima.protocol.liveness import FailureDetector
+from dejima.protocol.membership.roster import Roster
+from dejima.protocol.messages import Floor, FloorRequest
+from dejima.protocol.outbox import Outbox
+
+_SLOW_FACTOR = 1.25
+_SLOW_MARGIN_SECONDS = 0.002
+_FLOOR_RETRY_SECONDS = 0.1
+_MAX_FLOOR_LEAD_SECONDS = 0.1
+"""A floor lies as far in the future as its attempt is late, so that it is not requested for every commit."""
+
+
+class TimestampOrder:
+    """Releases decided attempts in (timestamp, attempt id) order, once no undecided one can precede them."""
+
+    def __init__(
+        self, roster: Roster, clock: Clock, outbox: Outbox, detector: FailureDetector, last_timestamp: int
+    ) -> None:
+        self._roster = roster
+        self._clock = clock
+        self._outbox = outbox
+        self._detector = detector
+        self.clock = last_timestamp
+        """Every later proposal is above it."""
+        self._last_created = 0
+        self._skew = 0
+        """How far the fastest clock that this peer has heard of is ahead of its own."""
+        self._lower_bounds: dict[AttemptId, int] = {}
+        self._decided: list[tuple[int, AttemptId]] = []
+        self._vote_times: dict[AttemptId, float] = {}
+        self._floor_requests: dict[AttemptId, tuple[float, int]] = {}
+        """The time and the floor of each request that has not been granted."""
+        self._has_new_blockers = False
+        self.floor_deadline = math.inf
+        self.barrier: float = math.inf
+        """No attempt at or above this timestamp is released."""
+
+    def create_timestamp(self) -> int:
+        """Return the alliance's time in microseconds, above any earlier result."""
+        self._last_created = max(self._last_created + 1, self._read_time(0.0))
+        return self._last_created
+
+    def observe_timestamp(self, timestamp: int) -> None:
+        """Catch up with a result of another peer's `create_timestamp`."""
+        self._skew = max(self._skew, timestamp - int(self._clock.now * 1e6))
+
+    def create_proposal(self, start_timestamp: int) -> int:
+        """Propose the attempt's start, as its other participants do, unless it has arrived late."""
+        return max(self.clock + 1, start_timestamp, self._read_time(-self._clock.typical_seconds / 2))
+
+    def _read_time(self, offset_seconds: float) -> int:
+        return int((self._clock.now + offset_seconds) * 1e6) + self._skew
+
+    def add_proposal(self, attempt_id: AttemptId, proposal: int) -> None:
+        """Record a vote. The first revision's proposal stays the bound, since any revision may commit."""
+        if attempt_id not in self._lower_bounds:
+            self._lower_bounds[attempt_id] = proposal
+            self._vote_times[attempt_id] = self._clock.now
+
+    def remove_proposal(self, attempt_id: AttemptId) -> None:
+        del self._lower_bounds[attempt_id], self._vote_times[attempt_id]
+        self._floor_requests.pop(attempt_id, None)
+
+    def skip_commits(self, timestamp: int) -> None:
+        """Continue after `timestamp`, up to which a resynchronization has copied the commits' effects."""
+        self.clock = max(self.clock, timestamp)
+
+    def add_decision(self, attempt_id: AttemptId, timestamp: int) -> None:
+        self._clock.record_decision_time(self._clock.now - self._vote_times[attempt_id])
+        self.remove_proposal(attempt_id)
+        self.clock = max(self.clock, timestamp)
+        heapq.heappush(self._decided, (timestamp, attempt_id))
+        self._has_new_blockers = True
+
+    def handle_floor(self, sender: str, floor: Floor) -> None:
+        attempt_id = (sender, floor.number)
+        if floor.timestamp > self._lower_bounds.get(attempt_id, math.inf):
+            self._lower_bounds[attempt_id] = floor.timestamp
+        if attempt_id in self._floor_requests and floor.timestamp >= self._floor_requests[attempt_id][1]:
+            del self._floor_requests[attempt_id]
+            self._has_new_blockers = True
+
+    def has_attempt_below_barrier(self) -> bool:
+        bounds = [*self._lower_bounds.values(), *(timestamp for timestamp, _ in self._decided)]
+        return min(bounds, default=math.inf) < self.barrier
+
+    def take_ready(self) -> list[tuple[int, AttemptId]]:
+        """Remove and return the (timestamp, attempt id) pairs to apply, and ask for floors that are due."""
+        ready: list[tuple[int, AttemptId]] = []
+        decided = self._decided
+        if not decided:
+            return ready
+        lowest_bound = min((self.barrier, *self._lower_bounds.values()))
+        while decided and decided[0][0] < lowest_bound:
+            ready.append(heapq.heappop(decided))
+        if not decided:
+            self.floor_deadline = math.inf
+        elif self._has_new_blockers or self._clock.now >= self.floor_deadline:
+            self._request_floors(max(decided)[0])
+        return ready
+
+    def _request_floors(self, blocked_timestamp: int) -> None:
+        """Ask only about slow blockers. The others are decided sooner than a request would be answered."""
+        now, slow_seconds = self._clock.now, _SLOW_FACTOR * self._clock.typical_seconds + _SLOW_MARGIN_SECONDS
+        self.floor_deadline, self._has_new_blockers = math.inf, False
+        for attempt_id, lower_bound in self._lower_bounds.items():
+            if lower_bound > blocked_timestamp:
+                continue
+            coordinator, slow_time = attempt_id[0], self._vote_times[attempt_id] + slow_seconds
+            if attempt_id in self._floor_requests:
+                due_time = self._floor_requests[attempt_id][0] + _FLOOR_RETRY_SECONDS + slow_seconds
+            else:
+                due_time = now if coordinator == self._roster.name else slow_time
+            if now < due_time:
+                self.floor_deadline = min(self.floor_deadline, due_time)
+                continue
+            lead_seconds = min(now - slow_time - slow_seconds / 2, _MAX_FLOOR_LEAD_SECONDS)
+            floor = max(blocked_timestamp + 1, self._read_time(lead_seconds))
+            self._floor_requests[attempt_id] = now, floor
+            self._outbox.send(coordinator, FloorRequest(attempt_id[1], floor))
+            if coordinator != self._roster.name:
+                self._outbox.counters["floor_requests"] += 1
+                self._detector.probe_node(coordinator)  # Starts the timeout of a seal.

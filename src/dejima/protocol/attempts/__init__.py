@@ -1,0 +1,1 @@
+"""One try to commit a batch of steps: trials, propagation and votes."""

@@ -1,0 +1,101 @@
+"""A node's time, and the timers of its components."""
+
+import math
+import operator
+from collections.abc import Callable
+
+TICK_SECONDS = 0.02
+"""Failure timeouts count ticks. A stalled process misses ticks, so it does not blame others for its stall."""
+
+_ROWS_PER_EXTRA_TICK = 50
+_MAX_SLACK_TICKS = 50
+_MAX_DEFERRED_TICKS = 5
+_MAX_DEFERRAL_SECONDS = 0.5
+
+
+def get_size_allowance(row_count: int) -> int:
+    """Return the ticks by which timeouts grow for an attempt that changes `row_count` rows."""
+    return row_count // _ROWS_PER_EXTRA_TICK
+
+
+class Alarm:
+    """Makes the driver poll the node once `Clock.now` reaches `time`. Its owner acts in that poll."""
+
+    __slots__ = ("time",)
+
+    def __init__(self) -> None:
+        self.time = math.inf
+
+
+class Clock:
+    def __init__(self, now: float) -> None:
+        self.wall_time = now
+        self.now = now
+        """Like `wall_time`, but it never decreases."""
+        self.tick = 0
+        self.typical_seconds = 0.002
+        """A moving average of the time from this peer's vote to the decision."""
+        self.slack_ticks = 0
+        """How much later an attempt counts as slow. Without it, load causes probes, which add load."""
+        self._clock_offset = 0.0
+        self.next_tick_time = now
+        self._next_tick_count = 1
+        self._last_tick_time = -math.inf
+        self._tick_handlers: list[Callable[[], None]] = []
+        self._tick_conditions: list[Callable[[], object]] = []
+        self._alarms: list[Alarm] = []
+        self._is_ticking = True
+
+    def add_timer(self, handler: Callable[[], None], needs_ticks: Callable[[], object] | None = None) -> None:
+        """Call `handler` at every tick. The clock ticks only while some timer's `needs_ticks` is true."""
+        self._tick_handlers.append(handler)
+        if needs_ticks is not None:
+            self._tick_conditions.append(needs_ticks)
+
+    def create_alarm(self) -> Alarm:
+        self._alarms.append(Alarm())
+        return self._alarms[-1]
+
+    def set_time(self, wall_time: float) -> None:
+        if wall_time < self.wall_time:
+            self._clock_offset += self.wall_time - wall_time
+        self.wall_time = wall_time
+        self.now = wall_time + self._clock_offset
+
+    def run_timers(self) -> bool:
+        """Count a tick, call the handlers and return True, if a tick is due."""
+        if not self._is_ticking and self._needs_ticks():
+            self._is_ticking = True
+            self._defer_tick()
+        if self.now < self.next_tick_time:
+            return False
+        self.next_tick_time = self.now + TICK_SECONDS
+        self.tick += self._next_tick_count
+        self._last_tick_time, self._next_tick_count = self.now, 1
+        for handler in self._tick_handlers:
+            handler()
+        return True
+
+    def compute_deadline(self) -> float:
+        """Return the wall time of the next tick or alarm, or infinity. Call it after each poll."""
+        self._is_ticking = self._needs_ticks()
+        deadline = self.next_tick_time if self._is_ticking else math.inf
+        for alarm in self._alarms:
+            if alarm.time < deadline:
+                deadline = alarm.time
+        rounding_margin = 1e-5
+        return deadline - self._clock_offset + rounding_margin
+
+    def _needs_ticks(self) -> bool:
+        return any(map(operator.call, self._tick_conditions))
+
+    def _defer_tick(self) -> None:
+        """For a node that had no work: skip the ticks during which its new work cannot count as slow."""
+        if self.now < self._last_tick_time + _MAX_DEFERRAL_SECONDS:
+            self._next_tick_count = min(2 + self.slack_ticks, _MAX_DEFERRED_TICKS)
+            self.next_tick_time = self.now + self._next_tick_count * TICK_SECONDS
+
+    def record_decision_time(self, seconds: float) -> None:
+        """Outliers are clipped, so that one failure does not delay the detection of the next."""
+        self.typical_seconds += (min(seconds, 3 * self.typical_seconds + 0.001) - self.typical_seconds) / 16
+        self.slack_ticks = min(int(2 * self.typical_seconds / TICK_SECONDS), _MAX_SLACK_TICKS)

@@ -1,0 +1,1 @@
+"""Paxos Commit: proposers, witnesses, the delivery of decisions, and fencing."""

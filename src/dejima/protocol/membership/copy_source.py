@@ -1,0 +1,141 @@
+"""Sends a joining or resynchronizing member the current state of every row in which it may differ."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from msgspec import msgpack
+
+from dejima.database.interface import Database
+from dejima.database.ranges import SUBRANGE_COUNT, KeyRanges, list_different_residues
+from dejima.database.scans import ScanRunner
+from dejima.protocol.apply.ordering import TimestampOrder
+from dejima.protocol.attempts.table import AttemptTable
+from dejima.protocol.clock import Clock
+from dejima.protocol.identifiers import AttemptId
+from dejima.protocol.membership.groups import Groups
+from dejima.protocol.membership.key_queue import KeyQueue
+from dejima.protocol.membership.tracking import TrackedCopy
+from dejima.protocol.messages import CopyChunk, CopyRequest, CopyState
+from dejima.protocol.outbox import Outbox
+from dejima.transactions import RefusalError
+
+_SESSION_TIMEOUT_TICKS = 250
+_MAX_CHUNK_BYTES = 1 << 20
+
+
+@dataclass(slots=True)
+class _Session:
+    request: CopyRequest
+    start_tick: int
+    contact_tick: int
+    queue: KeyQueue | None = None
+    chunk: CopyChunk | None = None
+    """The answer to `request`."""
+
+
+class CopySource:
+    def __init__(
+        self,
+        clock: Clock,
+        outbox: Outbox,
+        database: Database,
+        scans: ScanRunner,
+        groups: Groups,
+        order: TimestampOrder,
+        attempts: AttemptTable,
+        find_copy: Callable[[str, CopyRequest], TrackedCopy | None],
+    ) -> None:
+        """`find_copy` returns None unless the sender of the request may have those rows."""
+        self._clock = clock
+        self._outbox = outbox
+        self._database = database
+        self._scans = scans
+        self._groups = groups
+        self._order = order
+        self._attempts = attempts
+        self._find_copy = find_copy
+        self.sessions: dict[tuple[str, int], _Session] = {}
+
+    def list_copies(self) -> list[TrackedCopy]:
+        return [session.queue.copy for session in self.sessions.values() if session.queue]
+
+    def handle_request(self, sender: str, request: CopyRequest) -> None:
+        session, tick = self.sessions.get((sender, request.session)), self._clock.tick
+        if session is None and request.sequence == 0:
+            self.sessions[sender, request.session] = _Session(request, tick, tick)
+        elif session is None:
+            self._end_session(sender, request, CopyState.EXPIRED)
+        elif request.sequence > session.request.sequence and session.queue is not None:
+            session.request, session.contact_tick, session.chunk = request, tick, None
+            session.queue.keys.update(
+                {key: None for key in request.keys if key[0] in session.queue.copy.tables}
+            )
+        elif request.sequence == session.request.sequence:
+            session.contact_tick = tick
+            if session.chunk is not None:
+                self._outbox.send(sender, session.chunk)
+
+    def end_sessions(self, group: str) -> None:
+        for (sender, _), session in list(self.sessions.items()):
+            if session.request.group == group:
+                self._end_session(sender, session.request, CopyState.EXPIRED)
+
+    def answer_requests(self, switch: AttemptId | None) -> None:
+        for (sender, _), session in list(self.sessions.items()):
+            is_abandoned = self._clock.tick - session.contact_tick > _SESSION_TIMEOUT_TICKS
+            if is_abandoned or (session.queue is not None and session.queue.has_failed):
+                self._end_session(sender, session.request, CopyState.EXPIRED)
+            elif session.chunk is None and (queue := session.queue or self._open_queue(sender, session)):
+                session.chunk = self._read_chunk(session.request, queue)
+                if session.chunk is not None:
+                    session.chunk.switch, session.chunk.timestamp = switch, self._order.clock
+                    self._outbox.send(sender, session.chunk)
+
+    def _open_queue(self, sender: str, session: _Session) -> KeyQueue | None:
+        """First outwait the attempts that had begun here, which a resynchronizing member may have lost."""
+        if any(entry.start_tick <= session.start_tick for entry in self._attempts.participations.values()):
+            return None
+        if (copy := self._find_copy(sender, session.request)) is None:
+            is_member = self._groups.has_member(session.request.group, sender)
+            self._end_session(
+                sender, session.request, CopyState.MISMATCHED if is_member else CopyState.DECLINED
+            )
+            return None
+        session.queue = KeyQueue(copy)
+        return session.queue
+
+    def _read_chunk(self, request: CopyRequest, queue: KeyQueue) -> CopyChunk | None:
+        chunk = CopyChunk(request.group, request.session, request.sequence, CopyState.RUNNING)
+        if queue.copy.digests is None:
+            return None
+        if request.sequence == 0:
+            for table, digests in queue.copy.digests.items():
+                if residues := list_different_residues(digests, request.digests.get(table, {})):
+                    chunk.ranges[table] = KeyRanges(SUBRANGE_COUNT, frozenset(residues))
+            queue.add_ranges(self._scans, chunk.ranges)
+            return chunk
+        self._add_rows(chunk, queue)
+        if queue.is_drained():
+            chunk.state = CopyState.DRAINED
+        return chunk if chunk.rows or queue.is_drained() else None
+
+    def _add_rows(self, chunk: CopyChunk, queue: KeyQueue) -> None:
+        keys, byte_count = queue.take_keys(), 0
+        try:
+            rows = self._database.read_shared_rows(queue.copy.view, keys) if keys else []
+        except RefusalError:
+            rows, queue.has_read_error = [], True
+        for key, row in zip(keys, rows, strict=False):
+            if byte_count < _MAX_CHUNK_BYTES:
+                chunk.rows.append((*key, row))
+                byte_count += len(msgpack.encode(row))
+        queue.keys.update(dict.fromkeys(keys[len(chunk.rows) :]))
+
+    def _end_session(self, sender: str, request: CopyRequest, state: CopyState) -> None:
+        session = self.sessions.pop((sender, request.session), None)
+        if session is not None and session.queue is not None:
+            session.queue.close()
+        chunk = CopyChunk(request.group, request.session, request.sequence, state)
+        if state is CopyState.MISMATCHED:
+            chunk.members = self._groups.records[request.group].definition.members
+        self._outbox.send(sender, chunk)

@@ -1,0 +1,230 @@
+"""Installs a member's files: compiles their rules and runs their migration, under the peer lock."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from hashlib import blake2b
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from dejima.config.alliance import ALLIANCE_FILE_NAME
+from dejima.config.model import Alliance
+from dejima.database.interface import Commit
+from dejima.database.managed import ManagedDatabase
+from dejima.database.scans import MigrationVerdict, MigrationView, Scan, ScanError
+from dejima.errors import ConfigurationError
+from dejima.protocol.apply.queue import ApplyQueue
+from dejima.protocol.clock import Clock
+from dejima.protocol.locks import LockOwner, LockTable
+from dejima.protocol.membership import plan
+from dejima.protocol.membership.groups import MEMBER_STAGES, Groups
+from dejima.protocol.membership.plan import Files
+from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.tracking import Tracker
+from dejima.protocol.messages import Stage
+from dejima.protocol.outbox import Outbox
+from dejima.protocol.records import GroupRecord, Installed
+
+_LOCK_WAIT_TICKS = 25
+_LOCK_RETRY_TICKS = 100
+"""Writes queue behind a waiting installation, so it gives way if a transaction cannot finish."""
+
+
+def _list_migration_digests(files: Files) -> tuple[bytes, ...]:
+    script = " ".join((files.config.migration_sql or "").split())
+    return (blake2b(script.encode(), digest_size=16).digest(),) if script else ()
+
+
+def _take_verdict(check: Scan[MigrationVerdict]) -> MigrationVerdict | None:
+    try:
+        return check.take_result()
+    except ScanError as error:
+        return MigrationVerdict(f"its check failed with {error}", [])
+
+
+@dataclass(eq=False)
+class Installer:
+    _roster: Roster
+    _clock: Clock
+    _outbox: Outbox
+    _database: ManagedDatabase
+    _groups: Groups
+    _tracker: Tracker
+    _locks: LockTable
+    _apply_queue: ApplyQueue
+    _on_installed: Callable[[], None]
+
+    def __post_init__(self) -> None:
+        self._owner = LockOwner((0, self._roster.name, 0))
+        self._lock_tick = 0
+        self._check: Scan[MigrationVerdict] | None = None
+        self._empty_check: Scan[MigrationVerdict] | None = None
+        self._is_checker_loaded = False
+        self._migrating: Files | None = None
+        self.pending: Files | None = None
+        self.error = ""
+        """Why the latest files are not in use."""
+
+    def install_at_start(self, files: Files, installed: Installed | None) -> None:
+        """At the first start, schema.sql or the existing database already includes the migration."""
+        self.record = installed or Installed({}, {}, _list_migration_digests(files))
+        self._record_nodes(files.alliance)
+        if self._needs_migration(files):
+            self.pending, files = files, plan.describe_records(self._groups.records, files)
+        self.install_files(files, Stage.JOINING if installed else Stage.INITIAL)
+        self._outbox.log(self.record)
+
+    def request_installation(self, files: Files) -> None:
+        self._record_nodes(files.alliance)
+        self._outbox.log(self.record)
+        self.error, self._lock_tick = "", self._clock.tick
+        if files == self.files and not (self.pending or self._needs_migration(files)):
+            self._on_installed()
+        else:
+            self.pending = files
+            self._update_alliance()
+
+    def install_files(self, files: Files, new_stage: Stage = Stage.JOINING) -> None:
+        """Compile the shares in effect and the proposed ones. No transaction may hold a lock."""
+        records = plan.plan_records(self._groups.records, files, new_stage)
+        try:
+            self._database.install_shares(*plan.combine_shares(records, files))
+        except ConfigurationError:
+            if self._can_compile(plan.describe_records(records, files)):
+                raise
+            records = plan.suspend_changed_groups(records, files)
+            self._database.install_shares(*plan.combine_shares(records, files))
+        for name, record in records.items():
+            if record != self._groups.records.get(name):
+                self._groups.set_record(record)
+                self._outbox.log(record)
+        self._outbox.request_sync()
+        self.files = files
+        self._groups.targets = {name: files.create_target(name, record) for name, record in records.items()}
+        self._update_alliance()
+
+    def _can_compile(self, files: Files) -> bool:
+        try:
+            self._database.install_shares(*files)
+        except ConfigurationError:
+            return False
+        return True
+
+    def reserve_view(self, name: str) -> bool:
+        """Begin to refuse local writes to the view that a copy will fill. None may still be in flight."""
+        if any(name in self._tracker.list_changed_views(commit) for _, commit, _ in self._apply_queue.queue):
+            return False
+        self._groups.set_stage(name, Stage.COPYING)
+        return True
+
+    def advance_installation(self) -> None:
+        waited_ticks = self._clock.tick - self._lock_tick
+        if self._migrating is not None:
+            self._advance_migration(self._migrating)
+        elif self.pending is None or waited_ticks < 0:
+            return
+        elif self._needs_migration(self.pending) and not self._load_checker(self.pending):
+            self._lock_tick = self._clock.tick
+        elif not self._locks.acquire_peer_lock(self._owner):
+            if waited_ticks > _LOCK_WAIT_TICKS + self._clock.slack_ticks:
+                self._locks.release(self._owner)
+                self._lock_tick = self._clock.tick + _LOCK_RETRY_TICKS
+        elif self._needs_migration(self.pending):
+            self._migrating, self._tracker.skips_trials = self.pending, True
+            self._check = self._tracker.scans.start_migration_check(
+                *self.pending, self._list_views(self.pending)
+            )
+        else:
+            self._finish_installation(self.pending)
+
+    def _load_checker(self, files: Files) -> bool:
+        """Check an empty script first, so that writes do not wait for the checking process to start."""
+        if self._empty_check is None:
+            config = replace(files.config, migration_sql=None, shares=())
+            self._empty_check = self._tracker.scans.start_migration_check(files.alliance, config, [])
+        self._is_checker_loaded = self._is_checker_loaded or _take_verdict(self._empty_check) is not None
+        return self._is_checker_loaded
+
+    def _finish_installation(self, files: Files, error: str = "") -> None:
+        if not error:
+            try:
+                self.install_files(files)
+            except ConfigurationError as configuration_error:
+                error = str(configuration_error).replace(plan.PROPOSED_SUFFIX, "")
+                self.install_files(self.files)
+        if self.pending is files:
+            self.pending, self.error = None, error
+        if self._empty_check is not None:
+            self._empty_check.close()
+        self._migrating = self._empty_check = None
+        self._tracker.skips_trials = self._is_checker_loaded = False
+        self._on_installed()
+        self._locks.release(self._owner)
+
+    def _needs_migration(self, files: Files) -> bool:
+        return not set(_list_migration_digests(files)) <= set(self.record.migration_digests)
+
+    def _list_views(self, files: Files) -> list[MigrationView]:
+        """Return the views whose rows the migration must preserve, each with its edited form."""
+        views = []
+        for name, record in self._groups.records.items():
+            target = files.create_target(name, record)
+            edited = {share.table: share.view for share in target.shares}
+            for table in record.definition.tables if record.stage in MEMBER_STAGES else ():
+                sql, definition = self._database.adapter.describe_shared_table(name, table)
+                is_same_table = repr(definition) == repr(target.definition.tables.get(table))
+                views.append(
+                    MigrationView(name, table, definition, sql, edited.get(table) if is_same_table else None)
+                )
+        return views
+
+    def _advance_migration(self, files: Files) -> None:
+        if self._check is None or (verdict := _take_verdict(self._check)) is None:
+            return
+        self._check.close()
+        self._check = None
+        if verdict.refusal:
+            self._finish_installation(files, f"migration.sql was not applied: {verdict.refusal}")
+            return
+        records: dict[str, GroupRecord] = {}
+        for share in files.config.shares:
+            if (share.group, share.table) in verdict.edited_views:
+                record = records.get(share.group) or self._groups.records[share.group]
+                shares = tuple(share if other.table == share.table else other for other in record.shares)
+                records[share.group] = replace(record, shares=shares)
+        digests = self.record.migration_digests + _list_migration_digests(files)
+        configuration = msgpack.encode([replace(self.record, migration_digests=digests), *records.values()])
+        commit = Commit("migration", [], [], configuration, files.config.migration_sql or "")
+        self.record = replace(self.record, migration_digests=digests)
+        self._apply_queue.enqueue_local(commit, partial(self._finish_installation, files))
+
+    def _record_nodes(self, alliance: Alliance) -> None:
+        """Refuse to look for a decision at other witnesses than those that may hold it."""
+        record = self.record
+        changed = [
+            f"witness_sets.{name}"
+            for name, old in record.witness_sets.items()
+            if alliance.witness_sets.get(name) != old
+        ]
+        changed += [
+            f"peers.{name}.witness_set"
+            for name, old in record.home_sets.items()
+            if alliance.peers.get(name, old) != old
+        ]
+        if changed:
+            cause = "it has changed since this peer first started, and the former witnesses hold decisions"
+            fix = "restore it; to replace a witness, keep its name and change its address and generation"
+            raise ConfigurationError(ALLIANCE_FILE_NAME, changed[0], cause, fix)
+        home_sets = record.home_sets | alliance.peers
+        self.record = replace(
+            record,
+            home_sets=alliance.peers if home_sets == alliance.peers else home_sets,
+            witness_sets=alliance.witness_sets,
+        )
+
+    def _update_alliance(self) -> None:
+        alliance = plan.describe_records(self._groups.records, self.files).alliance
+        self._roster.listed_peers = alliance.peers.keys()
+        alliance = replace(alliance, peers=self.record.home_sets, witness_sets=self.record.witness_sets)
+        self._roster.alliance = self.files.alliance if alliance == self.files.alliance else alliance

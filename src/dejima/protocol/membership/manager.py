@@ -1,0 +1,278 @@
+"""Brings the configuration in effect in line with a member's files. Without a difference it is inactive."""
+
+from collections.abc import Callable
+from random import Random
+from typing import Any
+
+from dejima.database.interface import Commit
+from dejima.database.managed import ManagedDatabase
+from dejima.database.scans import ScanRunner
+from dejima.protocol import messages
+from dejima.protocol.apply.ordering import TimestampOrder
+from dejima.protocol.apply.queue import ApplyQueue
+from dejima.protocol.attempts.coordinator import Coordinator
+from dejima.protocol.attempts.participant import Participant
+from dejima.protocol.attempts.table import AttemptTable
+from dejima.protocol.clock import Clock
+from dejima.protocol.decision.consensus import Consensus
+from dejima.protocol.decision.delivery import Delivery
+from dejima.protocol.decision.fencing import Fencing
+from dejima.protocol.interface import PeerStatus
+from dejima.protocol.liveness import FailureDetector
+from dejima.protocol.locks import LockTable
+from dejima.protocol.membership.copy_receiver import Receivers
+from dejima.protocol.membership.copy_source import CopySource
+from dejima.protocol.membership.eviction import Evictions
+from dejima.protocol.membership.groups import Groups
+from dejima.protocol.membership.installation import Installer
+from dejima.protocol.membership.negotiation import Negotiator
+from dejima.protocol.membership.plan import Files
+from dejima.protocol.membership.progress import describe_progress
+from dejima.protocol.membership.resynchronization import Resynchronizer
+from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.switch import Switches
+from dejima.protocol.membership.tracking import TrackedCopy, Tracker
+from dejima.protocol.messages import CopyRequest, Stage, SwitchRequest, VerifyRequest
+from dejima.protocol.outbox import Outbox
+from dejima.protocol.records import GroupRecord, Installed, Record, decode_configuration
+from dejima.protocol.transactions.table import TransactionTable
+
+_RELEASE_INTERVAL_TICKS = 10
+
+_Handler = Callable[[str, Any], None]
+
+
+class Reconfiguration:
+    def __init__(
+        self,
+        roster: Roster,
+        clock: Clock,
+        outbox: Outbox,
+        random: Random,
+        database: ManagedDatabase,
+        scans: ScanRunner,
+        detector: FailureDetector,
+        fencing: Fencing,
+        consensus: Consensus,
+        groups: Groups,
+        locks: LockTable,
+        order: TimestampOrder,
+        apply_queue: ApplyQueue,
+        requests: TransactionTable,
+        attempts: AttemptTable,
+        delivery: Delivery,
+        participant: Participant,
+        coordinator: Coordinator,
+    ) -> None:
+        self._roster = roster
+        self._clock = clock
+        self._outbox = outbox
+        self._random = random
+        self._database = handle = database.handle
+        self._fencing = fencing
+        self._groups = groups
+        self._attempts = attempts
+        self._participant = participant
+        self._tracker = tracker = Tracker(clock, database, groups, scans, self._apply_configuration)
+        self._installer = Installer(
+            roster, clock, outbox, database, groups, tracker, locks, apply_queue, self._restart_proposals
+        )
+        self._receivers = receivers = Receivers(
+            roster, clock, outbox, random, handle, scans, locks, apply_queue
+        )
+        self._source = CopySource(clock, outbox, handle, scans, groups, order, attempts, self._find_copy)
+        self._switches = Switches(
+            roster, clock, outbox, fencing, groups, locks, attempts, participant, coordinator, receivers
+        )
+        self._negotiator = Negotiator(
+            roster,
+            clock,
+            outbox,
+            random,
+            fencing,
+            groups,
+            self._installer,
+            tracker,
+            receivers,
+            self._switches,
+        )
+        self._evictions = Evictions(roster, outbox, groups, consensus, requests, attempts, delivery)
+        self._resynchronizer = Resynchronizer(
+            roster,
+            outbox,
+            detector,
+            fencing,
+            consensus,
+            groups,
+            order,
+            apply_queue,
+            delivery,
+            tracker,
+            receivers,
+        )
+        self.proposals = self._negotiator.proposals
+        self.listeners: list[Callable[[], None]] = []
+        """Called after the groups or the compiled shares may have changed."""
+        self.is_active = True
+        """Whether `advance_changes` has anything to do."""
+        self._clock.add_timer(self._handle_tick, lambda: self.is_active)
+
+    def install_at_start(self, files: Files, installed: Installed | None) -> None:
+        self._tracker.set_enabled(True)
+        self._installer.install_at_start(files, installed)
+        for prepared in self._attempts.list_prepared():
+            self._database.reserve_keys(prepared.commit.operations)
+        self._restart_proposals()
+
+    def reload_files(self, files: Files) -> None:
+        """Consent to `files`, and try refused changes again."""
+        self._installer.request_installation(files)
+        self.is_active = True
+
+    def create_checkpoint(self) -> list[Record]:
+        return [*self._groups.records.values(), self._installer.record]
+
+    def create_handlers(self) -> dict[type, _Handler]:
+        return {
+            messages.GroupOffer: self._wrap_handler(self._negotiator.handle_offer),
+            messages.SwitchRequest: self._wrap_handler(self._handle_switch_request),
+            messages.CopyRequest: self._wrap_handler(self._handle_copy_request),
+            messages.CopyChunk: self._handle_chunk,
+            messages.ReleaseRequest: self._wrap_handler(self._evictions.handle_request),
+            messages.ReleaseReply: self._evictions.handle_reply,
+        }
+
+    def _wrap_handler(self, handler: _Handler) -> _Handler:
+        """Drop the message while an attempt of an earlier boot can still change the copies."""
+
+        def handle_message(sender: str, message: Any) -> None:
+            if self._fencing.is_current:
+                self.is_active = True
+                handler(sender, message)
+
+        return handle_message
+
+    def _handle_switch_request(self, sender: str, request: SwitchRequest) -> None:
+        proposal = self.proposals.get(request.group)
+        if proposal is None or sender not in proposal.offers:
+            self._groups.get_common_group(request.group, sender)
+        self._switches.handle_request(sender, request, proposal)
+
+    def _handle_copy_request(self, sender: str, request: CopyRequest) -> None:
+        self._groups.get_common_group(request.group, sender)
+        self._source.handle_request(sender, request)
+
+    def _handle_chunk(self, sender: str, chunk: messages.CopyChunk) -> None:
+        self._groups.get_common_group(chunk.group, sender)
+        self._receivers.handle_chunk(sender, chunk)
+
+    def _handle_tick(self) -> None:
+        if self._clock.tick % _RELEASE_INTERVAL_TICKS == 0 and self._fencing.is_current:
+            self._evictions.request_releases()
+        elif self._fencing.is_resynchronizing:
+            self._resynchronizer.handle_tick()
+
+    def advance_changes(self) -> None:
+        fencing, tracker = self._fencing, self._tracker
+        tracker.set_enabled(True)
+        if fencing.is_resynchronizing:
+            if fencing.is_approved:
+                tracker.advance_scans()
+                if self._resynchronizer.advance_repair():
+                    self._restart_proposals()
+            return
+        if fencing.is_current:
+            self._installer.advance_installation()
+        if fencing.is_current and not tracker.skips_trials:
+            tracker.advance_scans()
+            self._negotiator.advance_proposals()
+        self._switches.advance_switches(self.proposals)
+        if not tracker.skips_trials:
+            self._source.answer_requests(self._switches.find_lock_holder())
+        self._resume_deltas()
+        copies = [proposal.copy for proposal in self.proposals.values() if proposal.copy]
+        tracker.retain_copies(copies + self._source.list_copies())
+        self.is_active = bool(
+            self.proposals or self._switches.running or self._source.sessions or self._installer.pending
+        )
+        tracker.set_enabled(self.is_active)
+
+    def _resume_deltas(self) -> None:
+        deferred = self._groups.deferred_deltas
+        for _ in range(len(deferred)):
+            sender, delta = deferred.popleft()
+            state = self._groups.states.get(delta.group)
+            if not self._groups.defer_delta(sender, delta) and state and sender in state.others:
+                self._participant.handle_delta(sender, delta)
+
+    def _restart_proposals(self) -> None:
+        for name in self._groups.records | self.proposals:
+            self._source.end_sessions(name)
+            self._negotiator.restart_proposal(name)
+        for listener in self.listeners:
+            listener()
+
+    def _apply_configuration(self, commit: Commit) -> None:
+        """Runs after `commit` is applied, before its peer lock is released."""
+        groups = self._groups
+        for record in decode_configuration(commit):
+            if not isinstance(record, GroupRecord):
+                continue
+            name, previous = record.group, groups.states.get(record.group)
+            groups.set_record(record)
+            if commit.migration:
+                continue
+            for participation in list(self._attempts.participations.values()):
+                # Its delta is of the old definition, so its sender dropped it before the switch.
+                if name in participation.cascade.checksums and previous != groups.states.get(name):
+                    self._attempts.discard_attempt(participation)
+            self._installer.install_files(self._installer.files)
+            self._source.end_sessions(name)
+            self._negotiator.finish_proposal(name)
+            for listener in self.listeners:
+                listener()
+
+    def find_view(self, sender: str, request: CopyRequest | VerifyRequest) -> str | None:
+        """Return the name under which the database has the requested views, if `sender` may see them."""
+        if request.is_proposed:
+            proposal = self.proposals.get(request.group)
+            if proposal is None or proposal.copy is None or sender not in proposal.target.definition.members:
+                return None
+            has_consent = proposal.offer.stage is Stage.INITIAL or not proposal.list_missing_consents()
+            return (
+                proposal.copy.view
+                if has_consent and proposal.offer.fingerprint == request.fingerprint
+                else None
+            )
+        state = self._groups.states.get(request.group)
+        if state is None or state.fingerprint != request.fingerprint:
+            return None
+        record = self._groups.records[request.group]
+        is_shared = sender in record.definition.members and record.stage not in (Stage.JOINING, Stage.COPYING)
+        return request.group if is_shared else None
+
+    def _find_copy(self, sender: str, request: CopyRequest) -> TrackedCopy | None:
+        if (view := self.find_view(sender, request)) is None:
+            return None
+        records = self._groups.targets if request.is_proposed else self._groups.records
+        return self._tracker.track_copy(view, records[request.group].definition.tables)
+
+    def add_progress(self, status: PeerStatus) -> PeerStatus:
+        installer = self._installer
+        status.groups = dict.fromkeys(self._groups.states, "")
+        if installer.pending or installer.error:
+            status.changes["peer.toml"] = installer.error or (
+                "migrating" if self._tracker.skips_trials else "installing"
+            )
+            status.refused_changes += ["peer.toml"] * bool(installer.error)
+        for name, proposal in self.proposals.items():
+            is_member = any(offer.is_receiver_member for offer in proposal.offers.values())
+            if not (proposal.offer.is_requested or (proposal.is_omitted and is_member)):
+                continue
+            status.changes[name] = describe_progress(proposal, self._receivers.by_group.get(name))
+            refused = [name] if proposal.is_refused() and proposal.differences is not None else []
+            status.refused_changes += refused
+            if name in self._groups.unstarted:
+                status.groups[name] = status.changes[name]
+                status.mismatched_groups += refused
+        return status

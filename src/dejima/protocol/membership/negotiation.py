@@ -1,0 +1,224 @@
+"""Members exchange offers until all have installed the same definition and are ready for its switch.
+
+Offers only trigger a switch, which checks everything again. The exception is a group's first start: no copy
+can change before it, so equal checksums in the offers are enough.
+"""
+
+from dataclasses import dataclass
+from random import Random
+
+from msgspec.structs import replace
+
+from dejima.protocol.clock import Clock
+from dejima.protocol.decision.fencing import Fencing
+from dejima.protocol.membership import plan
+from dejima.protocol.membership.copy_receiver import Receivers
+from dejima.protocol.membership.groups import MEMBER_STAGES, Groups, compute_fingerprint
+from dejima.protocol.membership.installation import Installer
+from dejima.protocol.membership.proposal import Proposal
+from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.switch import Switches
+from dejima.protocol.membership.tracking import Tracker
+from dejima.protocol.messages import GroupOffer, Stage
+from dejima.protocol.outbox import Outbox
+from dejima.protocol.recent import RecentMap
+
+_OFFER_INTERVAL_TICKS = 15
+_OFFER_LIFETIME_TICKS = 250
+
+
+@dataclass(eq=False)
+class Negotiator:
+    _roster: Roster
+    _clock: Clock
+    _outbox: Outbox
+    _random: Random
+    _fencing: Fencing
+    _groups: Groups
+    _installer: Installer
+    _tracker: Tracker
+    _receivers: Receivers
+    _switches: Switches
+
+    def __post_init__(self) -> None:
+        self.proposals: dict[str, Proposal] = {}
+        self._finished_nonces: RecentMap[int, int] = RecentMap(4096)
+        """When each recent proposal was switched to. Its late offers must not start another scan."""
+
+    def restart_proposal(self, name: str) -> None:
+        """Drop the proposal for group `name`, and make a new one if the files ask for a change."""
+        self.proposals.pop(name, None)
+        self._receivers.stop_copy(name)
+        if not self._switches.is_switching(name):
+            self._groups.expected.pop(name, None)
+        self._tracker.drop_copies(plan.list_views(name))
+        if name in self._groups.records and plan.needs_switch(
+            self._groups.records[name], self._groups.targets[name]
+        ):
+            self._create_proposal(name, is_requested=True)
+
+    def finish_proposal(self, name: str) -> None:
+        if name in self.proposals:
+            for nonce in self.proposals[name].collect_nonces().values():
+                self._finished_nonces.put(nonce, self._clock.tick)
+        self.restart_proposal(name)
+
+    def handle_offer(self, sender: str, offer: GroupOffer) -> None:
+        name, tick = offer.group, self._clock.tick
+        if name not in self.proposals:
+            finish_tick = self._finished_nonces.get(offer.nonce)
+            if not offer.is_requested or (finish_tick and tick < finish_tick + _OFFER_LIFETIME_TICKS):
+                return
+            if not self._answer_offer(sender, offer):
+                return
+            self._create_proposal(name, is_requested=False)
+        proposal = self.proposals[name]
+        if sender not in proposal.offers or proposal.offers[sender].nonce != offer.nonce:
+            proposal.send_tick = min(proposal.send_tick, tick + 1)
+        proposal.offers[sender], proposal.offer_ticks[sender] = offer, tick
+
+    def _answer_offer(self, sender: str, offer: GroupOffer) -> bool:
+        """Return whether to take part in a switch that only `sender` needs. If not, tell it why."""
+        record = self._groups.records.get(offer.group)
+        target = self._installer.files.create_target(offer.group, record)
+        answer = GroupOffer(offer.group, compute_fingerprint(target.definition), target.stage)
+        if answer.fingerprint == offer.fingerprint:
+            if record is None or record.checksum is None or offer.stage is not Stage.INITIAL:
+                return True
+            answer.checksum = record.checksum if sender in target.definition.members else None
+        answer.is_receiver_member = self._groups.has_member(offer.group, sender)
+        self._outbox.send(sender, answer)
+        return False
+
+    def _create_proposal(self, name: str, *, is_requested: bool) -> None:
+        record = self._groups.records.get(name)
+        target = self._installer.files.create_target(name, record)
+        record = record or target
+        old_members = record.definition.members if record.stage in MEMBER_STAGES else ()
+        parties = {self._roster.name, *old_members, *target.definition.members} & self._roster.listed_peers
+        offer = GroupOffer(name, compute_fingerprint(target.definition), record.stage)
+        offer.nonce, offer.is_requested = 1 + self._random.getrandbits(62), is_requested
+        keeps_view = record.stage is Stage.STARTED and plan.has_same_views(record, target)
+        offer.has_new_view = target.stage is Stage.STARTED and not keeps_view
+        self.proposals[name] = Proposal(
+            self._roster.name, target, tuple(sorted(parties)), {self._roster.name: offer}
+        )
+        self.proposals[name].is_omitted = record.stage is Stage.LEFT and self._fencing.position_offset > 0
+
+    def _track_copy(self, proposal: Proposal) -> None:
+        """A late offer must not leave a copy tracked: a switch needs all members' checksums or none."""
+        target, proposal.copy = proposal.target, None
+        if target.stage is Stage.STARTED and any(
+            offer.has_new_view for offer in proposal.list_consenting_offers()
+        ):
+            view = plan.get_proposed_view(self._groups.records[target.group], target)
+            proposal.copy = self._tracker.track_copy(view, target.definition.tables)
+
+    def advance_proposals(self) -> None:
+        for name, proposal in list(self.proposals.items()):
+            if self._switches.is_switching(name):
+                continue
+            for party, tick in list(proposal.offer_ticks.items()):
+                if self._clock.tick - tick > _OFFER_LIFETIME_TICKS:
+                    del proposal.offers[party], proposal.offer_ticks[party]
+            self._track_copy(proposal)
+            if not any(offer.is_requested for offer in proposal.list_consenting_offers()):
+                del self.proposals[name]
+            elif proposal.offer.stage is Stage.INITIAL:
+                self._advance_first_start(name, proposal)
+            else:
+                self._advance_change(name, proposal)
+
+    def _advance_first_start(self, name: str, proposal: Proposal) -> None:
+        """The first member by name compares with all the others, and they with it."""
+        assert proposal.copy is not None
+        own, hub = proposal.offer, proposal.parties[0]
+        receivers = proposal.parties if hub == proposal.peer else (hub,)
+        if own.checksum is None:
+            if (checksum := proposal.copy.compute_checksum()) is None:
+                return
+            own, self._groups.expected[name] = replace(own, checksum=checksum), proposal.target
+        offers = {party: proposal.offers.get(party) for party in proposal.parties} | {proposal.peer: own}
+        matching = [offer for offer in offers.values() if offer and offer.fingerprint == own.fingerprint]
+        stages = [offer.stage for offer in matching if offer.checksum == own.checksum]
+        if Stage.STARTED in stages or len(stages) == len(offers):
+            self._groups.set_stage(name, Stage.STARTED, own.checksum)
+            own = replace(own, stage=Stage.STARTED, is_requested=False)
+            del self.proposals[name], self._groups.expected[name]
+        elif any(offer.stage is not Stage.INITIAL for offer in matching):
+            receivers = proposal.parties
+            # A party that has not answered may have started the group with this peer as a member.
+            if len(matching) == len(offers) or any(offer.stage in MEMBER_STAGES for offer in matching):
+                is_member = any(offer.is_receiver_member for offer in matching)
+                stage = Stage.SUSPENDED if is_member else Stage.JOINING
+                self._groups.set_stage(name, stage)
+                own = replace(own, stage=stage, checksum=None)
+                del self._groups.expected[name]
+        self._send_offer(proposal, own, receivers)
+
+    def _advance_change(self, name: str, proposal: Proposal) -> None:
+        own, leader = replace(proposal.offer), proposal.find_leader()
+        digests = proposal.copy.digests if proposal.copy else {}
+        if digests is not None:
+            own.is_scanned = True
+            is_replaceable = all(
+                share.replace_rows or not digests.get(share.table) for share in proposal.target.shares
+            )
+            own.takes_rows = own.stage is Stage.COPYING or (own.stage is Stage.JOINING and is_replaceable)
+        own.is_ready = digests is not None and leader is not None and not proposal.is_omitted
+        if (
+            own.is_ready
+            and own.takes_rows
+            and leader in proposal.target.definition.members
+            and leader != proposal.peer
+        ):
+            own.is_ready = self._advance_copy(name, proposal, leader)
+            own.stage = self._groups.records[name].stage
+        own.refused_nonce = own.nonce if proposal.refused_nonces == proposal.collect_nonces() else 0
+        self._send_offer(proposal, own, tuple({*proposal.parties, *proposal.offers}))
+        is_due = (
+            leader == proposal.peer and not own.refused_nonce and self._clock.tick >= proposal.switch_tick
+        )
+        if is_due and all(proposal.offers[party].is_ready for party in proposal.parties):
+            self._switches.start_switch(proposal)
+
+    def _advance_copy(self, name: str, proposal: Proposal, source: str) -> bool:
+        """Return whether the copy has caught up. Passes repeat while they reduce the refused rows."""
+        assert proposal.copy is not None
+        receiver = self._receivers.by_group.get(name)
+        if receiver is None:
+            if proposal.offer.stage is Stage.COPYING or self._installer.reserve_view(name):
+                self._receivers.start_copy(
+                    name, proposal.offer.fingerprint, proposal.copy, source, is_proposed=True
+                )
+            return False
+        was_caught_up = receiver.is_caught_up
+        receiver.advance_copy()
+        refused_count = receiver.writer.refused_count
+        if (
+            receiver.is_caught_up
+            and not was_caught_up
+            and 0 < refused_count < min(proposal.refused_counts, default=2**63)
+        ):
+            proposal.refused_counts.append(refused_count)
+        elif not receiver.has_ended() and receiver.source == source:
+            return receiver.is_caught_up
+        elif self._clock.tick < proposal.send_tick:
+            return False
+        self._receivers.stop_copy(name)
+        return False
+
+    def _send_offer(self, proposal: Proposal, offer: GroupOffer, receivers: tuple[str, ...]) -> None:
+        if offer == proposal.offer and self._clock.tick < proposal.send_tick:
+            return
+        proposal.offers[self._roster.name], proposal.send_tick = (
+            offer,
+            self._clock.tick + _OFFER_INTERVAL_TICKS,
+        )
+        for receiver in sorted(receivers):
+            if receiver != self._roster.name:
+                refused_nonce = offer.refused_nonce and proposal.refused_nonces.get(receiver, 0)
+                is_member = self._groups.has_member(offer.group, receiver)
+                self._outbox.send(
+                    receiver, replace(offer, refused_nonce=refused_nonce, is_receiver_member=is_member)
+                )

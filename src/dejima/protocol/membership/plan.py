@@ -1,0 +1,109 @@
+"""Splits a member's files into what takes effect at once, and what needs a switch."""
+
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from dejima.config.model import Alliance, Group, PeerConfig
+from dejima.protocol.membership.groups import MEMBER_STAGES, compute_fingerprint
+from dejima.protocol.messages import Stage
+from dejima.protocol.records import GroupRecord
+
+PROPOSED_SUFFIX = "__next"
+_NO_GROUP = Group((), {})
+
+
+class Files(NamedTuple):
+    alliance: Alliance
+    config: PeerConfig
+
+    def create_target(self, name: str, record: GroupRecord | None) -> GroupRecord:
+        """Return the record that a switch of group `name` would put in place of `record`."""
+        definition = self.alliance.groups.get(name, _NO_GROUP)
+        stage = Stage.STARTED if self.config.name in definition.members else Stage.LEFT
+        shares = tuple(share for share in self.config.shares if share.group == name)
+        known = {*record.definition.members, *record.former_members} if record else set()
+        return GroupRecord(
+            name, stage, definition, shares, tuple(sorted(known.difference(definition.members)))
+        )
+
+
+def has_same_views(record: GroupRecord, target: GroupRecord) -> bool:
+    first, second = (
+        {
+            share.table: (share.view, share.datalog_text, repr(entry.definition.tables[share.table]))
+            for share in entry.shares
+        }
+        for entry in (record, target)
+    )
+    return first == second
+
+
+def needs_switch(record: GroupRecord, target: GroupRecord) -> bool:
+    if Stage.LEFT in (record.stage, target.stage):
+        return record.stage is not target.stage
+    is_redefined = compute_fingerprint(record.definition) != compute_fingerprint(target.definition)
+    return record.stage is not Stage.STARTED or is_redefined or not has_same_views(record, target)
+
+
+def get_proposed_view(record: GroupRecord, target: GroupRecord) -> str:
+    """Return the group name under which the database has the views of `target`."""
+    return record.group if has_same_views(record, target) else record.group + PROPOSED_SUFFIX
+
+
+def list_views(group: str) -> tuple[str, str]:
+    return group, group + PROPOSED_SUFFIX
+
+
+def plan_records(records: dict[str, GroupRecord], files: Files, new_stage: Stage) -> dict[str, GroupRecord]:
+    """Return `records` with every change that cannot make copies differ. New groups get `new_stage`."""
+    planned = records.copy()
+    for name in files.alliance.get_groups(files.config.name) | records:
+        record = records.get(name)
+        target = files.create_target(name, record)
+        if record is not None and record.stage in MEMBER_STAGES:
+            if has_same_views(record, target):
+                planned[name] = replace(record, shares=target.shares)
+        elif target.stage is Stage.LEFT:
+            planned[name] = target
+        elif record is None or record.stage is Stage.LEFT:
+            planned[name] = replace(target, stage=new_stage)
+        else:
+            # Another view may show rows of this member, which a running copy would delete.
+            keeps_stage = record.stage is Stage.INITIAL or has_same_views(record, target)
+            planned[name] = replace(target, stage=record.stage if keeps_stage else Stage.JOINING)
+    return planned
+
+
+def suspend_changed_groups(records: dict[str, GroupRecord], files: Files) -> dict[str, GroupRecord]:
+    """Return `records` with the views of `files`, for a schema on which the agreed ones do not compile."""
+    suspended = records.copy()
+    for name, record in records.items():
+        target = files.create_target(name, record)
+        if not has_same_views(record, target) and target.stage is Stage.STARTED:
+            definition = replace(record.definition, tables=target.definition.tables)
+            suspended[name] = replace(target, stage=Stage.SUSPENDED, definition=definition)
+    return suspended
+
+
+def combine_shares(records: dict[str, GroupRecord], files: Files) -> Files:
+    """Return what the database compiles: the shares of `records`, and beside them the proposed ones."""
+    groups, shares = {}, []
+    for name, record in records.items():
+        target = files.create_target(name, record)
+        groups[name] = record.definition
+        shares += list(record.shares)
+        if (view := get_proposed_view(record, target)) != name:
+            groups[view] = target.definition
+            shares += [replace(share, group=view, delegate=False) for share in target.shares]
+    return Files(replace(files.alliance, groups=groups), replace(files.config, shares=tuple(shares)))
+
+
+def describe_records(records: dict[str, GroupRecord], files: Files) -> Files:
+    """Return `files` as they would be if they asked for no change of `records`."""
+    groups = {
+        name: group for name, group in files.alliance.groups.items() if files.config.name not in group.members
+    }
+    groups |= {name: record.definition for name, record in records.items() if record.stage is not Stage.LEFT}
+    shares = tuple(share for record in records.values() for share in record.shares)
+    return Files(replace(files.alliance, groups=groups), replace(files.config, shares=shares))

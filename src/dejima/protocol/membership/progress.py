@@ -1,0 +1,47 @@
+"""Describes a proposal to the operator."""
+
+from dejima.protocol.membership.copy_receiver import CopyReceiver
+from dejima.protocol.membership.proposal import Proposal
+from dejima.protocol.messages import Stage
+
+
+def describe_progress(proposal: Proposal, receiver: CopyReceiver | None) -> str:
+    missing = proposal.list_missing_consents()
+    if proposal.is_omitted:
+        return (
+            "this member was resynchronized without the group, and may lack its rows; "
+            "have all members restore the definition in effect, and leave after the copy"
+        )
+    if proposal.is_refused():
+        return _describe_refusal(proposal, receiver)
+    if proposal.copy is not None and proposal.copy.digests is None:
+        error = proposal.copy.scan_error
+        return f"scanning the shared tables again after {error}" if error else "scanning the shared tables"
+    if proposal.offer.stage is Stage.INITIAL:
+        hub = proposal.parties[0]
+        return f"waiting to compare shared tables with {', '.join(missing) if hub == proposal.peer else hub}"
+    if missing:
+        return f"waiting for {', '.join(missing)} to install the same definition"
+    if receiver is not None and not receiver.is_caught_up:
+        return f"copying from {receiver.source}: {receiver.writer.written_count} rows"
+    if busy := [party for party in proposal.parties if not proposal.offers[party].is_ready]:
+        return f"waiting for {', '.join(busy)} to scan or copy the shared tables"
+    return "switching"
+
+
+def _describe_refusal(proposal: Proposal, receiver: CopyReceiver | None) -> str:
+    offer = proposal.offer
+    if others := sorted(set(proposal.list_initial_conflicts()) & set(proposal.list_missing_consents())):
+        return f"the alliance.toml of {', '.join(others)} defines group {offer.group} differently"
+    if proposal.differences is None:
+        return "locating the differences between the copies"
+    lines = [
+        "the copies differ" if offer.stage is Stage.INITIAL else "the copies would differ",
+        *proposal.differences,
+    ]
+    if receiver is not None and receiver.writer.refused_keys:
+        table, key = receiver.writer.refused_keys[-1]
+        lines.append(f"{table} key {list(key)} cannot be copied: {receiver.writer.refusal_cause}")
+    if offer.stage is Stage.JOINING and not offer.takes_rows:
+        lines.append("to replace this member's rows with the group's, set replace_rows = true in its shares")
+    return "\n  ".join(lines)

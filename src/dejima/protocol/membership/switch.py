@@ -1,0 +1,182 @@
+"""A switch: an ordinary attempt whose commit changes a group's configuration instead of rows.
+
+Each party takes its peer lock, which outwaits every transaction that has executed there, and then votes with
+the checksum of its proposed copy. The coordinator commits, as always, only if all checksums of a label agree.
+"""
+
+from dataclasses import dataclass
+
+from msgspec import msgpack
+
+from dejima.protocol.attempts.coordinator import Abort, Coordinator, CoordinatorState
+from dejima.protocol.attempts.participant import Participant
+from dejima.protocol.attempts.participant_state import Execution, ParticipantState
+from dejima.protocol.attempts.table import AttemptTable
+from dejima.protocol.clock import Clock
+from dejima.protocol.decision.fencing import Fencing
+from dejima.protocol.identifiers import AttemptId
+from dejima.protocol.locks import LockTable
+from dejima.protocol.membership.copy_receiver import Receivers
+from dejima.protocol.membership.groups import Groups
+from dejima.protocol.membership.labels import format_label
+from dejima.protocol.membership.proposal import Proposal
+from dejima.protocol.membership.roster import Roster
+from dejima.protocol.messages import SwitchRequest, VoteType
+from dejima.protocol.outbox import Outbox
+from dejima.protocol.records import GroupRecord, decode_configuration
+
+_PRIORITY = 1
+"""Older than every write, so a switch never starves."""
+_RESEND_TICKS = 3
+_MIN_RETRY_TICKS = 5
+_MAX_RETRY_TICKS = 250
+
+
+@dataclass(slots=True)
+class _Switch:
+    participation: ParticipantState
+    target: GroupRecord
+    proposal: Proposal | None = None
+    """None if an earlier boot voted."""
+    attempt: CoordinatorState | None = None
+    """At the coordinator."""
+    nonces: dict[str, int] | None = None
+    send_tick: int = 0
+
+    @property
+    def copy_label(self) -> str:
+        return format_label(self.target.group, self.target.definition.members)
+
+
+@dataclass(eq=False)
+class Switches:
+    _roster: Roster
+    _clock: Clock
+    _outbox: Outbox
+    _fencing: Fencing
+    _groups: Groups
+    _locks: LockTable
+    _attempts: AttemptTable
+    _participant: Participant
+    _coordinator: Coordinator
+    _receivers: Receivers
+
+    def __post_init__(self) -> None:
+        self.running: dict[AttemptId, _Switch] = {}
+        for prepared in self._attempts.list_prepared():
+            if prepared.commit.configuration:
+                participation, [target] = (
+                    self._attempts.participations[prepared.attempt_id],
+                    decode_configuration(prepared.commit),
+                )
+                assert isinstance(target, GroupRecord)
+                self.running[prepared.attempt_id], self._groups.expected[target.group] = (
+                    _Switch(participation, target),
+                    target,
+                )
+                self._locks.acquire_peer_lock(participation)
+
+    def is_switching(self, group: str) -> bool:
+        return any(switch.target.group == group for switch in self.running.values())
+
+    def find_lock_holder(self) -> AttemptId | None:
+        return next((key for key, switch in self.running.items() if switch.participation.held_locks), None)
+
+    def start_switch(self, proposal: Proposal) -> None:
+        attempt = self._coordinator.start_attempt([], _PRIORITY, self)
+        switch = self._join_switch(attempt.participation, proposal, proposal.parties)
+        switch.attempt, switch.nonces = attempt, proposal.collect_nonces()
+
+    def handle_request(self, sender: str, request: SwitchRequest, proposal: Proposal | None) -> None:
+        attempt_id = (sender, request.header.number)
+        is_known = attempt_id in self._attempts.participations or self._attempts.finished.get(attempt_id)
+        if is_known or request.header.coordinator != sender:
+            return
+        participation = self._participant.join_attempt(request.header, {})
+        if (
+            proposal is not None
+            and proposal.offer.is_ready
+            and proposal.offer.fingerprint == request.fingerprint
+            and set(proposal.parties) <= set(request.parties)
+            and self._participant.drain_refusal is None
+            and not self.is_switching(request.group)
+        ):
+            self._join_switch(participation, proposal, request.parties)
+        else:
+            participation.verdict = VoteType.ABORTED
+
+    def _join_switch(
+        self, participation: ParticipantState, proposal: Proposal, parties: tuple[str, ...]
+    ) -> _Switch:
+        participation.cascade.needs_trial = False
+        self._add_checksum(participation, format_label(f"{proposal.target.group}.parties", parties), 0)
+        witness_set = self._roster.alliance.peers[participation.header.coordinator]
+        if witness_set not in self._fencing.enlisted_sets:
+            self._fencing.enlist(witness_set, lambda: None)
+        switch = self.running[participation.attempt_id] = _Switch(participation, proposal.target, proposal)
+        return switch
+
+    def advance_switches(self, proposals: dict[str, Proposal]) -> None:
+        for attempt_id, switch in list(self.running.items()):
+            participation, proposal = switch.participation, switch.proposal
+            if attempt_id not in self._attempts.participations:
+                del self.running[attempt_id]
+                self._groups.expected.pop(switch.target.group, None)
+            elif proposal is not None and not participation.is_decided:
+                if participation.verdict is VoteType.BLOCKED:
+                    self._update_verdict(switch, proposal, proposals.get(switch.target.group) is proposal)
+                if switch.attempt is not None and attempt_id[1] in self._coordinator.collecting:
+                    self._collect_votes(switch, switch.attempt, proposal)
+
+    def _update_verdict(self, switch: _Switch, proposal: Proposal, is_still_proposed: bool) -> None:
+        participation, copy = switch.participation, proposal.copy
+        receiver = self._receivers.by_group.get(switch.target.group)
+        witness_set = self._roster.alliance.peers[participation.header.coordinator]
+        if not is_still_proposed or (copy and copy.digests is None) or (receiver and receiver.has_ended()):
+            participation.verdict = VoteType.ABORTED
+        elif (
+            witness_set in self._fencing.enlisted_sets
+            and self._locks.acquire_peer_lock(participation)
+            and (receiver is None or receiver.advance_copy(participation.attempt_id))
+        ):
+            if copy is not None:
+                self._add_checksum(participation, switch.copy_label, copy.compute_checksum() or 0)
+            participation.verdict, participation.execution = VoteType.YES, Execution({}, [])
+            self._attempts.prepare_revision(participation)
+            assert participation.revision is not None
+            participation.revision.record.commit.configuration = msgpack.encode([switch.target])
+            self._groups.expected[switch.target.group] = switch.target
+        else:
+            return
+        self._attempts.runnable[participation] = None
+
+    def _add_checksum(self, participation: ParticipantState, label: str, checksum: int) -> None:
+        self._roster.group_labels[label], participation.cascade.checksums[label] = label, checksum
+
+    def _collect_votes(self, switch: _Switch, attempt: CoordinatorState, proposal: Proposal) -> None:
+        if len({vote.checksums.get(switch.copy_label) for vote in attempt.votes.values()} - {None}) > 1:
+            proposal.refused_nonces = switch.nonces or {}
+            self._coordinator.abort_attempt(attempt, Abort())
+        elif self._clock.tick >= switch.send_tick:
+            switch.send_tick = self._clock.tick + _RESEND_TICKS
+            header, offer = attempt.participation.header, proposal.offer
+            for party in proposal.parties:
+                if party != self._roster.name and party not in attempt.votes:
+                    self._outbox.send(
+                        party, SwitchRequest(header, offer.group, offer.fingerprint, proposal.parties)
+                    )
+
+    def handle_proposal(self, attempt: CoordinatorState) -> None:
+        """The configuration takes effect when the commit is applied."""
+
+    def handle_commit(self, attempt: CoordinatorState) -> None:
+        self._outbox.counters["switches"] += 1
+
+    def handle_abort(self, attempt: CoordinatorState, abort: Abort) -> None:
+        switch = self.running.get(attempt.participation.attempt_id)
+        if switch is not None and (proposal := switch.proposal) is not None:
+            delay_ticks = min(_MIN_RETRY_TICKS << proposal.switch_count, _MAX_RETRY_TICKS)
+            proposal.switch_tick, proposal.switch_count = (
+                self._clock.tick + delay_ticks,
+                proposal.switch_count + 1,
+            )

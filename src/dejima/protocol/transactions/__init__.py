@@ -1,0 +1,1 @@
+"""Client writes at their origin: admission, sessions, retries, and the selection of batches."""

@@ -1,0 +1,93 @@
+"""Detects contended locks, and picks the peer that hosts the queue for each."""
+
+from collections import Counter, deque
+from collections.abc import Iterable
+from itertools import islice
+
+from dejima.changes import EXCLUSIVE, LockKey, LockSet
+from dejima.config.model import Group
+from dejima.protocol.clock import Clock
+from dejima.protocol.membership.roster import Roster
+from dejima.protocol.recent import RecentMap
+
+_CONFLICTS_PER_SECOND = 4
+_HOT_SECONDS = 10.0
+_MAX_INSPECTED_LOCKS = 256
+
+
+def compute_distances(groups: Iterable[Group], start: str) -> dict[str, int]:
+    """Return the hop count from `start` to each peer that `groups` connect it to."""
+    neighbours: dict[str, list[str]] = {}
+    for group in groups:
+        for member in group.members:
+            neighbours.setdefault(member, []).extend(group.members)
+    distances = {start: 0}
+    frontier = deque([start])
+    while frontier:
+        peer = frontier.popleft()
+        for neighbour in neighbours.get(peer, ()):
+            if neighbour not in distances:
+                distances[neighbour] = distances[peer] + 1
+                frontier.append(neighbour)
+    return distances
+
+
+def _find_center(groups: list[Group]) -> str:
+    def rank_peer(peer: str) -> tuple[int, int, str]:
+        distances = compute_distances(groups, peer).values()
+        return max(distances), sum(distances), peer
+
+    return min({member for group in groups for member in group.members}, key=rank_peer)
+
+
+class HotKeys:
+    """Soft state. Every participant of a contended batch learns its keys and host, so origins agree."""
+
+    def __init__(self, roster: Roster, clock: Clock) -> None:
+        self._roster = roster
+        self._clock = clock
+        self.hosts: dict[LockKey, str] = {}
+        """The host of each hot key, or "" until an attempt has shown which peers share it."""
+        self.queued_templates: RecentMap[int, bool] = RecentMap(512)
+        """The statement templates whose trial has changed shared rows under a hot key."""
+        self._expiry_times: dict[LockKey, float] = {}
+        self._conflict_counts: Counter[LockKey] = Counter()
+        self._window_end = 0.0
+        self._clock.add_timer(self._handle_tick)
+
+    def record_conflict(self, locks: LockSet, host: str = "") -> None:
+        if not self._roster.alliance.settings.contention_queues:
+            return
+        for key, mode in islice(locks.items(), _MAX_INSPECTED_LOCKS):
+            if mode == EXCLUSIVE:
+                self._conflict_counts[key] += 1
+                if host or key in self.hosts or self._conflict_counts[key] >= _CONFLICTS_PER_SECOND:
+                    self.hosts[key] = host or self.hosts.get(key, "")
+                    self._expiry_times[key] = self._clock.now + _HOT_SECONDS
+
+    def find_host(self, locks: LockSet) -> str:
+        hosts = self.hosts
+        if hosts.keys().isdisjoint(locks.keys()):
+            return ""
+        return next((hosts[key] for key, mode in locks.items() if mode == EXCLUSIVE and hosts.get(key)), "")
+
+    def list_unhosted_keys(self, locks: LockSet) -> list[LockKey]:
+        return [key for key, host in self.hosts.items() if not host and locks.get(key) == EXCLUSIVE]
+
+    def select_host(self, locks: LockSet, groups: Iterable[Group]) -> str:
+        """Host any new hot keys among `locks` at the center of `groups`, and return it."""
+        keys = self.list_unhosted_keys(locks)
+        if not keys:
+            return ""
+        host = _find_center(list({group.members: group for group in groups}.values()))
+        self.hosts.update(dict.fromkeys(keys, host))
+        return host
+
+    def _handle_tick(self) -> None:
+        now = self._clock.now
+        if now < self._window_end:
+            return
+        self._window_end = now + 1.0
+        self._conflict_counts.clear()
+        for key in [key for key, expiry_time in self._expiry_times.items() if expiry_time < now]:
+            del self.hosts[key], self._expiry_times[key]
