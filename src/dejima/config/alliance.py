@@ -7,6 +7,7 @@ from pathlib import Path
 
 from dejima.config.document import Section, load_document, suggest_name
 from dejima.config.model import Alliance, ColumnType, Group, Settings, SharedTable
+from dejima.config.templates import PLACEHOLDER, MemberSets, expand_template
 
 ALLIANCE_FILE_NAME = "alliance.toml"
 DEFAULT_WITNESS_SET = "default"
@@ -22,7 +23,7 @@ _NAME_PATTERN = re.compile(r"[a-z][a-z0-9_]*")
 def load_alliance(directory: Path) -> Alliance:
     """Read `directory`/alliance.toml, or raise `ConfigurationError`."""
     document = load_document(directory / ALLIANCE_FILE_NAME)
-    document.check_keys(("name", "peers", "witnesses", "witness_sets", "groups", "settings"))
+    document.check_keys(("name", "peers", "witnesses", "witness_sets", "member_sets", "groups", "settings"))
     name = document.get_value("name", str)
     if not 0 < len(name.encode()) <= MAX_NAME_LENGTH:
         raise document.create_error(
@@ -38,11 +39,14 @@ def load_alliance(directory: Path) -> Alliance:
         witness.check_keys(("address", "generation"))
 
     witness_sets = _load_witness_sets(document, tuple(witnesses), peers)
+    set_table = document.get_section("member_sets")
+    member_sets = {name: _get_distinct_names(set_table, name, peers) for name in set_table.values}
     return Alliance(
         name=name,
         peers={name: _get_home_witness_set(section, witness_sets) for name, section in peers.items()},
         witness_sets=witness_sets,
-        groups=_load_groups(document, peers),
+        groups=_load_groups(document, peers, member_sets),
+        member_sets=member_sets,
         addresses=_load_addresses(peers | witnesses),
         settings=_load_settings(document.get_section("settings")),
         generations={
@@ -145,11 +149,27 @@ def _get_generation(node: Section) -> int:
     return generation
 
 
-def _load_groups(document: Section, peers: Collection[str]) -> dict[str, Group]:
+def _expand_groups(table: Section, member_sets: MemberSets) -> dict[str, Section]:
+    sections: dict[str, Section] = {}
+    for key in table.values:
+        template = table.get_section(key)
+        template.check_keys(("members", "tables", "for_each"))
+        if ("for_each" in template.values) != (PLACEHOLDER in key):
+            cause = f"a group has for_each exactly if its name contains {PLACEHOLDER}"
+            raise table.create_error(key, cause, f'write [groups."NAME_{PLACEHOLDER}"] with for_each = "SET"')
+        for member, section in expand_template(template, member_sets):
+            name = key.replace(PLACEHOLDER, member)
+            _check_name(table, key, name)
+            if sections.setdefault(name, section) is not section:
+                cause = f"{sections[name].path} also defines the group {name}"
+                raise table.create_error(key, cause, "rename one, or remove the member from the set")
+    return sections
+
+
+def _load_groups(document: Section, peers: Collection[str], member_sets: MemberSets) -> dict[str, Group]:
     groups = {}
     sql_name_owners: dict[str, str] = {}
-    for name, section in _get_named_sections(document, "groups").items():
-        section.check_keys(("members", "tables"))
+    for name, section in _expand_groups(document.get_section("groups"), member_sets).items():
         members = _get_distinct_names(section, "members", peers)
         if len(members) < 2:
             raise section.create_error("members", "the group has fewer than 2 members", "add a member")

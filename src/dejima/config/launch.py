@@ -37,10 +37,14 @@ class PeerLaunch(NodeLaunch, frozen=True, kw_only=True):
     client_certificate_file: str | None = None
     """With `client_private_key_file`, turns on TLS for the client ports."""
     client_private_key_file: str | None = None
+    core_count: int = 1
+    """The cores that this peer need not share with other nodes."""
 
     @property
     def http_workers(self) -> int:
-        return self.peer.http_workers
+        """A worker adds two process switches per write, so by default it needs a core of its own."""
+        configured_count = self.peer.http_workers
+        return int(self.core_count > 1) if configured_count is None else configured_count
 
 
 Launch = PeerLaunch | WitnessLaunch | MirrorLaunch

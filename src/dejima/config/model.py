@@ -71,6 +71,8 @@ class Alliance(Struct, frozen=True, dict=True):
     settings: Settings = field(default_factory=Settings)
     generations: dict[str, int] = {}
     """The lowest certificate generation that is accepted from each node. The default is 1."""
+    member_sets: dict[str, tuple[str, ...]] = {}
+    """For the `for_each` of shares. `groups` is already expanded."""
 
     @cached_property
     def witness_locations(self) -> dict[str, tuple[str, int]]:
@@ -130,13 +132,8 @@ class PeerConfig(Struct, frozen=True):
     exempt_tables: tuple[str, ...] = ()
     function_tables: dict[str, tuple[str, ...]] = {}
     """The tables that a PostgreSQL function reads or writes, where its text does not show them."""
-    http_workers: int = 0
-    """The number of child processes that serve the HTTP port. With 0, the peer process serves it.
-
-    Gain: an origin's own core serves more writes, and queries do not wait for them. It is off because each
-    write costs two more process switches. Turn it on if the peer's core is saturated and another is idle
-    (journal/http-workers.md).
-    """
+    http_workers: int | None = None
+    """The number of child processes that serve the HTTP port. None leaves it to `PeerLaunch.http_workers`."""
     http_address: str = "127.0.0.1:7480"
     """The client ports and their certificate apply to `peer run`. `cluster up` chooses its own."""
     sql_address: str | None = None

@@ -8,6 +8,7 @@ import msgspec
 from dejima.config.alliance import ALLIANCE_FILE_NAME
 from dejima.config.document import Section, load_document, read_text, split_address, suggest_name
 from dejima.config.model import Alliance, PeerConfig, RejectRule, Share
+from dejima.config.templates import PLACEHOLDER, expand_template
 from dejima.errors import ConfigurationError
 
 SQLITE_PREFIX = "sqlite:///"
@@ -113,8 +114,11 @@ def _load_mirror(document: Section) -> str | None:
 def _load_shares(document: Section, alliance: Alliance, peer: str) -> tuple[Share, ...]:
     groups = alliance.get_groups(peer)
     shares: dict[tuple[str, str], Share] = {}
-    for section in document.get_section_array("shares"):
-        share = _load_share(section)
+    templates = document.get_section_array("shares")
+    for member, section in (
+        entry for each in templates for entry in expand_template(each, alliance.member_sets)
+    ):
+        share = _load_share(section, member)
         if share.group not in alliance.groups:
             raise section.create_error(
                 "group", f"unknown group {share.group!r}", suggest_name(share.group, groups)
@@ -154,11 +158,11 @@ def _check_key_placement(section: Section) -> None:
         raise section.create_error(key, "this key belongs to the peer", "move it above the first [[shares]]")
 
 
-def _load_share(section: Section) -> Share:
+def _load_share(section: Section, member: str) -> Share:
     for table in (section, *section.get_section_array("reject")):
         _check_key_placement(table)
     reject_rules = tuple(rule.convert_to(RejectRule) for rule in section.get_section_array("reject"))
-    section.check_keys([field for field in Share.__struct_fields__ if field != "datalog_text"])
+    section.check_keys([field for field in (*Share.__struct_fields__, "for_each") if field != "datalog_text"])
     share = section.convert_to(Share, reject=reject_rules)
     for key in _SQL_KEYS:
         if key not in section.values:
@@ -180,4 +184,6 @@ def _load_share(section: Section) -> Share:
         raise section.create_error(
             "datalog", f"{datalog_file} does not exist", "give the rule file's path relative to peer.toml"
         )
-    return msgspec.structs.replace(share, datalog=datalog_file, datalog_text=read_text(Path(datalog_file)))
+    return msgspec.structs.replace(
+        share, datalog=datalog_file, datalog_text=read_text(Path(datalog_file)).replace(PLACEHOLDER, member)
+    )

@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack
 from pathlib import Path
 
-from dejima.config.launch import Launch, NodeLaunch
+from dejima.config.launch import Launch, NodeLaunch, PeerLaunch
 from dejima.errors import DejimaError
 from dejima.runtime.tls import TlsIdentity
 
@@ -20,7 +20,6 @@ _FIXED_KEYS = (
     "listen_address",
     "database_url",
     "mirror",
-    "http_workers",
     "http_address",
     "sql_address",
 )
@@ -107,5 +106,10 @@ def _check_fixed_keys(running: Launch, reloaded: Launch) -> None:
         values = [getattr(launch.alliance, key, getattr(launch, key, None)) for launch in (running, reloaded)]
         if values[0] != values[1]:
             raise DejimaError(f"{key} cannot change while {running.name} runs")
+    if (
+        len({launch.peer.http_workers for launch in (running, reloaded) if isinstance(launch, PeerLaunch)})
+        > 1
+    ):
+        raise DejimaError(f"http_workers cannot change while {running.name} runs")
     if len({not getattr(launch, "client_certificate_file", None) for launch in (running, reloaded)}) > 1:
         raise DejimaError(f"client_certificate_file cannot be added or removed while {running.name} runs")

@@ -81,6 +81,7 @@ class Deployment:
             read_tokens=read_only_tokens,
             client_certificate_file=peer.client_certificate_file,
             client_private_key_file=client_key_file,
+            core_count=len(os.sched_getaffinity(0)),
             **fields,
         )
 

@@ -80,7 +80,13 @@ class LaunchFactory:
         else:
             default_mirror = str(storage_directory / "mirrors" / name)
         node = NodeDirectory(self._directory, self._alliance, name)
+        host = plan.nodes[name].host
+        node_count = sum(
+            plan.hosts[other.host].address == plan.hosts[host].address and not key.endswith(MIRROR_SUFFIX)
+            for key, other in plan.nodes.items()
+        )
         return PeerLaunch(
+            core_count=len(os.sched_getaffinity(0)) // node_count,
             peer=peer,
             database_url=database_url,
             mirror=peer.mirror or default_mirror,
