@@ -13,6 +13,7 @@ pytestmark = pytest.mark.parametrize("database_url", ["postgresql"], indirect=Tr
 CAB_SCHEMA = """CREATE TABLE cab (id int PRIMARY KEY, fare int, plate text UNIQUE);
 INSERT INTO cab VALUES (1, 10, 'a'), (2, 20, 'b');"""
 CAB_SHARE = define_share("pool.cab", "id, fare", "SELECT id, fare FROM cab", on_delete="reject")
+BYPASS_GUARDS = "SET session_replication_role = replica; SET dejima.is_replay = on"
 INCREMENT = "UPDATE cab SET fare = fare + 1 WHERE id = 1"
 
 

@@ -11,7 +11,7 @@ from dejima.errors import ConfigurationError, DatabaseUnavailableError, FormatVe
 from dejima.tools import postgresql
 from dejima.transactions import RefusalError, Status
 from tests.database.members import define_share, have_conflict
-from tests.database.test_postgresql import CAB_SCHEMA, CAB_SHARE, INCREMENT, define_trigger
+from tests.database.test_postgresql import BYPASS_GUARDS, CAB_SCHEMA, CAB_SHARE, INCREMENT, define_trigger
 from tests.support.clusters import wait_until
 
 pytestmark = pytest.mark.parametrize("database_url", ["postgresql"], indirect=True)
@@ -114,7 +114,7 @@ def test_hazard_27_missing_privilege_is_reported_before_anything_is_installed(op
 
 def test_apply_of_a_missing_row_stores_nothing(member, connect_directly):
     trial = member.run_statements("UPDATE cab SET fare = 0")
-    connect_directly().execute("SET session_replication_role = replica; DELETE FROM cab WHERE id = 2")
+    connect_directly().execute(f"{BYPASS_GUARDS}; DELETE FROM cab WHERE id = 2")
     with pytest.raises(StorageError, match="missing row"):
         member.apply_trial(trial)
     assert (member.database.get_applied_position(), member.select_rows("SELECT fare FROM cab")) == (

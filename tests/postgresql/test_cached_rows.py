@@ -9,6 +9,7 @@ import pytest
 
 from dejima.database.interface import Commit, Step
 from tests.database.members import Member, build_step, define_share
+from tests.database.test_postgresql import BYPASS_GUARDS
 
 PLAIN = "id serial PRIMARY KEY, amount int NOT NULL, label text, note timestamptz DEFAULT now()"
 ROWS = "INSERT INTO item (id, amount, label) VALUES (1, 1, 'a'), (2, 2, 'b'), (3, 3, 'c')"
@@ -112,7 +113,7 @@ def test_copy_before_a_statement_keeps_a_private_change_that_is_being_applied(me
 
 def test_periodic_check_notices_a_change_that_bypasses_the_guards(member):
     with psycopg.connect(member.url) as connection:
-        connection.execute("SET session_replication_role = replica; DELETE FROM item")
+        connection.execute(f"{BYPASS_GUARDS}; DELETE FROM item")
     member.database.check_server()
     trial = member.database.run_trial([build_update((1, 5, "a"), (1, 6, "a"))])
     assert trial.steps[0].refusal.code == "putback_mismatch"

@@ -17,6 +17,7 @@ from dejima.database.interface import Commit
 from dejima.errors import DatabaseUnavailableError, StorageError
 from dejima.server.apply_watcher import ApplyWatcher
 from tests.database.members import Member, build_step
+from tests.database.test_postgresql import BYPASS_GUARDS
 
 SCHEMA = """CREATE TABLE cab (id int PRIMARY KEY, fare int);
 INSERT INTO cab VALUES (1, 10), (2, 20), (3, 30);"""
@@ -95,7 +96,7 @@ def test_change_feed_omits_a_commit_until_the_peer_has_its_position(member):
 @pytest.mark.parametrize(
     ("sql", "error_type"),
     [
-        ("SET session_replication_role = replica; DELETE FROM cab; COMMIT", StorageError),
+        (f"{BYPASS_GUARDS}; DELETE FROM cab; COMMIT", StorageError),
         ("SELECT pg_terminate_backend({pid})", DatabaseUnavailableError),
     ],
 )

@@ -69,7 +69,7 @@ class PostgresqlBackend:
         for (column, column_type), type_oid in zip(columns.items(), type_oids, strict=True):
             check_shared_type(column, column_type, type_oid, time_zone)
         create_shared_view(self._connection, name, columns, select_sql)
-        self.runner.capture.add_view(name, type_oids)
+        self.runner.view_type_oids[name] = type_oids
         self._shared_views[name] = (list(columns), select_sql)
 
     def prepare_rule(self, sql: str) -> Query:

@@ -1,20 +1,34 @@
 """Turns the notices of the capture triggers into row operations."""
 
 import re
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
+from functools import cache
 from typing import Any
 
 from psycopg import pq
 
 from dejima.database.backend import Operation, ViewWrite
 from dejima.database.postgresql.tables import StoredTable
+from dejima.database.postgresql.triggers import (
+    CONFIRMATION_NOTICE,
+    CONFIRMATION_SECRET,
+    CONFIRMATION_SQL,
+    NOTICE_CODES,
+    ROW_NOTICE,
+    VIEW_NOTICE,
+    define_capture_trigger,
+)
 from dejima.database.postgresql.values import get_decoder
 from dejima.database.refusals import StepError, build_row_limit_error
+from dejima.rules.views.text import quote_name
 from dejima.transactions import Status
+
+UNCAPTURED_EFFECT = "uncaptured_effect"
 
 _MAX_STATEMENT_BYTES = 128 * 2**20
 """Replay passes the images of a row as jsonb, which holds at most 256 MiB."""
-_ROW_NOTICE, _VIEW_NOTICE = b"DJ001", b"DJ002"
+_FORGED_OPERATION: Operation = ("", None, None)
+_EVENTS = {ord(name[0]): name for name in ("INSERT", "UPDATE", "DELETE")}
 _INSERT, _UPDATE = b"IU"
 _SQLSTATE, _TABLE, _MESSAGE, _DETAIL = (
     int(pq.DiagnosticField[name]) for name in ("SQLSTATE", "TABLE_NAME", "MESSAGE_PRIMARY", "MESSAGE_DETAIL")
@@ -50,11 +64,11 @@ class _ChangeDecoder:
         self._padding = (None,) * sequence_count
 
     def decode_change(self, change: bytes) -> Operation:
-        event = change[0]
         try:
+            event = change[0]
             pairs = zip(self._decoders[event], _split_fields(change), strict=True)
             values = tuple([None if field is None else decode(field) for decode, field in pairs])
-        except ValueError:
+        except (ValueError, LookupError):
             raise build_schema_error() from None
         if event == _UPDATE:
             return self._name, values[: self._width] + self._padding, values[self._width :] + self._padding
@@ -62,59 +76,128 @@ class _ChangeDecoder:
 
 
 class Capture:
-    """Collects the notices of one statement at a time."""
+    """Collects the notices of one connection.
+
+    The operations of `move_operations` are provisional: a subtransaction may have undone them, and code that
+    the peer has not analyzed may have forged them. For the actual ones, set `needs_confirmation` before the
+    statements, run `build_confirmation` after them, and then call `take_confirmed_operations`.
+    """
 
     def __init__(
-        self, tables: Mapping[str, StoredTable], max_changed_rows: int, cancel_statement: Callable[[], None]
+        self,
+        tables: Mapping[str, StoredTable],
+        view_type_oids: Mapping[str, Sequence[int]],
+        max_changed_rows: int,
+        *,
+        needs_confirmation: bool,
     ) -> None:
-        self.row_changes: list[tuple[Any, Any]] = []
-        self.view_changes: list[tuple[Any, Any]] = []
-        self._byte_count = 0
+        self.needs_confirmation = needs_confirmation
         self.max_changed_rows = self.row_limit = max_changed_rows
-        self._exceeds_row_limit = False
-        self._cancel_statement = cancel_statement
-        self._decoders = {
-            name.encode(): _ChangeDecoder(
-                name, (column.type_oid for column in table.columns.values()), len(table.sequences)
-            )
-            for name, table in tables.items()
-        }
+        self.is_over_limit = False
+        """The running statement will be refused, so the caller should cancel it."""
+        self._tables = tables
+        self._view_type_oids = view_type_oids
+        self._get_decoder = cache(self._build_decoder)
+        self._get_trigger_name = cache(self._build_trigger_name)
+        self._row_notices: list[tuple[bytes, bytes, bytes]] = []
+        self._view_notices: list[tuple[bytes, bytes, bytes]] = []
+        self._byte_count = 0
+        self._provisional_operations: dict[bytes, Operation] = {}
+        self._confirmed_row_ids: set[bytes] = set()
+        self._trigger_names: set[str] = set()
 
-    def add_view(self, name: str, type_oids: Iterable[int]) -> None:
-        self._decoders[name.encode()] = _ChangeDecoder(name, type_oids)
+    def _build_decoder(self, code: bytes, encoded_name: bytes) -> _ChangeDecoder:
+        name = encoded_name.decode(errors="replace")
+        if code == VIEW_NOTICE and name in self._view_type_oids:
+            return _ChangeDecoder(name, self._view_type_oids[name])
+        if (table := self._tables.get(name)) is None:
+            raise build_schema_error()
+        type_oids = [column.type_oid for column in table.columns.values()]
+        return _ChangeDecoder(name, type_oids, len(table.sequences))
+
+    def _build_trigger_name(self, table_name: str, event: int) -> str:
+        table = self._tables[table_name]
+        return f"{quote_name(table.schema_name)}.{define_capture_trigger(table, _EVENTS[event]).get_name()}"
 
     def handle_notice(self, notice: pq.abc.PGresult) -> None:
         get_field = notice.error_field
-        sqlstate = get_field(_SQLSTATE)
-        if sqlstate in (_ROW_NOTICE, _VIEW_NOTICE):
-            changes = self.row_changes if sqlstate == _ROW_NOTICE else self.view_changes
-            if operation_count := get_field(_DETAIL):
-                del changes[int(operation_count) - 1 :]
-            change = get_field(_MESSAGE) or b""
-            self._byte_count += len(change)
-            if len(changes) > self.row_limit:
-                if not self._exceeds_row_limit:
-                    self._exceeds_row_limit = True
-                    self._cancel_statement()
-            elif self._byte_count <= _MAX_STATEMENT_BYTES:
-                changes.append((get_field(_TABLE), change))
+        if (code := get_field(_SQLSTATE)) in NOTICE_CODES:
+            self.add_notice(
+                code, get_field(_TABLE) or b"", get_field(_DETAIL) or b"", get_field(_MESSAGE) or b""
+            )
+
+    def add_notice(self, code: bytes, table: bytes, detail: bytes, message: bytes) -> None:
+        """Record the fields of a notice whose SQLSTATE `code` is one of `NOTICE_CODES`."""
+        if code == CONFIRMATION_NOTICE:
+            if len(self._confirmed_row_ids) <= self.max_changed_rows:
+                self._confirmed_row_ids.add(detail)
+            return
+        notices = self._row_notices if code == ROW_NOTICE else self._view_notices
+        self._byte_count += len(message)
+        if len(notices) > self.row_limit or self._byte_count > _MAX_STATEMENT_BYTES:
+            self.is_over_limit = True
+        else:
+            notices.append((table, detail, message))
 
     def move_operations(self, operations: list[Operation]) -> list[ViewWrite]:
         """Append the statement's row operations to `operations`, and return its writes to shared tables."""
+        if not self._byte_count:
+            return []
         try:
-            if self._byte_count > _MAX_STATEMENT_BYTES:
-                message = (
-                    f"the rows that one statement changes exceed the limit of {_MAX_STATEMENT_BYTES} bytes"
-                )
-                raise StepError("transaction_too_large", message, status=Status.INVALID)
-            if self._exceeds_row_limit or len(self.row_changes) + len(self.view_changes) > self.row_limit:
-                raise build_row_limit_error(self.max_changed_rows)
-            operations += [self._decoders[table].decode_change(change) for table, change in self.row_changes]
-            return [self._decoders[view].decode_change(change)[1:] for view, change in self.view_changes]
+            self._check_limits()
+            for table, row_id, change in self._row_notices:
+                operations.append(operation := self._get_decoder(ROW_NOTICE, table).decode_change(change))
+                if self.needs_confirmation:
+                    self._add_provisional_operation(row_id, operation, change[0])
+            return [
+                self._get_decoder(VIEW_NOTICE, view).decode_change(change)[1:]
+                for view, _, change in self._view_notices
+            ]
         finally:
             self.clear_changes()
 
+    def _check_limits(self) -> None:
+        if self._byte_count > _MAX_STATEMENT_BYTES:
+            message = f"the rows that one statement changes exceed the limit of {_MAX_STATEMENT_BYTES} bytes"
+            raise StepError("transaction_too_large", message, status=Status.INVALID)
+        row_count = len(self._row_notices) + len(self._view_notices) + len(self._provisional_operations)
+        if row_count > self.row_limit:
+            raise build_row_limit_error(self.max_changed_rows)
+
+    def _add_provisional_operation(self, row_id: bytes, operation: Operation, event: int) -> None:
+        """The server reports each row version once. After a duplicate, neither notice can be confirmed."""
+        self._trigger_names.add(self._get_trigger_name(operation[0], event))
+        is_duplicate = row_id in self._provisional_operations
+        self._provisional_operations[row_id] = _FORGED_OPERATION if is_duplicate else operation
+
+    def build_confirmation(self) -> tuple[str, list[bytes]]:
+        """Return SQL and its bind parameters. After it, COMMIT succeeds until the next write."""
+        self._confirmed_row_ids.clear()
+        return CONFIRMATION_SQL, [CONFIRMATION_SECRET, ", ".join(self._trigger_names).encode()]
+
+    def take_confirmed_operations(self, *, is_whole_transaction: bool = True) -> list[Operation]:
+        """Return the provisional operations that the server has confirmed, in execution order.
+
+        With `is_whole_transaction`, raise `StepError` if the server has confirmed any other change.
+        """
+        row_ids = self._confirmed_row_ids
+        operations = [each for row_id, each in self._provisional_operations.items() if row_id in row_ids]
+        is_complete = not is_whole_transaction or len(operations) == len(row_ids)
+        self.reset()
+        if not is_complete or _FORGED_OPERATION in operations:
+            message = "the captured rows differ from those that the transaction changed"
+            raise StepError(UNCAPTURED_EFFECT, message, status=Status.INVALID)
+        return operations
+
     def clear_changes(self) -> None:
-        self._byte_count, self._exceeds_row_limit = 0, False
-        self.row_changes.clear()
-        self.view_changes.clear()
+        """Discard the notices of the current statement."""
+        self._byte_count, self.is_over_limit = 0, False
+        self._row_notices.clear()
+        self._view_notices.clear()
+
+    def reset(self) -> None:
+        """Discard all state of the current transaction."""
+        self.clear_changes()
+        self._provisional_operations.clear()
+        self._confirmed_row_ids.clear()
+        self._trigger_names.clear()

@@ -98,7 +98,7 @@ class Connection:
         self._commands: dict[tuple[str, tuple[int, ...]], Command] = {}
         self._command_numbers = count()
         self._unread_sync_count = 0
-        self._send_time = 0.0
+        self._send_time = self._canceled_send_time = 0.0
         self._row_count = 0
         self._queued_error: ServerError | None = None
         self.change_settings(_SESSION_SETTINGS)
@@ -270,7 +270,10 @@ class Connection:
         return result
 
     def cancel_command(self) -> None:
-        self._session.cancel_safe()
+        """Cancel the running round trip, unless that was already done."""
+        if self._canceled_send_time != self._send_time:
+            self._canceled_send_time = self._send_time
+            self._session.cancel_safe()
 
     def close(self) -> None:
         self._session.close()

@@ -16,6 +16,7 @@ from dejima.database.engine import Engine
 from dejima.database.interface import Commit, Step, Trial, exclude_committed
 from dejima.database.postgresql import installation, queries
 from dejima.database.postgresql.backend import PostgresqlBackend
+from dejima.database.postgresql.capture import Capture
 from dejima.database.postgresql.column_copies import CachedCopyRunner
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.errors import ServerError
@@ -60,7 +61,7 @@ class PostgresqlDatabase(Engine):
         with self.apply_connection.open_session() as session:
             installation.lock_database(session)
             installation.create_schema(session, url, config)
-            schema = MemberSchema(session, config)
+            schema = self.schema = MemberSchema(session, config)
             session.execute("SET session_replication_role = origin")  # Tests the privilege before installing.
             installation.install_objects(session, schema, config.name)
         settings = alliance.settings
@@ -103,6 +104,16 @@ class PostgresqlDatabase(Engine):
             with self._change_timeout("lock_timeout", LOCK_TIMEOUT_SECONDS, FIRST_LOCK_TIMEOUT_SECONDS):
                 return self._run_steps(steps, base)
         return trial
+
+    def create_capture(self) -> Capture:
+        """Return the capture of a client's own connection, which must have `CAPTURE_SETTINGS`."""
+        runner = self._postgresql.runner
+        return Capture(
+            self.schema.tables,
+            runner.view_type_oids,
+            runner.capture.max_changed_rows,
+            needs_confirmation=True,
+        )
 
     def _run_steps(self, steps: Sequence[Step], base: Sequence[Any]) -> Trial:
         backend = self._postgresql

@@ -1,7 +1,5 @@
 """Creates and removes the peer's own schema and its triggers."""
 
-import zlib
-from collections.abc import Iterator
 from contextlib import closing
 
 import psycopg
@@ -11,13 +9,10 @@ from dejima.database.postgresql import queries
 from dejima.database.postgresql.connection import Connection, Session
 from dejima.database.postgresql.queries import OWN_SCHEMA
 from dejima.database.postgresql.schema import MemberSchema
+from dejima.database.postgresql.triggers import install_triggers
 from dejima.errors import ConfigurationError, DatabaseUnavailableError, DejimaError, FormatVersionError
-from dejima.rules.views.text import quote_text
 
 FORMAT_VERSION = 1
-TRIAL_SETTING = "dejima.is_trial"
-COUNT_SETTING = "dejima.operation_count"
-"""The operations of the running statement. It is transactional, so it omits those that a function undid."""
 WRITER_LOCK_KEY = int.from_bytes(b"deji")
 
 _WRITER_LOCK_TIMEOUT = "2s"
@@ -35,25 +30,18 @@ CREATE TABLE {OWN_SCHEMA}.results (
     key_digest bytea PRIMARY KEY, stored_at float8 NOT NULL, result bytea NOT NULL
 );
 CREATE INDEX ON {OWN_SCHEMA}.results (stored_at)"""
-_FUNCTION_BODIES = {
-    "dejima_refuse_write() RETURNS trigger": "DECLARE name text := TG_TABLE_NAME; BEGIN {refuse}; END",
-    "dejima_capture_row(name text, change text) RETURNS boolean": """BEGIN
-        IF {is_trial} THEN
-            RAISE INFO USING ERRCODE = 'DJ001', TABLE = name, MESSAGE = change {count_option};
-            RETURN false;
-        END IF;
-        {refuse};
-    END""",
-    "dejima_capture_view_write() RETURNS trigger": """BEGIN
-        IF {is_trial} THEN
-            RAISE INFO USING ERRCODE = 'DJ002', TABLE = TG_TABLE_NAME,
-                MESSAGE = concat(left(TG_OP, 1), OLD, NEW);
-            RETURN coalesce(NEW, OLD);
-        END IF;
-        RAISE read_only_sql_transaction;
-    END""",
-}
-_EVENT_ROWS = {"INSERT": "NEW.*", "UPDATE": "OLD.*, NEW.*", "DELETE": "OLD.*"}
+_GRANTS_SQL = f"""SELECT format(CASE WHEN can_read
+    THEN 'GRANT USAGE ON SCHEMA %%s TO %%I; GRANT SELECT ON ALL TABLES IN SCHEMA %%1$s TO %%I'
+    ELSE 'REVOKE ALL ON SCHEMA %%s FROM %%I; REVOKE ALL ON ALL TABLES IN SCHEMA %%1$s FROM %%I' END,
+    nspname, rolname)
+FROM pg_namespace, pg_roles AS role, LATERAL (
+    SELECT bool_and(has_table_privilege(role.oid, oid, 'SELECT')
+        AND has_schema_privilege(role.oid, relnamespace, 'USAGE')
+        AND (NOT relrowsecurity OR rolbypassrls OR pg_has_role(role.oid, relowner, 'USAGE'))) AS can_read
+    FROM pg_class WHERE oid = ANY (%s::oid[])) AS access
+WHERE nspname = '{OWN_SCHEMA}' AND role.oid <> nspowner AND NOT rolsuper AND rolname !~ '^pg_'
+    AND (can_read OR role.oid IN (SELECT grantee FROM aclexplode(nspacl)))"""
+"""Lets exactly the roles that can read all managed tables read the peer's tables too, as pg_dump must."""
 
 
 def lock_database(session: Session) -> None:
@@ -82,63 +70,16 @@ def create_schema(session: Session, url: str, config: PeerConfig) -> None:
 
 def install_objects(session: Session, schema: MemberSchema, peer: str) -> None:
     """Guard exactly the managed tables. No table is locked if they already are."""
-    expected = {
-        (oid, f"dejima_{zlib.crc32(definition.encode()):08x}"): definition
-        for oid, definition in _list_trigger_definitions(schema)
-    }
     with session.transaction():
         if not session.execute("SELECT FROM pg_namespace WHERE nspname = %s", (OWN_SCHEMA,)).rowcount:
             session.execute(_TABLES_SQL)
         [(version,)] = session.execute(f"SELECT max(version) FROM {OWN_SCHEMA}.format")
         if version not in (FORMAT_VERSION, None):  # A schema-only dump has no rows.
             raise FormatVersionError(f"schema {OWN_SCHEMA}", version, FORMAT_VERSION)
-        _create_functions(session, peer, schema.can_undo_writes)
-        guard = f"{OWN_SCHEMA}.dejima_refuse_write()"
-        installed = session.execute(
-            "SELECT tgrelid, tgname FROM pg_trigger "
-            f"WHERE tgfoid = '{guard}'::regprocedure AND (tgparentid = 0) = (tgenabled = 'O')"
-        )
-        if set(installed) != expected.keys():
-            # Unlike DROP TRIGGER, this does not require ownership of the tables.
-            session.execute(f"DROP FUNCTION {guard} CASCADE")
-            _create_functions(session, peer, schema.can_undo_writes)
-            for (_, name), definition in expected.items():
-                session.execute(f"CREATE TRIGGER {name} {definition} EXECUTE FUNCTION {guard}")
-
-
-def _create_functions(session: Session, peer: str, counts_operations: bool) -> None:
-    message = quote_text(
-        f"table % is managed by the dejima peer {peer}: "
-        "send writes to that peer's HTTP API (POST /v1/transactions) or its PostgreSQL port"
-    )
-    increment = f"set_config('{COUNT_SETTING}', (current_setting('{COUNT_SETTING}')::int + 1)::text, true)"
-    parts = {
-        "refuse": f"RAISE {message}, name USING ERRCODE = 'insufficient_privilege'",
-        "is_trial": f"current_setting('{TRIAL_SETTING}', true) = 'on' "
-        f"AND session_user = {quote_text(session.info.user)}",
-        "count_option": f", DETAIL = {increment}" if counts_operations else "",
-    }
-    for signature, body in _FUNCTION_BODIES.items():
-        definition = f"{OWN_SCHEMA}.{signature} LANGUAGE plpgsql AS {quote_text(body.format(**parts))}"
-        session.execute(f"CREATE OR REPLACE FUNCTION {definition}")
-
-
-def _list_trigger_definitions(schema: MemberSchema) -> Iterator[tuple[int, str]]:
-    """The WHEN condition captures: it runs as each row changes, while the trigger would run later."""
-    for table in schema.tables.values():
-        last_values = ", ".join(f"pg_sequence_last_value({quote_text(name)})" for name in table.sequences)
-        for event, rows in _EVENT_ROWS.items():
-            images = f"{rows}, ROW({last_values})" if last_values and event == "INSERT" else rows
-            call = (
-                f"{OWN_SCHEMA}.dejima_capture_row({quote_text(table.name)}, concat('{event[0]}', {images}))"
-            )
-            if event == "UPDATE" and table.is_partitioned:
-                # A row that changes partition is deleted and inserted, and then also updated in the root.
-                is_partition = f"OLD.tableoid NOT IN (0, {quote_text(table.sql_name)}::regclass::oid)"
-                call = f"CASE WHEN OLD.tableoid = NEW.tableoid AND {is_partition} THEN {call} END"
-            yield table.oid, f"AFTER {event} ON {table.sql_name} FOR EACH ROW WHEN ({call})"
-    for relation in schema.guarded_relations:
-        yield relation.oid, f"BEFORE TRUNCATE ON {relation.sql_name}"
+        install_triggers(session, schema, peer)
+        table_oids = [table.oid for table in schema.tables.values()]
+        for (sql,) in session.execute(_GRANTS_SQL, (table_oids,)):
+            session.execute(sql)
 
 
 def uninstall_objects(url: str) -> None:

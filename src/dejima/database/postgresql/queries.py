@@ -21,6 +21,7 @@ RELATIONS = f"""{_WITH_RELATION}
 SELECT oid, root, relkind, relname, nspname, format('%I.%I', nspname, relname) AS sql_name,
     CASE nspname WHEN 'public' THEN relname::text ELSE nspname || '.' || relname END AS name,
     pg_table_is_visible(oid) AS is_visible, CASE relkind WHEN 'v' THEN pg_get_viewdef(oid) END AS view_sql,
+    pg_has_role(relowner, 'USAGE') AS is_owned,
     CASE WHEN relkind = 'f' THEN 'has a foreign partition'
         WHEN relpersistence = 'u' THEN 'is unlogged'
         WHEN EXISTS (SELECT FROM pg_rewrite WHERE ev_class = r.oid) THEN 'has a rewrite rule'
@@ -71,7 +72,7 @@ WHERE NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = indexrelid) ORDER BY 
 
 CONSTRAINTS = f"""{_WITH_RELATION}
 SELECT root, format('%I.%I', nspname, conname) AS sql_name, contype, condeferred, confupdtype, confdeltype,
-    coalesce(pg_partition_root(confrelid)::oid, confrelid) AS parent, convalidated,
+    condeferrable, coalesce(pg_partition_root(confrelid)::oid, confrelid) AS parent, convalidated,
     r.oid = root AND coalesce(pg_partition_root(confrelid) = confrelid, true) AND confmatchtype <> 'f'
         AND NOT EXISTS (SELECT FROM pg_index WHERE indexrelid = conindid AND indnullsnotdistinct)
         AND contype IN ('f', 'p', 'u') AS is_simple_key,
@@ -79,7 +80,8 @@ SELECT root, format('%I.%I', nspname, conname) AS sql_name, contype, condeferred
     {_select_names("confrelid", "confkey")} AS parent_columns,
     pg_get_expr(conbin, conrelid) AS check_sql
 FROM relation r JOIN pg_constraint ON conrelid = r.oid
-WHERE conparentid = 0 AND conislocal ORDER BY conname"""
+WHERE conparentid = 0 AND conislocal AND (contype <> 't' OR conname !~ '^dejima_[0-9a-f]{{8}}$')
+ORDER BY conname"""
 
 TRIGGERS = f"""{_WITH_RELATION}
 SELECT root, tgname, tgenabled IN ('A', 'R') AS fires_in_replica, pg_get_triggerdef(t.oid) AS sql

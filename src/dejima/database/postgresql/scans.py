@@ -6,6 +6,7 @@ from itertools import count
 
 from dejima.changes import Row
 from dejima.database.postgresql.connection import Connection
+from dejima.database.postgresql.triggers import REPLAY_SETTINGS
 from dejima.rules.views.text import quote_text
 
 _CHUNK_ROW_COUNT = 10_000
@@ -13,7 +14,8 @@ _CHUNK_ROW_COUNT = 10_000
 
 def build_script_command(script: str) -> str:
     """Return one command that runs `script` without triggers, and fails if that ends the transaction."""
-    body = f"BEGIN SET LOCAL session_replication_role = replica; EXECUTE {quote_text(script)}; END"
+    settings = "".join(f"SET LOCAL {name} = {value}; " for name, value in REPLAY_SETTINGS.items())
+    body = f"BEGIN {settings}EXECUTE {quote_text(script)}; END"
     return f"DO {quote_text(body)}"
 
 

@@ -57,6 +57,9 @@ class MemberSchema:
             )
             for oid, relation in roots.items()
         }
+        deferrable = ", ".join(row.sql_name for oid in roots for row in constraints[oid] if row.condeferrable)
+        self.deferred_sql = f"SET CONSTRAINTS {deferrable} IMMEDIATE" if deferrable else ""
+        """Runs the deferred checks and triggers of managed tables, but not those of the capture."""
         self.catalog = Catalog(
             "postgres",
             {name: table.definition for name, table in self.tables.items()},

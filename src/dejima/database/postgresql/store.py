@@ -17,13 +17,14 @@ from dejima.database.postgresql.queries import OWN_SCHEMA
 from dejima.database.postgresql.replay import ROW_COUNT_MISMATCH, Replayer
 from dejima.database.postgresql.scans import build_script_command
 from dejima.database.postgresql.tables import StoredTable
+from dejima.database.postgresql.triggers import REPLAY_SETTINGS
 from dejima.database.postgresql.values import encode_parameters
 from dejima.errors import StorageError
 
 _EXPIRY_INTERVAL_SECONDS = 1.0
 _MIN_EXPIRY_ROW_COUNT = 64
 _SETTINGS = {
-    "session_replication_role": "replica",
+    **REPLAY_SETTINGS,
     # Every statement finds its rows by key, so its plan must not depend on the size that a table once had.
     "plan_cache_mode": "force_generic_plan",
     **dict.fromkeys(("enable_seqscan", "enable_bitmapscan", "enable_hashjoin", "enable_mergejoin"), "off"),

@@ -7,6 +7,11 @@ they are queued in front of the next statement.
 from dejima.database.backend import Operation
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.replay import Replayer
+from dejima.database.postgresql.triggers import REPLAY_FLAG
+
+_SWITCH_SQL = (
+    f"SELECT set_config('session_replication_role', '{{}}', true), set_config('{REPLAY_FLAG}', '{{}}', true)"
+)
 
 
 class TrialTransaction:
@@ -37,8 +42,8 @@ class TrialTransaction:
                 "SAVEPOINT step",
                 "RELEASE step",
                 "ROLLBACK TO step",
-                "SET LOCAL session_replication_role = replica",
-                "SET LOCAL session_replication_role = origin",
+                _SWITCH_SQL.format("replica", "on"),
+                _SWITCH_SQL.format("origin", "off"),
             )
         )
 

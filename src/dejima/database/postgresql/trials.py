@@ -11,13 +11,13 @@ from dejima.database.interface import Step
 from dejima.database.postgresql.capture import Capture
 from dejima.database.postgresql.connection import Call, Command, Connection, RowCollector
 from dejima.database.postgresql.errors import ServerError
-from dejima.database.postgresql.installation import COUNT_SETTING, TRIAL_SETTING
 from dejima.database.postgresql.lookahead import Lookahead, learn_lookup
 from dejima.database.postgresql.prefetch import Prefetcher, StepPlan
 from dejima.database.postgresql.replay import Replayer
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.statements import Query
 from dejima.database.postgresql.transaction import TrialTransaction
+from dejima.database.postgresql.triggers import CAPTURE_SETTINGS
 from dejima.database.postgresql.values import encode_parameters
 
 LOCK_TIMEOUT_SECONDS = 0.1
@@ -36,8 +36,7 @@ class TrialRunner:
     ) -> None:
         connection.change_settings(
             {
-                TRIAL_SETTING: "on",
-                COUNT_SETTING: "0",
+                **CAPTURE_SETTINGS,
                 "enable_seqscan": "off",  # Rolled-back trials fill even a tiny table with dead rows.
                 "lock_timeout": f"{LOCK_TIMEOUT_SECONDS}s",
                 "session_replication_role": "origin",
@@ -46,7 +45,11 @@ class TrialRunner:
             }
         )
         self.transaction = TrialTransaction(connection, replayer)
-        self.capture = Capture(schema.tables, max_changed_rows, connection.cancel_command)
+        self.view_type_oids: dict[str, list[int]] = {}
+        self.capture = Capture(
+            schema.tables, self.view_type_oids, max_changed_rows, needs_confirmation=schema.can_undo_writes
+        )
+        connection.on_wait = lambda _: connection.cancel_command() if self.capture.is_over_limit else None
         self.prefetcher = Prefetcher(connection, self.transaction, self.capture)
         self.lookahead: Lookahead | None = None
         self._steps: Sequence[Step] = ()
@@ -57,10 +60,6 @@ class TrialRunner:
         self.is_in_trial = False
         self._connection = connection
         self._last_query: Query | None = None
-        count_sql = (
-            f"SELECT current_setting('{COUNT_SETTING}')::int, set_config('{COUNT_SETTING}', '0', true)"
-        )
-        self._count_command = connection.prepare_command(count_sql) if schema.can_undo_writes else None
 
     def announce_steps(self, steps: Sequence[Step], *, ends_trial: bool) -> None:
         """`begin_step` follows once for each of `steps`. With `ends_trial`, no later step runs SQL."""
@@ -169,14 +168,24 @@ class TrialRunner:
             if is_final:
                 calls.append((transaction.rollback_command, None))
             (_, rows, row_count), *_ = connection.execute_calls(calls, collect_rows, capture.handle_notice)
-            if self._count_command is not None and capture.row_changes:
-                del capture.row_changes[connection.execute_command(self._count_command)[0][0][0] :]
+            start = len(transaction.operations)
             view_writes = capture.move_operations(transaction.operations)
+            if capture.needs_confirmation and len(transaction.operations) > start:
+                sql, values = capture.build_confirmation()
+                list(
+                    connection.execute_calls(
+                        [(connection.get_command(sql), values)], list, capture.handle_notice
+                    )
+                )
+                transaction.operations[start:] = capture.take_confirmed_operations(is_whole_transaction=False)
         except (ServerError, refusals.StepError) as error:
             transaction.has_failed = True
             if not isinstance(error, ServerError) or error.was_queued:
                 transaction.queue_rollback()  # The server's savepoints are unknown.
-            capture.move_operations(transaction.operations)
+            try:
+                capture.move_operations(transaction.operations)
+            finally:
+                capture.reset()
             raise
         if is_final:
             transaction.record_rollback()

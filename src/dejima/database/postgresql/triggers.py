@@ -1,0 +1,192 @@
+"""The triggers that capture the peer's writes to managed tables, and refuse all other writes.
+
+Capture uses a deferred constraint trigger. Its WHEN condition runs as each row changes, and sends the images
+as a provisional notice. The server discards the queued event if a subtransaction undoes the change, and
+cannot commit while an event is pending. `CONFIRMATION_SQL` fires the events, and each names its row in a
+second notice. journal/postgresql-capture.md compares the alternatives.
+"""
+
+import secrets
+import zlib
+from collections.abc import Iterator
+from hashlib import sha256
+from typing import NamedTuple
+
+from dejima.database.postgresql.connection import Session
+from dejima.database.postgresql.queries import OWN_SCHEMA
+from dejima.database.postgresql.schema import MemberSchema
+from dejima.database.postgresql.tables import StoredTable
+from dejima.rules.views.text import quote_text
+
+ROW_NOTICE, VIEW_NOTICE, CONFIRMATION_NOTICE = NOTICE_CODES = b"DJ001", b"DJ002", b"DJ003"
+CAPTURE_SETTINGS = {"dejima.is_trial": "on"}
+"""Without them, a write fails at once. With them, it fails at COMMIT unless it was confirmed."""
+REPLAY_FLAG = "dejima.is_replay"
+REPLAY_SETTINGS = {"session_replication_role": "replica", REPLAY_FLAG: "on"}
+"""With them, a write fires no trigger and is not captured."""
+CONFIRMATION_SQL = f"SELECT {OWN_SCHEMA}.dejima_confirm_rows($1, $2)"
+"""Its parameters are `CONFIRMATION_SECRET` and a list of qualified trigger names."""
+CONFIRMATION_SECRET = secrets.token_hex(16).encode()
+
+_MAX_DEFERRAL_COUNT = 32
+"""SET CONSTRAINTS fires a deferred event once, while COMMIT fires it for as long as it defers itself."""
+_IMAGE_SETTINGS = (
+    *("bytea_output", "DateStyle", "extra_float_digits", "IntervalStyle"),
+    *("lc_monetary", "search_path", "TimeZone"),
+)
+_IS_CAPTURING = "current_setting('dejima.is_trial', true) = 'on'"
+_IS_NOT_REPLAY = f"current_setting('{REPLAY_FLAG}', true) IS DISTINCT FROM 'on'"
+_REFUSE_FUNCTION, _GUARD_FUNCTION = f"{OWN_SCHEMA}.dejima_refuse_write()", f"{OWN_SCHEMA}.dejima_guard_row()"
+_DEFERRALS = f"{OWN_SCHEMA}.deferrals"
+_DEFERRALS_SQL = f"""DROP TABLE IF EXISTS {_DEFERRALS};
+CREATE UNLOGGED TABLE {_DEFERRALS} (name text, row_id text, statement_time timestamptz, count int);
+CREATE CONSTRAINT TRIGGER deferrals AFTER INSERT ON {_DEFERRALS} INITIALLY DEFERRED
+FOR EACH ROW EXECUTE FUNCTION {_GUARD_FUNCTION};
+ALTER TABLE {_DEFERRALS} ENABLE ALWAYS TRIGGER deferrals"""
+
+
+class TriggerDefinition(NamedTuple):
+    relation_oid: int
+    relation_name: str
+    sql: str
+    """The text of CREATE TRIGGER that follows the name."""
+    firing_mode: str = ""
+    """REPLICA or ALWAYS. Only the table's owner can set it."""
+
+    def get_name(self) -> str:
+        return f"dejima_{zlib.crc32(self.sql.encode()):08x}"
+
+
+def define_capture_trigger(table: StoredTable, event: str) -> TriggerDefinition:
+    """`event` is INSERT, UPDATE or DELETE. A row that is routed to a partition has no `xmin` here."""
+    last_values = ", ".join(f"pg_sequence_last_value({quote_text(name)})" for name in table.sequences)
+    sequence_image = f"ROW({last_values})" if last_values else "NULL"
+    arguments = {
+        "INSERT": f"NEW.tableoid, NEW.ctid, NULL, NEW.*, {sequence_image}::text",
+        "UPDATE": "NEW.tableoid, NEW.ctid, NEW.xmin, OLD.*, NEW.*",
+        "DELETE": "OLD.tableoid, OLD.ctid, OLD.xmax, OLD.*, NULL::text",
+    }[event]
+    call = f"{OWN_SCHEMA}.dejima_capture_row({quote_text(table.name)}, '{event[0]}', {arguments})"
+    if event == "UPDATE" and table.is_partitioned:
+        # A row that changes partition is deleted and inserted, and then also updated in the root.
+        is_partition = f"OLD.tableoid NOT IN (0, {quote_text(table.sql_name)}::regclass::oid)"
+        call = f"CASE WHEN OLD.tableoid = NEW.tableoid AND {is_partition} THEN {call} END"
+    return TriggerDefinition(
+        table.oid,
+        table.sql_name,
+        f"AFTER {event} ON {table.sql_name} INITIALLY DEFERRED "
+        f"FOR EACH ROW WHEN ({call}) EXECUTE FUNCTION {_GUARD_FUNCTION}",
+    )
+
+
+def _list_definitions(schema: MemberSchema) -> Iterator[TriggerDefinition]:
+    refusal = f"WHEN ({_IS_NOT_REPLAY}) EXECUTE FUNCTION {_REFUSE_FUNCTION}"
+    foreign_roots = {relation.root for relation in schema.guarded_relations if not relation.is_owned}
+    for table in schema.tables.values():
+        for event in ("INSERT", "UPDATE", "DELETE"):
+            yield define_capture_trigger(table, event)
+        if table.oid not in foreign_roots:
+            sql = f"AFTER INSERT OR UPDATE OR DELETE ON {table.sql_name} FOR EACH ROW {refusal}"
+            yield TriggerDefinition(table.oid, table.sql_name, sql, "REPLICA")
+    for relation in schema.guarded_relations:
+        sql = f"BEFORE TRUNCATE ON {relation.sql_name} {refusal}"
+        yield TriggerDefinition(relation.oid, relation.sql_name, sql)
+
+
+def install_triggers(session: Session, schema: MemberSchema, peer: str) -> None:
+    """Guard exactly the managed tables, in the open transaction. No table is locked if they already are."""
+    expected = {
+        (each.relation_oid, each.get_name(), each.firing_mode[:1] or "O"): each
+        for each in _list_definitions(schema)
+    }
+    _create_functions(session, peer)
+    installed = set(
+        session.execute(
+            "SELECT tgrelid, tgname, tgenabled::text FROM pg_trigger AS own "
+            "WHERE tgfoid IN (%s::regprocedure, %s::regprocedure) AND tgname <> 'deferrals' AND NOT EXISTS "
+            "(SELECT FROM pg_trigger WHERE oid = own.tgparentid AND tgenabled = own.tgenabled)",
+            (_REFUSE_FUNCTION, _GUARD_FUNCTION),
+        )
+    )
+    if not installed or not installed <= expected.keys():
+        # Unlike DROP TRIGGER, this does not require ownership of the tables.
+        version_1_function = f"{OWN_SCHEMA}.dejima_capture_row(text, text)"
+        session.execute(
+            f"DROP FUNCTION IF EXISTS {_REFUSE_FUNCTION}, {_GUARD_FUNCTION}, {version_1_function} CASCADE"
+        )
+        _create_functions(session, peer)
+        session.execute(_DEFERRALS_SQL)
+        installed.clear()
+    for trigger in (trigger for key, trigger in expected.items() if key not in installed):
+        kind = "CONSTRAINT TRIGGER" if trigger.sql.endswith(_GUARD_FUNCTION) else "TRIGGER"
+        name, mode = trigger.get_name(), trigger.firing_mode
+        session.execute(f"CREATE {kind} {name} {trigger.sql}")
+        if mode:
+            session.execute(f"ALTER TABLE {trigger.relation_name} ENABLE {mode} TRIGGER {name}")
+
+
+def _create_functions(session: Session, peer: str) -> None:
+    message = quote_text(
+        f"table % is managed by the dejima peer {peer}: "
+        "send writes to that peer's HTTP API (POST /v1/transactions) or its PostgreSQL port"
+    )
+    refuse = f"RAISE {message}, name USING ERRCODE = 'insufficient_privilege'"
+    image_settings = " ".join(f"SET {name} FROM CURRENT" for name in _IMAGE_SETTINGS)
+    is_confirming = (
+        "sha256(current_setting('dejima.secret', true)::bytea) "
+        f"= decode('{sha256(CONFIRMATION_SECRET).hexdigest()}', 'hex')"
+    )
+    bodies = {
+        f"{_REFUSE_FUNCTION} RETURNS trigger": f"DECLARE name text := TG_TABLE_NAME; BEGIN {refuse}; END",
+        f"""{OWN_SCHEMA}.dejima_capture_row(name text, event text, relation oid, location tid, writer xid,
+            first_image anyelement, second_image anycompatible) RETURNS boolean {image_settings}""": f"""BEGIN
+            IF {_IS_CAPTURING} THEN
+                RAISE INFO USING ERRCODE = '{ROW_NOTICE.decode()}', TABLE = name,
+                    MESSAGE = concat(event, first_image, second_image),
+                    DETAIL = concat(event, relation, location, writer);
+                RETURN true;
+            END IF;
+            {refuse};
+        END""",
+        f"{_GUARD_FUNCTION} RETURNS trigger SECURITY DEFINER SET search_path = pg_catalog, pg_temp": f"""
+        DECLARE name text := TG_TABLE_NAME; row_id text; deferral_count int := 0;
+        BEGIN
+            IF TG_NAME = 'deferrals' THEN
+                name := NEW.name;
+                row_id := NEW.row_id;
+                deferral_count := (NEW.count + 1) * (NEW.statement_time = statement_timestamp())::int;
+            ELSIF TG_OP = 'DELETE' THEN
+                row_id := concat('D', TG_RELID, OLD.ctid, OLD.xmax);
+            ELSIF TG_OP = 'UPDATE' THEN
+                row_id := concat('U', TG_RELID, NEW.ctid, NEW.xmin);
+            ELSE
+                row_id := concat('I', TG_RELID, NEW.ctid);
+            END IF;
+            IF {is_confirming} THEN
+                RAISE INFO USING ERRCODE = '{CONFIRMATION_NOTICE.decode()}', DETAIL = row_id;
+            ELSIF deferral_count < {_MAX_DEFERRAL_COUNT} THEN
+                SET CONSTRAINTS {_DEFERRALS} DEFERRED;
+                INSERT INTO {_DEFERRALS} VALUES (name, row_id, statement_timestamp(), deferral_count);
+            ELSE
+                {refuse};
+            END IF;
+            RETURN NULL;
+        END""",
+        f"{OWN_SCHEMA}.dejima_confirm_rows(secret text, names text) RETURNS void "
+        "SET search_path = pg_catalog, pg_temp": f"""BEGIN
+            names := concat_ws(', ', nullif(names, ''), '{_DEFERRALS}');
+            secret := set_config('dejima.secret', secret, true);
+            EXECUTE format('SET CONSTRAINTS %s IMMEDIATE; SET CONSTRAINTS %1$s DEFERRED', names);
+            secret := set_config('dejima.secret', '', true);
+        END""",
+        f"{OWN_SCHEMA}.dejima_capture_view_write() RETURNS trigger {image_settings}": f"""BEGIN
+            IF {_IS_CAPTURING} THEN
+                RAISE INFO USING ERRCODE = '{VIEW_NOTICE.decode()}', TABLE = TG_TABLE_NAME,
+                    MESSAGE = concat(left(TG_OP, 1), OLD, NEW);
+                RETURN coalesce(NEW, OLD);
+            END IF;
+            RAISE read_only_sql_transaction;
+        END""",
+    }
+    for header, body in bodies.items():
+        session.execute(f"CREATE OR REPLACE FUNCTION {header} LANGUAGE plpgsql AS {quote_text(body)}")
