@@ -34,7 +34,7 @@ ITEM_VIEW = "SELECT * FROM item"
 JOIN_VIEW = "SELECT i.id, price, value + 1 AS version, label FROM item i JOIN counter c ON c.id = i.version"
 COUNTER_VIEW = "SELECT id, value FROM counter"
 SUM_VIEW = "SELECT version AS id, sum(price) AS value FROM item WHERE version > 1 GROUP BY version"
-ITEM_TABLE = define_table("id", "price", "version", "label", text_columns=("label",))
+ITEM_TABLE = define_table("id", "price", "version", "label", label="text")
 
 
 class Case(NamedTuple):

@@ -1,10 +1,13 @@
 """Selects a benchmark's alliance, workload and checks by the type of its parameters."""
 
 from collections import Counter
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 from sys import intern
+
+from msgspec.structs import replace
 
 from dejima.bench import chain
 from dejima.bench.directory import add_peer_keys
@@ -17,13 +20,22 @@ from dejima.bench.parameters import (
     BenchmarkError,
     GimletParameters,
     Parameters,
+    Profile,
     read_parameters,
     write_parameters,
 )
 from dejima.bench.regions import count_regions, list_region_peers
 from dejima.bench.serial_order import create_version_increment
 from dejima.bench.verification import ClusterReader, check_outcome
-from dejima.bench.workload import LatencyClass, Route, Shard, Workload, sample_operations
+from dejima.bench.workload import (
+    SHARED_CLASSES,
+    LatencyClass,
+    Operation,
+    Route,
+    Shard,
+    Workload,
+    sample_operations,
+)
 from dejima.history.records import CounterColumns, Increment
 from dejima.tools.progress import ProgressLog
 
@@ -48,14 +60,33 @@ def generate_directory(parameters: Parameters, directory: Path) -> None:
 def list_busy_origins(parameters: Parameters) -> list[str]:
     """Return the peers that get at least `MIN_BUSY_REQUEST_FRACTION` of one region's client requests."""
     region_count = count_regions(parameters)
-    workloads = (create_workload(parameters, Shard(index, region_count), 0) for index in range(region_count))
     request_counts = Counter(
         operation.route[0]
-        for workload in workloads
-        for operation in sample_operations(workload, SAMPLE_REQUEST_COUNT)
+        for index in range(region_count)
+        for operation in _sample_shard(parameters, Shard(index, region_count))
     )
     min_count = MIN_BUSY_REQUEST_FRACTION * SAMPLE_REQUEST_COUNT
     return sorted(peer for peer, count in request_counts.items() if count >= min_count)
+
+
+def estimate_interactive_rates(parameters: Parameters, shard: Shard, rate: float) -> dict[str, float]:
+    """Return the interactive transactions per second that `shard` of a load at `rate` sends each origin."""
+    if not (isinstance(parameters, GimletParameters) and parameters.sql_fraction):
+        return {}
+    operations = list(_sample_shard(parameters, shard))
+    shared_count = sum(operation.latency_class in SHARED_CLASSES for operation in operations)
+    counts = Counter(
+        operation.route[0]
+        for operation in operations
+        if operation.uses_sql_port and operation.latency_class is not LatencyClass.READ
+    )
+    return {peer: rate / shard.count * count / shared_count for peer, count in counts.items()}
+
+
+def _sample_shard(parameters: Parameters, shard: Shard) -> Iterator[Operation]:
+    if isinstance(parameters, GimletParameters):
+        parameters = replace(parameters, profile=Profile.MINIMAL)  # Its routes are known without a cluster.
+    return sample_operations(create_workload(parameters, shard, 0), SAMPLE_REQUEST_COUNT)
 
 
 def create_workload(parameters: Parameters, shard: Shard, seed: int) -> Workload:

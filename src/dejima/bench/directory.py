@@ -13,9 +13,9 @@ Document = dict[str, Any]
 """A TOML table."""
 
 
-def define_table(*columns: str, text_columns: tuple[str, ...] = ()) -> Document:
-    """Declare a shared table keyed by its first column. Columns outside `text_columns` are integers."""
-    types = {column: "text" if column in text_columns else "integer" for column in columns}
+def define_table(*columns: str, **column_types: str) -> Document:
+    """Declare a shared table keyed by its first column. Columns outside `column_types` are integers."""
+    types = dict.fromkeys(columns, "integer") | column_types
     return {"key": [columns[0]], "columns": types}
 
 

@@ -10,13 +10,15 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from random import Random
-from typing import Any, Protocol
+from typing import Protocol
 
 import msgspec
 from msgspec import Struct
 
 from dejima.bench.history import Sample, ShardSummary, open_sample_writer, write_summary
 from dejima.bench.parameters import BenchmarkError, Load
+from dejima.bench.responses import Response
+from dejima.bench.sql_sessions import SessionPool
 from dejima.bench.workload import LatencyClass, Operation, Route, Shard, Stream, StreamBlockedError, Workload
 from dejima.transactions import Statement, Status
 
@@ -38,33 +40,17 @@ WriteListener = Callable[[Route, Callable[[], float]], None]
 """Receives the route of each write that has ended, and the clock of the samples."""
 
 
-class _Result(Struct, gc=False):
-    rows: list[tuple[Any, ...]] = []
-
-
-class _Error(Struct, frozen=True, gc=False):
-    code: str = ""
-    message: str = ""
-
-
-class _Response(_Result, gc=False):
-    """A transaction's outcome, or a query's result, which has no status."""
-
-    status: Status = Status.COMMITTED
-    transaction_id: str = ""
-    results: list[_Result] = []
-    error: _Error = _Error()
-
-
 class _Request(Struct, gc=False):
     sequence: int
     client_index: int
     operation: Operation
     sample: Sample
+    write: "_Request | None" = None
+    """The committed write whose lookup this is."""
 
 
 _encode_json = msgspec.json.Encoder().encode
-_decode_response = msgspec.json.Decoder(_Response).decode
+_decode_response = msgspec.json.Decoder(Response).decode
 
 
 async def record_shard(
@@ -76,13 +62,16 @@ async def record_shard(
     start_time: float,
     controller: Controller | None = None,
     write_listener: WriteListener | None = None,
+    session_pools: Mapping[str, SessionPool] | None = None,
 ) -> None:
     """Run one shard of `load` from the Unix time `start_time`, and write its history into `directory`.
 
     The measured interval ends early if `controller` returns.
     """
     with open_sample_writer(directory, shard.index) as write_sample:
-        generator = LoadGenerator(workload, endpoints, load, shard, write_sample, write_listener)
+        generator = LoadGenerator(
+            workload, endpoints, session_pools or {}, load, shard, write_sample, write_listener
+        )
         summary = await generator.run_load(start_time, controller)
     write_summary(directory, summary)
 
@@ -97,6 +86,7 @@ class LoadGenerator:
         self,
         workload: Workload,
         endpoints: Mapping[str, Endpoint],
+        session_pools: Mapping[str, SessionPool],
         load: Load,
         shard: Shard,
         record_sample: Callable[[Sample], object],
@@ -105,13 +95,15 @@ class LoadGenerator:
         self._route_indexes: dict[Route, int] = {}
         self._workload = workload
         self._endpoints = endpoints
+        self._session_pools = session_pools
         self._load = load
         self._shard = shard
         self._record_sample = record_sample
         self._write_listener = write_listener
         self._random = Random(f"arrivals {load.seed} {shard.index}")
         self._arrival_rate = load.rate * workload.operations_per_shared_write / shard.count
-        self._key_header = f"Idempotency-Key: {secrets.token_hex(6)}-%d\r\n".encode()
+        self._key_prefix = secrets.token_hex(6)
+        self._key_header = f"Idempotency-Key: {self._key_prefix}-%d\r\n".encode()
         self._timeout_ms = round(load.timeout_seconds * 1000)
         self._open_requests: dict[int, _Request] = {}
         self._request_count = 0
@@ -147,7 +139,7 @@ class LoadGenerator:
                 "raise --scale or lower --rate"
             )
         for request in self._open_requests.values():
-            request.sample.finished_time = self._get_time()
+            request.sample.status, request.sample.finished_time = Status.PENDING, self._get_time()
             self._record_sample(request.sample)
         return ShardSummary(
             self._shard,
@@ -230,24 +222,33 @@ class LoadGenerator:
                     self._start_operation(operation, client_index, scheduled_time)
                 del self._blocked_arrivals[stream]
 
-    def _start_operation(self, operation: Operation, client_index: int, scheduled_time: float) -> None:
+    def _start_operation(
+        self, operation: Operation, client_index: int, scheduled_time: float, write: _Request | None = None
+    ) -> None:
         sample = Sample(
             operation.kind,
             operation.latency_class,
             operation.route[0],
             self._shard.index,
-            self._route_indexes.setdefault(operation.route, len(self._route_indexes)),
+            self._get_route_index(operation.route),
             operation.parameters,
             scheduled_time,
             self._get_time(),
         )
-        request = _Request(self._request_count, client_index, operation, sample)
+        request = _Request(self._request_count, client_index, operation, sample, write)
         self._open_requests[request.sequence] = request
         self._request_count += 1
         self._send_request(request)
 
+    def _get_route_index(self, route: Route) -> int:
+        return self._route_indexes.setdefault(route, len(self._route_indexes))
+
     def _send_request(self, request: _Request) -> None:
         operation = request.operation
+        if operation.uses_sql_port:
+            key = f"{self._key_prefix}-{request.sequence}" if self._load.has_faults else None
+            pool = self._session_pools[operation.route[0]]
+            return pool.start_operation(operation, key, partial(self._handle_outcome, request))
         endpoint = self._endpoints[operation.route[0]]
         reply = partial(self._handle_response, request)
         if operation.latency_class is LatencyClass.READ:
@@ -259,30 +260,67 @@ class LoadGenerator:
             endpoint.post_request(b"/v1/transactions", self._key_header % request.sequence, body, reply)
 
     def _handle_response(self, request: _Request, body: bytes) -> None:
-        now = self._get_time()
         response = _decode_response(body)
         if response.status is Status.PENDING:
             asyncio.get_running_loop().call_later(RETRY_DELAY_SECONDS, self._send_request, request)
-            return
-        sample = request.sample
+        else:
+            self._handle_outcome(request, response)
+
+    def _handle_outcome(self, request: _Request, response: Response) -> None:
+        now, sample, operation = self._get_time(), request.sample, request.operation
         sample.status, sample.finished_time = response.status, now
+        sample.conflict_count = response.conflict_count
         if response.status is not Status.COMMITTED:
-            is_warranted = self._workload.handle_refusal(request.operation, response.error.message, now)
-            sample.is_expected = is_warranted and response.status is Status.REJECTED
-            sample.error = f"{response.error.code}: {response.error.message}"
-            if not sample.is_expected:
-                self._last_refusal = (self._request_count, f"{sample.origin}: {sample.error}")
+            self._handle_refusal(request, response, now)
         elif sample.latency_class is LatencyClass.READ:
             sample.is_expected = len(response.rows) == 1
+            self._finish_request(request)
         else:
             sample.is_expected, sample.transaction_id = True, response.transaction_id
-            if response.results[0].rows:
+            if response.results and response.results[0].rows:
                 sample.returned = response.results[0].rows[0]
-            self._workload.handle_commit(request.operation, now)
+            if operation.lookup:
+                self._start_operation(operation.lookup.query, request.client_index, now, request)
+                return
+            self._workload.handle_commit(operation, now)
+            self._finish_request(request)
+        if request.write is None or self._handle_lookup(request.write, response, now):
+            self._start_successors(request, now)
+
+    def _handle_refusal(self, request: _Request, response: Response, now: float) -> None:
+        sample, operation, error = request.sample, request.operation, response.error
+        if operation.lookup and error.peer in self._endpoints and error.peer not in operation.route:
+            operation.route += (error.peer,)
+        is_warranted = self._workload.handle_refusal(operation, error.message, now)
+        sample.is_expected = is_warranted and response.status is Status.REJECTED
+        sample.error = f"{error.code}: {error.message}"
+        if not sample.is_expected:
+            self._last_refusal = (self._request_count, f"{sample.origin}: {sample.error}")
+        self._finish_request(request)
+
+    def _handle_lookup(self, write: _Request, response: Response, now: float) -> bool:
+        """Finish `write` with the row of its lookup and return True, or schedule the lookup again."""
+        lookup = write.operation.lookup
+        assert lookup is not None
+        if not response.rows:
+            arguments = (lookup.query, write.client_index, now + RETRY_DELAY_SECONDS, write)
+            asyncio.get_running_loop().call_later(RETRY_DELAY_SECONDS, self._start_operation, *arguments)
+            return False
+        write.operation.parameters.update(zip(lookup.parameter_names, response.rows[0], strict=True))
+        self._workload.handle_commit(write.operation, now)
+        self._finish_request(write)
+        return True
+
+    def _finish_request(self, request: _Request) -> None:
+        sample, operation = request.sample, request.operation
+        if operation.lookup:
+            sample.route_index = self._get_route_index(operation.route)
         self._record_sample(sample)
         del self._open_requests[request.sequence]
         if self._write_listener is not None and sample.latency_class is not LatencyClass.READ:
-            self._write_listener(request.operation.route, self._get_time)
+            self._write_listener(operation.route, self._get_time)
+
+    def _start_successors(self, request: _Request, now: float) -> None:
         if self._blocked_arrivals:
             self._start_blocked_arrivals(now)
         if self._arrival_time < now:  # Under load, responses wake this process more often than its timer can.

@@ -38,6 +38,9 @@ class Sample(Struct, array_like=True, gc=False):
     returned: tuple[int, ...] = ()
     """The row that a write returned."""
     transaction_id: str = ""
+    """Empty for an interactive transaction."""
+    conflict_count: int = 0
+    """How often the client repeated the transaction after SQLSTATE 40001."""
 
 
 class ShardSummary(Struct):

@@ -54,7 +54,7 @@ def write_alliance(parameters: LargeParameters, directory: Path) -> None:
     for peer in peers:
         builder.add_peer(peer, SCHEMA_SQL.format(counter_rows=counter_rows))
     tables = {
-        "item": define_table("id", "price", "version", "label", text_columns=("label",)),
+        "item": define_table("id", "price", "version", "label", label="text"),
         "counter": define_table("id", "value"),
     }
     for link in pairwise(peers + peers[:1] if parameters.is_cycle else peers):

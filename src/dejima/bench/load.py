@@ -2,11 +2,12 @@
 
 import asyncio
 import gc
+import math
 import multiprocessing
 import os
 import ssl
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Awaitable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext
 from dataclasses import dataclass
 from functools import partial
@@ -16,13 +17,14 @@ from pathlib import Path
 import uvloop
 
 from dejima.bench.auditing import ReadSampler, record_feeds
-from dejima.bench.benchmarks import create_workload, list_counter_columns
+from dejima.bench.benchmarks import create_workload, estimate_interactive_rates, list_counter_columns
 from dejima.bench.connections import ConnectionPool
 from dejima.bench.generator import LoadGenerator, record_shard
 from dejima.bench.history import format_clock_name, get_samples_path
 from dejima.bench.parameters import BenchmarkError, Load, read_parameters
 from dejima.bench.regions import count_regions
 from dejima.bench.resources import record_usage
+from dejima.bench.sql_sessions import CLIENT_ERRORS, SessionPool
 from dejima.bench.workload import Shard
 from dejima.history.faults.proxy import raise_file_limit
 from dejima.history.files import open_recorder
@@ -30,6 +32,9 @@ from dejima.tools.manifest import read_manifest
 
 START_DELAY_SECONDS = 0.05
 CONTROL_POLL_SECONDS = 0.05
+MIN_SESSION_COUNT = 2
+SESSION_SECONDS = 0.15
+"""A pool of SQL sessions starts with enough of them for transactions of this mean duration."""
 FULL_RATE_PEER_COUNT = 10
 """An audit reads each peer of a larger region less often, so that the generator keeps its schedule."""
 
@@ -140,8 +145,21 @@ async def _run_shard(
             name: resources.enter_context(closing(ConnectionPool(peer.http_url, peer.token, tls_context)))
             for name, peer in manifest.peers.items()
         }
+        session_pools = {}
+        interactive_rates = estimate_interactive_rates(
+            parameters, shard, load.rate or load.client_count / SESSION_SECONDS
+        )
         for name in workload.origins:
-            await _connect_to_peer(name, manifest.peers[name].http_url, pools[name])
+            peer = manifest.peers[name]
+            await _connect_to_peer(f"{name} at {peer.http_url}", pools[name].open_connection())
+            if interactive_rates:
+                size = MIN_SESSION_COUNT + math.floor(interactive_rates.get(name, 0) * SESSION_SECONDS)
+                sql_tls_context = tls_context if peer.http_url.startswith("https:") else None
+                pool = session_pools[name] = SessionPool(
+                    peer.sql_url, sql_tls_context, size, load.timeout_seconds
+                )
+                resources.callback(pool.close)
+                await _connect_to_peer(f"the SQL port of {name}", pool.open_connections())
         gc.collect()
         gc.freeze()  # A collection that visits every vehicle would delay arrivals.
         pipe.send("")
@@ -157,14 +175,16 @@ async def _run_shard(
             resources.callback(sampler.close)
             listener = partial(sampler.start_reads, format_clock_name(start_time, shard))
         controller = partial(_control_generator, pipe)
-        await record_shard(history_directory, workload, pools, load, shard, start_time, controller, listener)
+        await record_shard(
+            history_directory, workload, pools, load, shard, start_time, controller, listener, session_pools
+        )
 
 
-async def _connect_to_peer(name: str, url: str, pool: ConnectionPool) -> None:
+async def _connect_to_peer(description: str, connecting: Awaitable[None]) -> None:
     try:
-        await pool.open_connection()
-    except OSError as error:
-        message = f"cannot connect to {name} at {url}: {error!r}; run `dejima cluster up` first"
+        await connecting
+    except CLIENT_ERRORS as error:
+        message = f"cannot connect to {description}: {error!r}; run `dejima cluster up` first"
         raise BenchmarkError(message) from None
 
 

@@ -26,6 +26,12 @@ class DatabaseKind(StrEnum):
     """PostgreSQL at every second peer."""
 
 
+class Profile(StrEnum):
+    MINIMAL = "minimal"
+    PRODUCTION = "production"
+    """PostgreSQL schemas with indexes and triggers, in which the dispatcher picks the vehicle."""
+
+
 class KeyDistribution(StrEnum):
     UNIFORM = "uniform"
     ZIPF = "zipf"
@@ -51,6 +57,13 @@ class GimletParameters(Struct, frozen=True, tag_field="name", tag="gimlet"):
     tariff_origin_count: int | None = None
     """How many of the apps change tariffs; by default all."""
     http_worker_count: int = 0
+    profile: Profile = Profile.MINIMAL
+    sql_fraction: float = 0.0
+    """The fraction of the reads, standard writes and local writes that use the SQL port."""
+
+    def __post_init__(self) -> None:
+        if self.profile is Profile.PRODUCTION and self.database is not DatabaseKind.POSTGRESQL:
+            raise BenchmarkError(f"--profile production requires --database postgresql, not {self.database}")
 
 
 class ChainParameters(Struct, frozen=True, tag_field="name", tag="chain"):
@@ -79,6 +92,8 @@ class Load(Struct, frozen=True):
     seed: int = 1
     is_audited: bool = False
     """Whether to record change feeds and extra reads for the history checker, at a cost in CPU time."""
+    has_faults: bool = False
+    """Whether interactive transactions set an idempotency key, which resolves a lost COMMIT."""
 
 
 class Fault(Struct, frozen=True):
@@ -89,6 +104,8 @@ class Fault(Struct, frozen=True):
     duration_seconds: float
     voters: tuple[str, ...] = ()
     """The fault waits until all these peers show the same undecided attempt that `node` coordinates."""
+    delay_ms: float = 200.0
+    """What a `delay` fault adds to the round trip of each link of `node`."""
 
 
 def write_parameters(directory: Path, parameters: Parameters) -> None:

@@ -53,10 +53,12 @@ class Statistics:
         self.outcomes: Counter[str] = Counter()
         self.errors: Counter[str] = Counter()
         self.participant_total = 0
+        self.conflict_count = 0
 
     def add_sample(self, sample: Sample, route: Route, timeout_seconds: float) -> None:
         latency = sample.finished_time - sample.scheduled_time
         self.outcomes[sample.status] += 1
+        self.conflict_count += sample.conflict_count
         if sample.status is Status.COMMITTED:
             self.participant_total += len(route)
         if sample.error and not sample.is_expected:
@@ -70,6 +72,7 @@ class Statistics:
         self.outcomes.update(other.outcomes)
         self.errors.update(other.errors)
         self.participant_total += other.participant_total
+        self.conflict_count += other.conflict_count
 
     def create_report(self) -> Report:
         report: Report = {"count": len(self.latencies), **compute_percentiles(self.latencies)}
@@ -79,6 +82,8 @@ class Statistics:
         report["mean_participants"] = (
             round(self.participant_total / commit_count, 2) if commit_count else None
         )
+        if self.conflict_count:
+            report["conflict_count"] = self.conflict_count
         if self.errors:
             errors = dict(self.errors.most_common(5))
             report["unwarranted_refusals"] = {**compute_percentiles(self.refusal_latencies), "errors": errors}

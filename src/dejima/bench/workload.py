@@ -42,6 +42,17 @@ class Operation(Struct, gc=False):
     route: Route
     statements: list[str]
     parameters: dict[str, int]
+    uses_sql_port: bool = False
+    """On the SQL port, a write is an interactive transaction."""
+    lookup: "Lookup | None" = None
+    """Set if another member chooses some parameters. `route` is then incomplete until the outcome."""
+
+
+class Lookup(Struct, gc=False):
+    """A query that follows a commit. Its row holds the values of the write's remaining parameters."""
+
+    query: Operation
+    parameter_names: tuple[str, ...]
 
 
 Stream = Callable[[float], Operation]
@@ -67,7 +78,8 @@ class Workload(Protocol):
         In an open loop, each arrival has a new `client_index`.
         """
 
-    def handle_commit(self, operation: Operation, now: float) -> None: ...
+    def handle_commit(self, operation: Operation, now: float) -> None:
+        """Note the commit. With a `lookup`, its parameters are now known, and this completes its `route`."""
 
     def handle_refusal(self, operation: Operation, message: str, now: float) -> bool:
         """Return whether the alliance's rules can warrant the refusal with the error `message`."""
@@ -77,7 +89,7 @@ class Workload(Protocol):
 
 
 def sample_operations(workload: Workload, operation_count: int) -> Iterator[Operation]:
-    """Yield the operations that `workload` creates if each commits at once."""
+    """Yield the operations that `workload` creates if each commits at once. None may have a `lookup`."""
     for index in range(operation_count):
         with suppress(StreamBlockedError):
             operation = workload.create_operation(index, now=index)

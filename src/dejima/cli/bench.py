@@ -17,6 +17,7 @@ from dejima.bench.parameters import (
     KeyDistribution,
     Load,
     Parameters,
+    Profile,
     SettingValues,
     read_parameters,
 )
@@ -26,6 +27,7 @@ from dejima.history.faults.kinds import FaultKind
 app = typer.Typer(no_args_is_help=True, help="Run verified benchmarks.")
 
 GIMLET, CHAIN, LOAD = GimletParameters(), ChainParameters(), Load()
+PRODUCTION_SQL_FRACTION = 0.5
 
 Rate = Annotated[float, Option(min=0.1, help="Shared writes per second, open loop.")]
 Clients = Annotated[int, Option(min=0, help="Run a closed loop of this many clients in place of --rate.")]
@@ -38,6 +40,10 @@ Seed = Annotated[int, Option(help="Seed of the arrivals and of the operations.")
 Skew = Annotated[float, Option(min=0, max=10, help="Zipf exponent.")]
 Delegation = Annotated[bool, Option(help="Declare `delegate` on the shares of contended rows.")]
 Database = Annotated[DatabaseKind, Option(help="Every member's database.")]
+SqlFraction = Annotated[
+    float | None,
+    Option(min=0, max=1, help="The fraction of the reads, standard writes and local writes on the SQL port."),
+]
 SettingTexts = Annotated[
     list[str] | None,
     Option(metavar="NAME=VALUE", help="An entry of the alliance's settings table; repeatable."),
@@ -75,6 +81,9 @@ RegionReports = Annotated[
 
 @app.command("gimlet")
 def run_gimlet(
+    profile: Annotated[
+        Profile, Option(help="`production` has real schemas on PostgreSQL, and interactive transactions.")
+    ] = GIMLET.profile,
     rate: Rate = LOAD.rate,
     duration: Duration = LOAD.duration_seconds,
     warmup: Warmup = LOAD.warmup_seconds,
@@ -98,7 +107,10 @@ def run_gimlet(
         int | None, Option(min=1, help="Apps that change tariffs; by default all.")
     ] = None,
     delegation: Delegation = GIMLET.delegation,
-    database: Database = GIMLET.database,
+    database: Annotated[
+        DatabaseKind | None, Option(help="Every member's database; by default sqlite for `minimal`.")
+    ] = None,
+    sql_fraction: SqlFraction = None,
     setting: SettingTexts = None,
     http_workers: HttpWorkers = 0,
     processes: Processes = 0,
@@ -108,6 +120,9 @@ def run_gimlet(
     generate_only: GenerateOnly = False,
 ) -> None:
     """Start the Gimlet Mobility Alliance, load it, run its workload and verify the result."""
+    is_production = profile is Profile.PRODUCTION
+    if sql_fraction is None:
+        sql_fraction = PRODUCTION_SQL_FRACTION if is_production else GIMLET.sql_fraction
     parameters = GimletParameters(
         scale,
         regions,
@@ -119,10 +134,12 @@ def run_gimlet(
         hot_origins,
         airport_capacity,
         delegation,
-        database,
+        database or (DatabaseKind.POSTGRESQL if is_production else GIMLET.database),
         _parse_settings(setting),
         tariff_origins,
         http_workers,
+        profile,
+        sql_fraction,
     )
     load = Load(rate, 0, duration, warmup, timeout, seed)
     _run_locally(parameters, load, directory, generate_only, processes, fault, bucket_ms, json_file)
@@ -218,7 +235,7 @@ def run_load(
             f"--host-count {host_count} requires --start-at, so that the hosts' loads overlap"
         )
     shards = [Shard(host_index * processes + index, host_count * processes) for index in range(processes)]
-    load = Load(0.0 if clients else rate, clients, duration, warmup, timeout, seed, audit)
+    load = Load(0.0 if clients else rate, clients, duration, warmup, timeout, seed, audit, has_faults=audit)
     with run_shards(directory, history_directory, load, shards, start_at) as running_load:
         print(
             f"measuring from Unix time {running_load.start_time + warmup:.3f} for {duration:g} s", flush=True

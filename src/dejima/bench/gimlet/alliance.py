@@ -7,19 +7,36 @@ from dejima.bench.directory import AllianceBuilder, define_table
 from dejima.bench.gimlet import templates, topology
 from dejima.bench.gimlet.templates import load_schema, read_template, substitute_variables
 from dejima.bench.gimlet.topology import Fleet, Member, Region
-from dejima.bench.parameters import GimletParameters
+from dejima.bench.parameters import GimletParameters, Profile
 from dejima.history.markers import format_marker
 
 TABLES = {
     "ride": define_table(
         *("ride_id", "dispatcher_id", "fleet_id", "serving_fleet_id", "vehicle_id"),
         *("pickup_zone", "dropoff_zone", "status", "fare_cents", "version"),
-        text_columns=("status",),
+        status="text",
     ),
-    "vehicle": define_table("vehicle_id", "status", "ride_id", "duty_changes", text_columns=("status",)),
+    "vehicle": define_table("vehicle_id", "status", "ride_id", "duty_changes", status="text"),
     "terminal": define_table("terminal_id", "queue_length", "version"),
     "tariff": define_table("zone_id", "base_fare_cents"),
 }
+_REQUEST_COLUMNS = ("ride_id", "dispatcher_id", "pickup_zone", "dropoff_zone", "version")
+_REQUEST_TYPES = {"status": "text", "fare": "decimal", "requested_at": "timestamp", "options": "json"}
+_ASSIGNMENT_COLUMNS = ("vehicle_id", "fleet_id", "serving_fleet_id")
+PRODUCTION_TABLES = TABLES | {
+    "request": define_table(*_REQUEST_COLUMNS, **_REQUEST_TYPES),
+    "assignment": define_table("ride_id", *_ASSIGNMENT_COLUMNS),
+    "ride": define_table(*_REQUEST_COLUMNS, *_ASSIGNMENT_COLUMNS, **_REQUEST_TYPES),
+    "vehicle": define_table(
+        "vehicle_id", "zone_id", "ride_id", "duty_changes", status="text", free_since="timestamp"
+    ),
+}
+ORDERED_CLAIM = "ORDER BY free_since, vehicle_id LIMIT 1 FOR UPDATE"
+UNORDERED_CLAIM = "LIMIT 1 FOR UPDATE SKIP LOCKED"
+TRIGGERS_SQL = """\
+CREATE TRIGGER set_updated_at BEFORE UPDATE ON {0} FOR EACH ROW EXECUTE FUNCTION set_updated_at();
+CREATE TRIGGER write_audit_log AFTER INSERT OR UPDATE ON {0} FOR EACH ROW EXECUTE FUNCTION write_audit_log();
+"""
 
 
 def get_group_name(first: Member, second: Member) -> str:
@@ -49,6 +66,8 @@ class _RegionGenerator:
         self.parameters = parameters
         self.builder = builder
         self.region = region
+        self.is_production = parameters.profile is Profile.PRODUCTION
+        self.tables = PRODUCTION_TABLES if self.is_production else TABLES
         row_counts = (topology.RIDERS_PER_APP, parameters.hot_row_count, len(region.fleets[0].vehicle_ids))
         self.variables = {
             "max_number": max(row_counts),
@@ -59,6 +78,7 @@ class _RegionGenerator:
             "rides_per_vehicle": topology.RIDES_PER_VEHICLE,
             "rider_count": topology.RIDERS_PER_APP,
             "zone_count": topology.ZONE_COUNT,
+            "zone_expression": topology.VehicleZones(parameters.skew).format_expression(),
             "initial_fare_cents": topology.INITIAL_FARE_CENTS,
             "taken_message": templates.TAKEN_MESSAGE,
             "zone_message": templates.ZONE_MESSAGE,
@@ -78,7 +98,11 @@ class _RegionGenerator:
     def add_ride_groups(self) -> None:
         region = self.region
         for dispatcher, app in (*product(region.dispatchers, region.apps), *region.roaming_apps.items()):
-            self._link_members(app, dispatcher, "ride", "app_ride")
+            if self.is_production:
+                self._link_members(app, dispatcher, "request")
+                self._link_members(app, dispatcher, "assignment")
+            else:
+                self._link_members(app, dispatcher, "ride", "app_ride")
         for fleet in region.fleets:
             for dispatcher in fleet.dispatchers:
                 self._link_members(fleet, dispatcher, "ride", "fleet_ride")
@@ -103,7 +127,13 @@ class _RegionGenerator:
         """Add `member`, whose initial rows derive from the vehicles of `fleets`."""
         variables = self.variables | {"member": member.number, "marker": format_marker(member.name)}
         variables["fleets"] = ",\n".join(map(_format_fleet_row, fleets)) or "(0, 0, 0, 0, 0, 0, 0)"
-        variables["member_schema"] = substitute_variables(load_schema(member.schema)["schema"], variables)
+        schema = load_schema(member.schema)
+        variables["member_schema"] = substitute_variables(schema["schema"], variables)
+        if audited_tables := schema.get("audited_tables"):
+            variables["triggers"] = "".join(map(TRIGGERS_SQL.format, audited_tables))
+            variables["member_schema"] = substitute_variables(
+                read_template("production/common.sql"), variables
+            )
         schema_sql = substitute_variables(read_template("seed.sql"), variables)
         self.builder.add_peer(member.name, schema_sql, f"region_{self.region.airport.number}")
 
@@ -115,10 +145,13 @@ class _RegionGenerator:
             row_filter = schema.get("filters", {}).get(counterpart.role, "")
             variables["filter"] = substitute_variables(row_filter, variables)
             variables["is_misrouted"] = _format_misrouted_condition(counterpart)
+            variables["claim_clause"] = ORDERED_CLAIM if member.number % 2 else UNORDERED_CLAIM
             rules = substitute_variables(schema["shares"][share], variables)
             if table == "terminal":
                 rules["delegate"] = self.parameters.delegation
-            self.builder.add_share(member.name, get_group_name(first, second), table, TABLES[table], rules)
+            self.builder.add_share(
+                member.name, get_group_name(first, second), table, self.tables[table], rules
+            )
 
 
 def _format_fleet_row(fleet: Fleet) -> str:

@@ -2,12 +2,12 @@
 
 import math
 from collections import deque
-from collections.abc import Iterator
 from dataclasses import dataclass, field
 from random import Random
 
 from dejima.bench.distributions import compute_zipf_weights, create_sampler
-from dejima.bench.gimlet.templates import TAKEN_MESSAGE, ZONE_MESSAGE, get_statements
+from dejima.bench.gimlet.operations import OperationFactory
+from dejima.bench.gimlet.templates import TAKEN_MESSAGE, ZONE_MESSAGE
 from dejima.bench.gimlet.topology import RIDERS_PER_APP, ZONE_COUNT, Fleet, Member, Region, create_route
 from dejima.bench.workload import LatencyClass, Operation, Stream, StreamBlockedError
 
@@ -30,18 +30,18 @@ def is_zone_barred(booking: dict[str, int]) -> bool:
 
 
 @dataclass(slots=True, eq=False)
-class _Vehicle:
+class Vehicle:
     fleet: Fleet
     vehicle_id: int
-    assignments: list["_Assignment"] = field(default_factory=list)
+    assignments: list["Assignment"] = field(default_factory=list)
     """Those that hold the vehicle or are trying to claim it."""
 
 
 @dataclass(slots=True, eq=False)
-class _Assignment:
+class Assignment:
     """A ride or a driver's break. Its first step claims the vehicle and its last step releases it."""
 
-    vehicle: _Vehicle
+    vehicle: Vehicle
     steps: tuple[str, ...]
     parameters: dict[str, int]
     ride_members: tuple[Member, ...] = ()
@@ -58,20 +58,21 @@ class AssignmentTracker:
         region: Region,
         vehicles: list[tuple[Fleet, int]],
         skew: float,
-        ride_ids: Iterator[int],
+        factory: OperationFactory,
         random: Random,
     ) -> None:
         self._region = region
+        self._fleets = {fleet.number: fleet for fleet in region.fleets}
         self._random = random
-        self._ride_ids = ride_ids
+        self._factory = factory
         self._choose_zone = create_sampler(random, range(ZONE_COUNT), compute_zipf_weights(ZONE_COUNT, skew))
-        shuffled = [_Vehicle(fleet, vehicle_id) for fleet, vehicle_id in vehicles]
+        shuffled = [Vehicle(fleet, vehicle_id) for fleet, vehicle_id in vehicles]
         random.shuffle(shuffled)
         self._free_vehicles = deque(shuffled)
         self._last_claimed = shuffled[0]
-        self._assignments: dict[int, _Assignment] = {}
-        self._waiting_rides: deque[tuple[float, _Assignment]] = deque()
-        self._waiting_breaks: deque[tuple[float, _Assignment]] = deque()
+        self._assignments: dict[int, Assignment] = {}
+        self._waiting_rides: deque[tuple[float, Assignment]] = deque()
+        self._waiting_breaks: deque[tuple[float, Assignment]] = deque()
 
     def create_ride_operation(self, now: float) -> Operation:
         return self._resume_assignment(self._waiting_rides, now) or self._start_ride()
@@ -105,13 +106,12 @@ class AssignmentTracker:
 
     def _start_break(self) -> Operation:
         self._require_free_vehicle(self.create_status_operation)
-        return self._start_assignment(_Assignment(self._free_vehicles.popleft(), DRIVER_BREAK, {}))
+        return self._start_assignment(Assignment(self._free_vehicles.popleft(), DRIVER_BREAK, {}))
 
     def _start_ride(self) -> Operation:
         self._require_free_vehicle(self.create_ride_operation)
         random = self._random
-        is_racing = random.random() < RACING_FRACTION and self._last_claimed.assignments
-        vehicle = self._last_claimed if is_racing else self._free_vehicles.popleft()
+        vehicle = self._select_vehicle()
         fleet, parity = vehicle.fleet, vehicle.vehicle_id % 2
         dispatcher = fleet.dispatchers[parity]
         contractor = fleet.partners[parity] if random.random() < PARTNER_FRACTION else fleet
@@ -119,56 +119,71 @@ class AssignmentTracker:
         app = self._region.roaming_apps[dispatcher] if is_roaming else random.choice(self._region.apps)
         parameters = {
             "rider": random.randrange(RIDERS_PER_APP),
-            "dispatcher": dispatcher.number,
             "fleet": contractor.number,
-            "pickup": self._choose_zone(),
+            "pickup": self._select_zone(vehicle),
             "dropoff": random.randrange(ZONE_COUNT),
             "amount": random.getrandbits(12),
         }
         steps = CANCELLED_RIDE if random.random() < CANCELLED_FRACTION else COMPLETED_RIDE
         return self._start_assignment(
-            _Assignment(vehicle, steps, parameters, (app, dispatcher, contractor, fleet))
+            Assignment(vehicle, steps, parameters, (app, dispatcher, contractor, fleet))
         )
+
+    def _select_vehicle(self) -> Vehicle:
+        is_racing = self._random.random() < RACING_FRACTION and self._last_claimed.assignments
+        return self._last_claimed if is_racing else self._free_vehicles.popleft()
+
+    def _select_zone(self, vehicle: Vehicle) -> int:
+        return self._choose_zone()
+
+    def _release_vehicle(self, vehicle: Vehicle) -> None:
+        self._free_vehicles.append(vehicle)
 
     def _require_free_vehicle(self, stream: Stream) -> None:
         if not self._free_vehicles:
             raise StreamBlockedError(stream)
 
-    def _start_assignment(self, assignment: _Assignment) -> Operation:
+    def _start_assignment(self, assignment: Assignment) -> Operation:
         self._last_claimed = vehicle = assignment.vehicle
-        ride_id = next(self._ride_ids)
+        ride_id = next(self._factory.unique_ids)
         assignment.parameters.update(
-            ride=ride_id, vehicle=vehicle.vehicle_id, serving_fleet=vehicle.fleet.number
+            ride=ride_id,
+            vehicle=vehicle.vehicle_id,
+            serving_fleet=vehicle.fleet.number,
+            dispatcher=vehicle.fleet.dispatchers[vehicle.vehicle_id % 2].number,
         )
         self._assignments[ride_id] = assignment
         for competitor in vehicle.assignments:
             competitor.is_contested = assignment.is_contested = True
         vehicle.assignments.append(assignment)
-        return _create_step(assignment)
+        return self._create_step(assignment)
 
-    def _resume_assignment(self, waiting: deque[tuple[float, _Assignment]], now: float) -> Operation | None:
+    def _resume_assignment(self, waiting: deque[tuple[float, Assignment]], now: float) -> Operation | None:
         if waiting and (waiting[0][0] <= now or not self._free_vehicles):
-            return _create_step(waiting.popleft()[1])
+            return self._create_step(waiting.popleft()[1])
         return None
 
-    def _schedule_step(self, assignment: _Assignment, now: float) -> None:
+    def _schedule_step(self, assignment: Assignment, now: float) -> None:
         waiting = self._waiting_rides if assignment.ride_members else self._waiting_breaks
         waiting.append((now + STEP_INTERVAL_SECONDS, assignment))
 
-    def _end_assignment(self, assignment: _Assignment) -> None:
+    def _end_assignment(self, assignment: Assignment) -> None:
         del self._assignments[assignment.parameters["ride"]]
         assignment.vehicle.assignments.remove(assignment)
         if not assignment.vehicle.assignments:
-            self._free_vehicles.append(assignment.vehicle)
+            self._release_vehicle(assignment.vehicle)
 
+    def _create_step(self, assignment: Assignment) -> Operation:
+        kind = assignment.steps[assignment.step_index]
+        members = self._list_members(assignment)
+        return self._factory.create_operation(
+            kind, LatencyClass.STANDARD, create_route(*members), members[0].schema, assignment.parameters
+        )
 
-def _create_step(assignment: _Assignment) -> Operation:
-    kind, vehicle = assignment.steps[assignment.step_index], assignment.vehicle
-    origin = assignment.ride_members[0] if kind in ("book", "cancel") else vehicle.fleet
-    vehicle_members = (
-        () if kind in ("accept", "pick_up") else vehicle.fleet.get_dispatchers(vehicle.vehicle_id)
-    )
-    route = create_route(origin, *assignment.ride_members, *vehicle_members)
-    return Operation(
-        kind, LatencyClass.STANDARD, route, get_statements(origin.schema, kind), assignment.parameters
-    )
+    def _list_members(self, assignment: Assignment) -> tuple[Member, ...]:
+        """Return the members that the current step affects, its origin first."""
+        kind, parameters = assignment.steps[assignment.step_index], assignment.parameters
+        fleet = self._fleets[parameters["serving_fleet"]]
+        origin = assignment.ride_members[0] if kind in ("book", "cancel") else fleet
+        dispatchers = () if kind in ("accept", "pick_up") else fleet.get_dispatchers(parameters["vehicle"])
+        return (origin, *assignment.ride_members, *dispatchers)

@@ -4,7 +4,8 @@ The checks read one copy of each shared row. Comparing the copies is a separate 
 """
 
 import math
-from collections import Counter
+from bisect import bisect, insort
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 
@@ -13,9 +14,10 @@ from dejima.bench.gimlet.assignments import is_zone_barred
 from dejima.bench.gimlet.templates import get_statements
 from dejima.bench.gimlet.topology import INITIAL_FARE_CENTS, Region, create_regions, get_min_new_ride_id
 from dejima.bench.history import Sample
-from dejima.bench.parameters import GimletParameters
+from dejima.bench.parameters import GimletParameters, Profile
 from dejima.bench.serial_order import check_serial_order
 from dejima.bench.verification import ClusterReader, Rows, compare_rows, group_samples, select_committed
+from dejima.transactions import Status
 
 RIDE_STATUSES = {
     "book": "booked",
@@ -36,9 +38,16 @@ def check_writes(
     regions = create_regions(parameters, region_index)
     steps = [write for write in select_committed(writes) if "ride" in write.parameters]
     assignments = list(group_samples(steps, lambda step: step.parameters["ride"]).values())
-    yield from check_exclusive_claims(assignments)
+    is_production = parameters.profile is Profile.PRODUCTION
+    if is_production:
+        yield from check_exclusive_claims([steps for steps in assignments if steps[0].kind == "book"])
+        yield from check_breaks(assignments)
+    else:
+        yield from check_exclusive_claims(assignments)
     yield from _check_rides(regions, reader, assignments, get_min_new_ride_id(parameters))
-    yield from _check_vehicles(regions, reader, assignments)
+    yield from _check_vehicles(regions, reader, assignments, is_production)
+    if parameters.sql_fraction:
+        yield from _check_notes(reader, writes)
     streams = group_samples(writes, lambda write: (write.kind, write.origin))
     for region in regions:
         hot_writes = [write for member in region.hot_links for write in streams["hot", member.name]]
@@ -72,6 +81,31 @@ def check_exclusive_claims(assignments: list[Assignment]) -> Iterator[str]:
             yield f"vehicle {vehicle[1]} was assigned to {ride_id} and {next_ride_id} at the same time"
 
 
+def check_breaks(assignments: list[Assignment]) -> Iterator[str]:
+    """Yield each ride whose vehicle was certainly off duty during the whole booking."""
+    breaks: defaultdict[tuple[int, int], list[tuple[float, float]]] = defaultdict(list)
+    for first, *later in assignments:
+        if first.kind == "off_duty":
+            end_time = later[0].sent_time if later else math.inf
+            insort(breaks[first.shard_index, first.parameters["vehicle"]], (first.finished_time, end_time))
+    for booking, *_ in assignments:
+        vehicle_id = booking.parameters["vehicle"]
+        intervals = breaks[booking.shard_index, vehicle_id]
+        index = bisect(intervals, (booking.sent_time, 0.0))
+        if index and booking.finished_time < intervals[index - 1][1]:
+            yield f"vehicle {vehicle_id} was assigned to {booking.parameters['ride']} while it was off duty"
+
+
+def _check_notes(reader: ClusterReader, writes: list[Sample]) -> Iterator[str]:
+    """Check that the private insert of an interactive transaction is present exactly if it committed."""
+    interactive_writes = (write for write in writes if "note" in write.parameters)
+    for origin, samples in group_samples(interactive_writes, lambda write: write.origin).items():
+        notes = reader.read_rows(origin, "SELECT note_id AS id FROM activity_note")
+        for write in samples:
+            if (is_present := write.parameters["note"] in notes) != (write.status is Status.COMMITTED):
+                yield f"{origin}: {write.kind} {write.parameters} was {write.status}; note {is_present=}"
+
+
 def _check_rides(
     regions: list[Region], reader: ClusterReader, assignments: list[Assignment], min_ride_id: int
 ) -> Iterator[str]:
@@ -88,18 +122,24 @@ def _check_rides(
 
 
 def _check_vehicles(
-    regions: list[Region], reader: ClusterReader, assignments: list[Assignment]
+    regions: list[Region], reader: ClusterReader, assignments: list[Assignment], is_production: bool
 ) -> Iterator[str]:
     duty_changes: Counter[int] = Counter()
-    claims: Rows = {}
+    ride_ids = {}
     for steps in assignments:
-        vehicle_id, is_ride = steps[0].parameters["vehicle"], steps[0].kind == "book"
-        if not is_ride:
+        vehicle_id = steps[0].parameters["vehicle"]
+        if steps[0].kind != "book":
             duty_changes[vehicle_id] += len(steps)
-        if steps[-1].kind not in RELEASING_KINDS:
-            claims[vehicle_id] = ("booked", steps[0].parameters["ride"]) if is_ride else ("off_duty", None)
+        elif steps[-1].kind not in RELEASING_KINDS:
+            ride_ids[vehicle_id] = steps[0].parameters["ride"]
+
+    def get_status(vehicle_id: int) -> str:
+        if duty_changes[vehicle_id] % 2:
+            return "off_duty"
+        return "on_duty" if is_production else "booked" if vehicle_id in ride_ids else "free"
+
     expected = {
-        vehicle_id: (*claims.get(vehicle_id, ("free", None)), duty_changes[vehicle_id])
+        vehicle_id: (get_status(vehicle_id), ride_ids.get(vehicle_id), duty_changes[vehicle_id])
         for vehicle_id in range(
             regions[0].fleets[0].vehicle_ids.start, regions[-1].fleets[-1].vehicle_ids.stop
         )

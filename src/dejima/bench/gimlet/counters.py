@@ -35,6 +35,8 @@ def list_counter_columns(parameters: GimletParameters, region_index: int | None 
 
 def list_increments(write: Sample, route: Route) -> Iterator[Increment]:
     parameters = write.parameters
+    if "note" in parameters:
+        yield Increment(route[:1], "note", parameters["note"], 1, 0)
     if write.kind == "hot":
         yield create_version_increment("terminal", write, route)
     elif write.kind in ("tariff", "local"):
@@ -48,14 +50,16 @@ def list_increments(write: Sample, route: Route) -> Iterator[Increment]:
 
 def _list_ride_increments(kind: str, parameters: dict[str, int], route: Route) -> Iterator[Increment]:
     """A vehicle's `claim` is the id of its current ride, or 0."""
-    ride_id, vehicle_id = parameters["ride"], parameters["vehicle"]
+    ride_id = parameters["ride"]
     dispatchers = [peer for peer in route if peer.startswith("dispatcher_")]
     ride_peers = (
         f"dispatcher_{parameters['dispatcher']}",
         *(peer for peer in route if peer not in dispatchers),
     )
-    vehicle_peers = (f"fleet_{parameters['serving_fleet']}", *dispatchers)
     yield Increment(ride_peers, "ride", ride_id, 1, RIDE_VERSIONS[kind])
+    if (vehicle_id := parameters.get("vehicle")) is None:
+        return  # The client of a refused request learns no vehicle.
+    vehicle_peers = (f"fleet_{parameters['serving_fleet']}", *dispatchers)
     if kind == "book":
         yield Increment(vehicle_peers, "claim", vehicle_id, ride_id, 0)
     elif kind in ("complete", "cancel"):

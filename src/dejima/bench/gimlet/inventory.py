@@ -3,10 +3,12 @@
 from collections import defaultdict
 from random import Random
 
+from msgspec.structs import replace
+
 from dejima.bench.directory import Document, list_witness_names
 from dejima.bench.gimlet.topology import create_region
 from dejima.bench.gimlet.workload import GimletWorkload
-from dejima.bench.parameters import BenchmarkError, GimletParameters
+from dejima.bench.parameters import BenchmarkError, GimletParameters, Profile
 from dejima.bench.workload import SHARED_CLASSES, Shard, sample_operations
 
 SAMPLE_OPERATION_COUNT = 5000
@@ -45,7 +47,8 @@ def _assign_nodes(parameters: GimletParameters, region_index: int, hosts: list[s
 
 def _estimate_costs(parameters: GimletParameters, region_index: int) -> dict[str, float]:
     region, witnesses = create_region(parameters, region_index), list_witness_names(region_index)
-    workload = GimletWorkload(parameters, Shard(region_index, parameters.region_count), Random(0))
+    minimal = replace(parameters, profile=Profile.MINIMAL)  # Its routes are known without a cluster.
+    workload = GimletWorkload(minimal, Shard(region_index, parameters.region_count), Random(0))
     costs: defaultdict[str, float] = defaultdict(lambda: IDLE_COST)
     for operation in sample_operations(workload, SAMPLE_OPERATION_COUNT):
         costs[operation.route[0]] += REQUEST_COST

@@ -8,6 +8,7 @@ from typing import Any
 
 from dejima.bench.directory import Document
 
+PRODUCTION_PREFIX = "production/"
 TAKEN_MESSAGE = "vehicle is taken"
 ZONE_MESSAGE = "fleet does not serve this zone"
 CAPACITY_MESSAGE = "airport pickup queue is full"
@@ -20,15 +21,26 @@ def read_template(file_name: str) -> str:
 
 @cache
 def load_schema(name: str) -> Document:
-    """Return the template `name`. Those of apps and fleets include `member.toml`."""
-    schema = tomllib.loads(read_template(f"{name}.toml"))
-    if name.startswith(("app_", "fleet_")):
+    """Return the template `name`.
+
+    Those of apps and fleets include `member.toml`. `production/NAME` overrides keys of `NAME`.
+    """
+    base_name = name.removeprefix(PRODUCTION_PREFIX)
+    schema = _merge_tables(*(tomllib.loads(read_template(f"{stem}.toml")) for stem in (base_name, name)))
+    if base_name.startswith(("app_", "fleet_")):
         common = load_schema("member")
         schema["schema"] += "\n" + common["schema"]
         schema["counters"] += common["counters"]
         schema["shares"] |= common["shares"]
         schema["statements"] |= common["statements"]
     return schema
+
+
+def _merge_tables(base: Document, overrides: Document) -> Document:
+    return base | {
+        key: _merge_tables(base.get(key, {}), value) if isinstance(value, dict) else value
+        for key, value in overrides.items()
+    }
 
 
 def substitute_variables(template: Any, variables: Document) -> Any:

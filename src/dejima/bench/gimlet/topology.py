@@ -3,10 +3,13 @@
 `schemas/seed.sql` states the same division in SQL.
 """
 
+from bisect import bisect
 from dataclasses import dataclass
+from itertools import accumulate
 
 from dejima.bench.distributions import compute_zipf_weights
-from dejima.bench.parameters import GimletParameters
+from dejima.bench.gimlet.templates import PRODUCTION_PREFIX
+from dejima.bench.parameters import GimletParameters, Profile
 from dejima.bench.workload import Route
 
 FULL_VEHICLE_COUNT = 200_000
@@ -59,14 +62,34 @@ class Region:
         return (self.airport, *self.apps, *self.dispatchers, *self.fleets)
 
 
+class VehicleZones:
+    """Assigns each vehicle a Zipf-distributed zone, equally in Python and in SQL."""
+
+    MODULUS = 10_007
+    MULTIPLIER = 6_185
+    """Near `MODULUS` over the golden ratio, so that any range of ids spreads evenly."""
+
+    def __init__(self, skew: float) -> None:
+        totals = accumulate(compute_zipf_weights(ZONE_COUNT, skew))
+        self._bounds = [round(total * self.MODULUS) for total in totals]
+
+    def get_zone(self, vehicle_id: int) -> int:
+        return bisect(self._bounds, vehicle_id // 2 * self.MULTIPLIER % self.MODULUS)
+
+    def format_expression(self) -> str:
+        hashed_id = f"vehicle_id / 2 * {self.MULTIPLIER} % {self.MODULUS}"
+        return f"width_bucket({hashed_id}, CAST(ARRAY{self._bounds} AS BIGINT[]))"
+
+
 def create_route(*members: Member) -> Route:
     return tuple({member.name: None for member in members})
 
 
 def create_region(parameters: GimletParameters, region_index: int) -> Region:
     apps = _create_apps(parameters, region_index)
+    schema = _get_schema_name(parameters, "dispatcher")
     dispatchers = [
-        Member("dispatcher", region_index * parameters.dispatcher_count + index + 1, "dispatcher")
+        Member("dispatcher", region_index * parameters.dispatcher_count + index + 1, schema)
         for index in range(parameters.dispatcher_count)
     ]
     fleets = _create_fleets(parameters, region_index, dispatchers)
@@ -91,9 +114,14 @@ def get_min_new_ride_id(parameters: GimletParameters) -> int:
     return last_region.fleets[-1].vehicle_ids.stop * RIDES_PER_VEHICLE
 
 
+def _get_schema_name(parameters: GimletParameters, name: str) -> str:
+    return PRODUCTION_PREFIX + name if parameters.profile is Profile.PRODUCTION else name
+
+
 def _create_apps(parameters: GimletParameters, region_index: int) -> list[Member]:
+    schemas = [_get_schema_name(parameters, name) for name in APP_SCHEMAS]
     return [
-        Member("app", region_index * parameters.app_count + index + 1, APP_SCHEMAS[index % len(APP_SCHEMAS)])
+        Member("app", region_index * parameters.app_count + index + 1, schemas[index % len(schemas)])
         for index in range(parameters.app_count)
     ]
 
@@ -108,7 +136,7 @@ def _create_fleets(parameters: GimletParameters, region_index: int, dispatchers:
     fleets = []
     for index, size in enumerate(sizes):
         number = region_index * len(sizes) + index + 1
-        schema = FLEET_SCHEMAS[index % len(FLEET_SCHEMAS)]
+        schema = _get_schema_name(parameters, FLEET_SCHEMAS[index % len(FLEET_SCHEMAS)])
         pair = (dispatchers[index % len(dispatchers)], dispatchers[(index + 1) % len(dispatchers)])
         fleets.append(Fleet("fleet", number, schema, range(first_id, first_id + size), pair))
         first_id += size

@@ -3,11 +3,12 @@
 import itertools
 import time
 from collections import defaultdict
-from collections.abc import Iterator
 from random import Random
 
 from dejima.bench.distributions import create_sampler
 from dejima.bench.gimlet.assignments import AssignmentTracker
+from dejima.bench.gimlet.operations import OperationFactory
+from dejima.bench.gimlet.requests import RequestTracker
 from dejima.bench.gimlet.templates import CAPACITY_MESSAGE, get_statements
 from dejima.bench.gimlet.topology import (
     RIDERS_PER_APP,
@@ -18,7 +19,7 @@ from dejima.bench.gimlet.topology import (
     create_region,
     create_route,
 )
-from dejima.bench.parameters import BenchmarkError, GimletParameters
+from dejima.bench.parameters import BenchmarkError, GimletParameters, Profile
 from dejima.bench.workload import LatencyClass, Operation, Shard, Stream
 
 SHARED_WRITE_RATES = {"ride": 2250, "vehicle_status": 250, "hot": 500, "tariff": 1}
@@ -42,13 +43,15 @@ class GimletWorkload:
             slices[region_index].add(slice_index)
         # Microseconds since 1970 exceed the ride ids of the initial data and of every earlier load.
         first_ride_id = time.time_ns() // 1000 // shard.count * shard.count + shard.index
-        ride_ids = itertools.count(first_ride_id, shard.count)
+        factory = OperationFactory(
+            parameters.sql_fraction, itertools.count(first_ride_id, shard.count), random
+        )
         self._regions = [
-            _RegionWorkload(parameters, index, slice_indexes, shard.count, ride_ids, random)
+            _RegionWorkload(parameters, index, slice_indexes, shard.count, factory, random)
             for index, slice_indexes in slices.items()
         ]
         self._trackers = {
-            fleet.number: part.tracker for part in self._regions for fleet in part.region.fleets
+            member.number: part.tracker for part in self._regions for member in part.region.dispatchers
         }
         self._choose_stream = create_sampler(
             random,
@@ -67,12 +70,12 @@ class GimletWorkload:
         return self._choose_stream()(now)
 
     def handle_commit(self, operation: Operation, now: float) -> None:
-        if fleet_number := operation.parameters.get("serving_fleet"):
-            self._trackers[fleet_number].handle_commit(operation, now)
+        if dispatcher := operation.parameters.get("dispatcher"):
+            self._trackers[dispatcher].handle_commit(operation, now)
 
     def handle_refusal(self, operation: Operation, message: str, now: float) -> bool:
-        if fleet_number := operation.parameters.get("serving_fleet"):
-            return self._trackers[fleet_number].handle_refusal(operation, message, now)
+        if dispatcher := operation.parameters.get("dispatcher"):
+            return self._trackers[dispatcher].handle_refusal(operation, message, now)
         return operation.kind == "hot" and message == CAPACITY_MESSAGE
 
     def create_cleanup_operation(self) -> Operation | None:
@@ -90,7 +93,7 @@ class _RegionWorkload:
         region_index: int,
         slice_indexes: set[int],
         slice_count: int,
-        ride_ids: Iterator[int],
+        factory: OperationFactory,
         random: Random,
     ) -> None:
         self.region = region = create_region(parameters, region_index)
@@ -105,7 +108,9 @@ class _RegionWorkload:
             raise BenchmarkError(
                 f"scale={parameters.scale} has too few vehicles for shard_count={slice_count}"
             )
-        self.tracker = AssignmentTracker(region, self._vehicles, parameters.skew, ride_ids, random)
+        self._factory = factory
+        tracker_type = RequestTracker if parameters.profile is Profile.PRODUCTION else AssignmentTracker
+        self.tracker = tracker_type(region, self._vehicles, parameters.skew, factory, random)
         hot_members = (region.airport, *region.hot_links, *region.hot_links.values())
         self._hot_routes = [create_route(origin, *hot_members) for origin in region.hot_links]
         members = (*region.apps, *region.fleets)
@@ -135,9 +140,7 @@ class _RegionWorkload:
     def _create_tariff_change(self, now: float) -> Operation:
         route = self._random.choice(self._tariff_routes)
         parameters = {"id": self._random.randrange(ZONE_COUNT), "amount": self._random.randint(1, 100)}
-        return Operation(
-            "tariff", LatencyClass.STANDARD, route, get_statements("member", "tariff"), parameters
-        )
+        return self._factory.create_operation("tariff", LatencyClass.STANDARD, route, "member", parameters)
 
     def _create_read(self, now: float) -> Operation:
         """Read a vehicle at its fleet, or one of the vehicle's initial rides at that ride's app."""
@@ -147,8 +150,9 @@ class _RegionWorkload:
             ride_index = self._random.randrange(RIDES_PER_VEHICLE)
             member = self.region.apps[(key + ride_index) % len(self.region.apps)]
             key = key * RIDES_PER_VEHICLE + ride_index
-        statements = get_statements(member.schema, "read")
-        return Operation("read", LatencyClass.READ, (member.name,), statements, {"id": key})
+        return self._factory.create_operation(
+            "read", LatencyClass.READ, (member.name,), member.schema, {"id": key}
+        )
 
     def _create_local_write(self, now: float) -> Operation:
         """Add to a driver's pay at a fleet, or to a rider's balance at an app."""
@@ -157,5 +161,6 @@ class _RegionWorkload:
         if self._random.random() < 0.5:
             member, key = self._random.choice(self.region.apps), self._random.randrange(RIDERS_PER_APP)
         parameters = {"id": key, "amount": 1 + self._random.getrandbits(24)}
-        statements = get_statements(member.schema, "local")
-        return Operation("local", LatencyClass.LOCAL, (member.name,), statements, parameters)
+        return self._factory.create_operation(
+            "local", LatencyClass.LOCAL, (member.name,), member.schema, parameters
+        )

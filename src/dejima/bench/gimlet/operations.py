@@ -1,0 +1,35 @@
+"""Builds an operation from its origin's SQL, for the HTTP port or the SQL port."""
+
+from collections.abc import Iterator
+from random import Random
+
+from dejima.bench.gimlet.templates import get_statements
+from dejima.bench.workload import LatencyClass, Operation, Route
+
+LOCK_STATEMENTS = {
+    "book": "lock_rider",
+    **dict.fromkeys(("cancel", "accept", "pick_up", "complete"), "lock_ride"),
+    **dict.fromkeys(("off_duty", "on_duty"), "lock_vehicle"),
+    "tariff": "lock_tariff",
+    "local": "lock_balance",
+}
+"""The SELECT ... FOR UPDATE with which each kind of write begins an interactive transaction."""
+
+
+class OperationFactory:
+    def __init__(self, sql_fraction: float, unique_ids: Iterator[int], random: Random) -> None:
+        self.unique_ids = unique_ids
+        self._sql_fraction = sql_fraction
+        self._random = random
+
+    def create_operation(
+        self, kind: str, latency_class: LatencyClass, route: Route, schema: str, parameters: dict[str, int]
+    ) -> Operation:
+        """Return an operation that uses the SQL port with the probability `sql_fraction`."""
+        statements = get_statements(schema, kind)
+        uses_sql_port = self._sql_fraction > 0 and self._random.random() < self._sql_fraction
+        if uses_sql_port and latency_class is not LatencyClass.READ:
+            lock, note = get_statements(schema, LOCK_STATEMENTS[kind]), get_statements(schema, "insert_note")
+            statements = [*lock, *statements, *note]
+            parameters = parameters | {"note": next(self.unique_ids)}
+        return Operation(kind, latency_class, route, statements, parameters, uses_sql_port)

@@ -1,0 +1,176 @@
+"""A pool of connections to a peer's SQL port, which runs queries and interactive transactions."""
+
+import asyncio
+import re
+import ssl
+import time
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+from functools import cache
+
+import asyncpg
+
+from dejima.bench.connections import CONNECT_TIMEOUT_SECONDS, RECONNECT_DELAY_SECONDS
+from dejima.bench.responses import ErrorBody, Response
+from dejima.bench.workload import LatencyClass, Operation
+from dejima.transactions import Status
+
+SERIALIZATION_FAILURE = "40001"
+CONNECTION_SQLSTATE_PREFIXES = ("08", "57P")
+"""A lost connection, an unknown outcome, or a server that is stopping or starting."""
+CLIENT_ERRORS = (OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError)
+POOL_GROWTH_FACTOR = 3
+
+_PARAMETER_PATTERN = re.compile(r":(\w+)")
+_DETAIL_PATTERN = re.compile(r"status=(\w+) code=(\w+) peer=(\w*)")
+
+
+class SessionPool:
+    """Sends each statement in its own round trip, as a prepared statement, which is what an ORM does."""
+
+    def __init__(
+        self, url: str, tls_context: ssl.SSLContext | None, size: int, timeout_seconds: float
+    ) -> None:
+        """The pool starts with `size` connections, and grows on demand to `POOL_GROWTH_FACTOR` times that."""
+        self._url = url
+        self._tls_context = tls_context
+        self._size = size
+        self._timeout_seconds = timeout_seconds
+        self._idle: list[asyncpg.Connection] = []
+        self._semaphore = asyncio.Semaphore(size * POOL_GROWTH_FACTOR)
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    async def open_connections(self) -> None:
+        """Open the initial connections, or raise one of `CLIENT_ERRORS`."""
+        for _ in range(self._size):
+            self._idle.append(await self._open_connection())
+
+    def start_operation(
+        self, operation: Operation, key: str | None, reply: Callable[[Response], None]
+    ) -> None:
+        """Run `operation`, and later call `reply` once.
+
+        The status is `pending` only if a write without an idempotency `key` loses the outcome of its COMMIT.
+        """
+
+        async def run_operation() -> None:
+            if operation.latency_class is LatencyClass.READ:
+                reply(await self._run_query(operation.statements[0], operation.parameters))
+            else:
+                reply(await self._run_transaction(operation, key))
+
+        task = asyncio.create_task(run_operation())
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        for connection in self._idle:
+            connection.terminate()
+
+    async def _open_connection(self) -> asyncpg.Connection:
+        return await asyncpg.connect(
+            self._url, ssl=self._tls_context or False, timeout=CONNECT_TIMEOUT_SECONDS
+        )
+
+    @asynccontextmanager
+    async def _acquire_connection(self) -> AsyncIterator[asyncpg.Connection]:
+        """Yield a connection. Afterwards, roll back its open transaction, and discard it if that fails."""
+        async with self._semaphore:
+            while self._idle and self._idle[-1].is_closed():
+                self._idle.pop()
+            connection = self._idle.pop() if self._idle else await self._open_connection()
+            try:
+                yield connection
+            finally:
+                try:
+                    if connection.is_in_transaction():
+                        await connection.execute("ROLLBACK")
+                    self._idle.append(connection)
+                except CLIENT_ERRORS:
+                    connection.terminate()
+
+    async def _run_query(self, sql: str, parameters: dict[str, int]) -> Response:
+        """Repeat the query until a connection lasts long enough for its result or refusal."""
+        text, names = _convert_placeholders(sql)
+        while True:
+            try:
+                async with self._acquire_connection() as connection:
+                    rows = await connection.fetch(text, *map(parameters.__getitem__, names))
+                return Response(list(map(tuple, rows)))
+            except CLIENT_ERRORS as error:
+                if refusal := _convert_error(error):
+                    return refusal
+            await asyncio.sleep(RECONNECT_DELAY_SECONDS)
+
+    async def _run_transaction(self, operation: Operation, key: str | None) -> Response:
+        """Repeat the transaction after a lost connection, and until the timeout after SQLSTATE 40001."""
+        deadline = time.monotonic() + self._timeout_seconds
+        conflict_count, has_lost_commit = 0, False
+        while True:
+            response = await self._attempt_transaction(operation, key)
+            if response is None:
+                await asyncio.sleep(RECONNECT_DELAY_SECONDS)
+                continue
+            has_lost_commit |= response.status is Status.PENDING
+            if key and has_lost_commit and response.status is not Status.COMMITTED:
+                if await self._has_committed(key):
+                    response = Response()
+                elif response.status is Status.PENDING:
+                    continue
+            if response.error.code != "conflict" or time.monotonic() > deadline:
+                response.conflict_count = conflict_count
+                return response
+            conflict_count += 1
+
+    async def _attempt_transaction(self, operation: Operation, key: str | None) -> Response | None:
+        """Return the outcome, or None if the connection failed before COMMIT was sent."""
+        unknown_outcome = None
+        try:
+            async with self._acquire_connection() as connection:
+                if key:
+                    await connection.execute(f"SET dejima.idempotency_key = '{key}'")
+                await connection.execute("BEGIN")
+                for sql in operation.statements:
+                    text, names = _convert_placeholders(sql)
+                    command_tag = await connection.execute(
+                        text, *map(operation.parameters.__getitem__, names)
+                    )
+                    if not command_tag.endswith(" 1"):
+                        message = f"{command_tag!r} differs from expected_row_count=1"
+                        return Response(status=Status.REJECTED, error=ErrorBody("row_count", message))
+                unknown_outcome = Response(status=Status.PENDING)
+                if (command_tag := await connection.execute("COMMIT")) != "COMMIT":
+                    return Response(status=Status.INVALID, error=ErrorBody("command_tag", command_tag))
+            return Response()
+        except CLIENT_ERRORS as error:
+            return _convert_error(error) or unknown_outcome
+
+    async def _has_committed(self, key: str) -> bool:
+        """Wait until the peer has a final outcome for `key`, or knows of no transaction with it."""
+        while True:
+            response = await self._run_query(f"SELECT dejima_outcome('{key}')", {})
+            if response.rows and response.rows[0][0] != Status.PENDING:
+                return bool(response.rows[0][0] == Status.COMMITTED)
+            await asyncio.sleep(RECONNECT_DELAY_SECONDS)
+
+
+@cache
+def _convert_placeholders(sql: str) -> tuple[str, list[str]]:
+    """Return `sql` with `$1` in place of `:name`, and the names in the order of their numbers."""
+    names = list(dict.fromkeys(_PARAMETER_PATTERN.findall(sql)))
+    return _PARAMETER_PATTERN.sub(lambda match: f"${names.index(match[1]) + 1}", sql), names
+
+
+def _convert_error(error: Exception) -> Response | None:
+    """Return the refusal that `error` reports, or None if it says nothing about the outcome."""
+    if not isinstance(error, asyncpg.PostgresError) or error.sqlstate.startswith(
+        CONNECTION_SQLSTATE_PREFIXES
+    ):
+        return None
+    match = _DETAIL_PATTERN.search(error.detail or "")
+    status, code, peer = match.groups() if match else (Status.INVALID, f"sqlstate_{error.sqlstate}", "")
+    if error.sqlstate == SERIALIZATION_FAILURE:
+        code = "conflict"
+    return Response(status=Status(status), error=ErrorBody(code, error.message, peer))
