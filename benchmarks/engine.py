@@ -1,6 +1,7 @@
 """CPU time of the database engine under the gimlet or chain workload, in one process with no protocol.
 
 Usage: python -m benchmarks.engine gimlet [--batch-size 16] [--cold]
+       python -m benchmarks.engine production --detailed [--fleets 60]
 """
 
 import argparse
@@ -15,17 +16,26 @@ from tempfile import TemporaryDirectory
 from msgspec.structs import replace
 
 from dejima.bench.benchmarks import create_workload, generate_directory
-from dejima.bench.parameters import ChainParameters, DatabaseKind, GimletParameters, KeyDistribution
+from dejima.bench.parameters import ChainParameters, DatabaseKind, GimletParameters, KeyDistribution, Profile
 from dejima.bench.workload import SHARED_CLASSES, LatencyClass, Shard
 from dejima.config.alliance import load_alliance
 from dejima.config.peer import load_peer
 from dejima.database.connect import open_database
 from dejima.database.interface import Commit, Step
+from dejima.database.postgresql.database import PostgresqlDatabase
 from dejima.tools import postgresql
 from dejima.transactions import Statement
 
 PARAMETERS = {
     "gimlet": GimletParameters(scale=0.005),
+    "production": GimletParameters(
+        scale=0.002,
+        app_count=2,
+        dispatcher_count=2,
+        fleet_count=6,
+        database=DatabaseKind.POSTGRESQL,
+        profile=Profile.PRODUCTION,
+    ),
     "chain": ChainParameters(),
     "chain-one-row": ChainParameters(keys=KeyDistribution.ONE_ROW),
 }
@@ -37,6 +47,7 @@ class Stopwatch:
     def __init__(self, is_cold):
         self.nanoseconds = Counter()
         self.counts = Counter()
+        self.server_usage = defaultdict(Counter)
         self._eviction_buffer = bytearray(b"x" * EVICTION_BYTES * is_cold)
 
     def time_call(self, label, count, function, *arguments):
@@ -45,6 +56,12 @@ class Stopwatch:
         result = function(*arguments)
         self.nanoseconds[label] += time.thread_time_ns() - start
         self.counts[label] += count
+        return result
+
+    def time_database_call(self, label, count, database, method, *arguments):
+        initial_usage = read_server_usage(database)
+        result = self.time_call(label, count, getattr(database, method), *arguments)
+        self.server_usage[label] += read_server_usage(database) - initial_usage
         return result
 
 
@@ -70,7 +87,7 @@ class InProcessAlliance:
     def run_read(self, operation):
         statement = Statement(operation.statements[0], operation.parameters)
         execute_query = self.readers[operation.route[0]].execute_query
-        self.stopwatch.time_call(("read", "", ""), 1, execute_query, statement, 1.0)
+        return self.stopwatch.time_call(("read", "", ""), 1, execute_query, statement, 1.0)
 
     def run_trials(self, operations):
         """Return each participant's last trial of `operations`, which have one origin."""
@@ -81,10 +98,13 @@ class InProcessAlliance:
         trials, sent, pending = {}, set(), deque([origin])
         while pending:
             peer = pending.popleft()
-            label = ("trial", operations[0].kind, "origin" if peer == origin else peer.partition("_")[0])
-            run_trial = self.databases[peer].run_trial
-            trials[peer] = self.stopwatch.time_call(label, len(operations), run_trial, steps[peer])
+            label = ("trial", operations[0].kind, format_role(peer, origin))
+            trials[peer] = self.stopwatch.time_database_call(
+                label, len(operations), self.databases[peer], "run_trial", steps[peer]
+            )
             for index, result in enumerate(trials[peer].steps):
+                if peer == origin and not result.refusal:  # A change that returns runs no statement again.
+                    steps[peer][index].replay, steps[peer][index].statements = result.client_operations, ()
                 for group, changes in result.changes.items():
                     unsent = [change for change in changes if (index, group, change) not in sent]
                     sent.update((index, group, change) for change in unsent)
@@ -109,9 +129,11 @@ class InProcessAlliance:
             commits = [Commit(f"{origin}-{self.positions[origin]}", trial.operations, results)]
             if len(operations) > 1:
                 commits[0].step_sizes = dict(enumerate(len(step.operations) for step in trial.steps))
-            label = ("apply", "", "origin" if peer == origin else "other")
+            label = ("apply", "", format_role(peer, origin))
             arguments = (commits, self.positions[peer], time.time())
-            self.stopwatch.time_call(label, len(operations), self.databases[peer].apply_commits, *arguments)
+            self.stopwatch.time_database_call(
+                label, len(operations), self.databases[peer], "apply_commits", *arguments
+            )
         return None
 
     def close(self):
@@ -119,30 +141,40 @@ class InProcessAlliance:
             connection.close()
 
 
+def format_role(peer, origin):
+    return peer.partition("_")[0] + " (origin)" * (peer == origin)
+
+
 def run_workload(alliance, workload, write_count, batch_size):
     """Run operations until `write_count` of them were shared writes. Only chain writes are batched."""
     for index in range(0, write_count, batch_size):
-        now = alliance.now = alliance.now + batch_size / 3000
+        now = alliance.now = alliance.now + batch_size / 200
         while True:
             operations = [workload.create_operation(index, now) for _ in range(batch_size)]
             if operations[0].latency_class is LatencyClass.READ:
                 alliance.run_read(operations[0])
             elif refusal := alliance.run_writes(operations):
+                operations[0].route += (refusal.peer,)
                 assert workload.handle_refusal(operations[0], refusal.message, now), refusal
             else:
+                if lookup := operations[0].lookup:
+                    [row] = alliance.run_read(lookup.query).rows
+                    operations[0].parameters.update(zip(lookup.parameter_names, row, strict=True))
                 workload.handle_commit(operations[0], now)
             if operations[0].latency_class in SHARED_CLASSES:
                 break
 
 
 def print_report(stopwatch, write_count, is_detailed):
-    nanoseconds, counts = Counter(), Counter()
+    nanoseconds, counts, server_usage = Counter(), Counter(), defaultdict(Counter)
     for label, count in stopwatch.counts.items():
         name = " ".join(filter(None, label)) if is_detailed else label[0]
         nanoseconds[name] += stopwatch.nanoseconds[label]
         counts[name] += count
+        server_usage[name] += stopwatch.server_usage[label]
     for name, count in sorted(counts.items()):
-        print(f"{name:30}{nanoseconds[name] / count / 1000:8.1f} us  x {count / write_count:.2f}")
+        usage = "".join(f"{amount / count:9.1f} {unit}" for unit, amount in server_usage[name].items())
+        print(f"{name:30}{nanoseconds[name] / count / 1000:8.1f} us  x {count / write_count:.2f}{usage}")
     print(f"{'total per shared write':30}{nanoseconds.total() / write_count / 1000:8.1f} us")
 
 
@@ -150,13 +182,13 @@ def create_postgresql_database(directory, name):
     return postgresql.select_unix_socket(postgresql.create_database(directory, name))
 
 
-def read_server_usage(alliance, kind):
+def read_server_usage(database):
     usage = Counter()
-    for database in alliance.databases.values() if kind is DatabaseKind.POSTGRESQL else ():
-        for name, connection in (("trial", database.trial_connection), ("apply", database.apply_connection)):
+    if isinstance(database, PostgresqlDatabase):
+        for connection in (database.trial_connection, database.apply_connection):
             statistics = Path(f"/proc/{connection.libpq.backend_pid}/schedstat").read_text()
-            usage[f"{name} server CPU us"] += int(statistics.split()[0]) / 1000
-            usage[f"{name} round trips"] += connection.round_trip_count
+            usage["server CPU us"] += int(statistics.split()[0]) / 1000
+            usage["round trips"] += connection.round_trip_count
     return usage
 
 
@@ -167,15 +199,19 @@ def main():
     parser.add_argument("--batch-size", type=int, default=1, help="steps per trial (chain only)")
     parser.add_argument("--cold", action="store_true", help="evict the core's data caches before each call")
     parser.add_argument("--detailed", action="store_true", help="report each operation and role")
-    parser.add_argument("--database", type=DatabaseKind, default=DatabaseKind.SQLITE)
+    parser.add_argument("--database", type=DatabaseKind)
+    parser.add_argument("--fleets", type=int, help="gimlet and production only")
     options = parser.parse_args()
-    if options.batch_size > 1 and options.workload == "gimlet":
+    if options.batch_size > 1 and not options.workload.startswith("chain"):
         parser.error("--batch-size requires a chain workload")
-    parameters = replace(PARAMETERS[options.workload], database=options.database)
+    parameters = PARAMETERS[options.workload]
+    parameters = replace(parameters, database=options.database or parameters.database)
+    if options.fleets:
+        parameters = replace(parameters, fleet_count=options.fleets)
     with TemporaryDirectory() as directory, ExitStack() as cleanup:
         generate_directory(parameters, Path(directory))
         create_database = f"sqlite:///{directory}/{{}}.db".format
-        if options.database is DatabaseKind.POSTGRESQL:
+        if parameters.database is DatabaseKind.POSTGRESQL:
             create_database = partial(create_postgresql_database, Path(directory, "server"))
             cleanup.callback(postgresql.stop_server, Path(directory, "server"), "immediate")
         alliance = InProcessAlliance(Path(directory), create_database)
@@ -183,10 +219,9 @@ def main():
         run_workload(alliance, workload, options.write_count, options.batch_size)
         gc.freeze()
         alliance.stopwatch = Stopwatch(options.cold)
-        initial_usage = read_server_usage(alliance, options.database)
         run_workload(alliance, workload, options.write_count, options.batch_size)
         print_report(alliance.stopwatch, options.write_count, options.detailed)
-        for name, amount in (read_server_usage(alliance, options.database) - initial_usage).items():
+        for name, amount in sum(alliance.stopwatch.server_usage.values(), Counter()).items():
             print(f"{name:30}{amount / options.write_count:8.2f} per shared write")
         alliance.close()
 

@@ -6,7 +6,7 @@ from collections import defaultdict
 from random import Random
 
 from dejima.bench.distributions import create_sampler
-from dejima.bench.gimlet.assignments import AssignmentTracker
+from dejima.bench.gimlet.assignments import MEAN_RIDE_STEP_COUNT, AssignmentTracker
 from dejima.bench.gimlet.operations import OperationFactory
 from dejima.bench.gimlet.requests import RequestTracker
 from dejima.bench.gimlet.templates import CAPACITY_MESSAGE, get_statements
@@ -34,9 +34,11 @@ class GimletWorkload:
     So a shard connects to few regions, and knows the state of its vehicles without asking other shards.
     """
 
-    operations_per_shared_write = sum(STREAM_RATES.values()) / sum(SHARED_WRITE_RATES.values())
-
     def __init__(self, parameters: GimletParameters, shard: Shard, random: Random) -> None:
+        rates = dict[str, float](STREAM_RATES)
+        if parameters.profile is Profile.PRODUCTION:
+            rates["read"] -= rates["ride"] / MEAN_RIDE_STEP_COUNT  # A lookup follows each booking.
+        self.operations_per_shared_write = sum(rates.values()) / sum(SHARED_WRITE_RATES.values())
         slices: defaultdict[int, set[int]] = defaultdict(set)
         for offset in range(parameters.region_count):
             region_index, slice_index = divmod(shard.index * parameters.region_count + offset, shard.count)
@@ -55,12 +57,8 @@ class GimletWorkload:
         }
         self._choose_stream = create_sampler(
             random,
-            [part.streams[name] for part in self._regions for name in STREAM_RATES],
-            [
-                len(slice_indexes) * rate
-                for slice_indexes in slices.values()
-                for rate in STREAM_RATES.values()
-            ],
+            [part.streams[name] for part in self._regions for name in rates],
+            [len(slice_indexes) * rate for slice_indexes in slices.values() for rate in rates.values()],
         )
         self.origins = sorted(
             {member.name for part in self._regions for member in _list_origins(part.region)}
