@@ -25,6 +25,7 @@ LAYERS = [
     {"protocol"},
     {"database"},
     {"rules"},
+    {"sql"},
     {"values"},
     {"config", "changes", "transactions"},
     {"errors", "__init__"},
@@ -53,6 +54,10 @@ def test_packages_import_only_lower_layers():
         if LAYER_INDEXES[name[1]] <= LAYER_INDEXES[package]
     ]
     assert violations == []
+
+
+def test_only_sql_package_imports_sqlglot():
+    assert {package for package, _, name in list_imports() if name[0] == "sqlglot"} == {"sql"}
 
 
 def test_protocol_imports_no_io_or_clock():

@@ -8,7 +8,7 @@ from dejima.bench.parameters import DatabaseKind
 from dejima.changes import Row
 from dejima.config.model import ColumnType
 from dejima.rules.datalog.program import Declaration, Program
-from dejima.rules.views.text import quote_name, quote_names, quote_text
+from dejima.sql.text import quote_name, quote_names, quote_text
 
 GROUP, TABLE = "rules", "shared"
 

@@ -15,7 +15,7 @@ from dejima.proofs.symbolic.scopes import State, qualify_names
 from dejima.proofs.symbolic.sqlite import SqliteSemantics
 from dejima.proofs.symbolic.syntax import parse_sql
 from dejima.proofs.symbolic.values import are_identical
-from dejima.rules.catalog import Catalog, Column
+from dejima.sql.catalog import Catalog, Column
 
 EXPRESSION_COUNT = 150
 COLUMNS = [

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from dejima.changes import READ
-from dejima.rules.statements.errors import StatementError
+from dejima.sql.errors import StatementError
 from tests.rules.lock_support import LockedDatabase, has_conflict
 
 SCHEMA = """

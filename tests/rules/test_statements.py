@@ -5,11 +5,11 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from dejima.rules.catalog import Catalog, Column, Index, Table
-from dejima.rules.statements.cache import CACHE_SIZE, StatementCache
-from dejima.rules.statements.errors import StatementError
-from dejima.rules.statements.literals import LiteralLifter, lift_literals
-from dejima.rules.statements.tokens import replace_parameters, split_tokens
+from dejima.sql.catalog import Catalog, Column, Index, Table
+from dejima.sql.errors import StatementError
+from dejima.sql.literals import LiteralLifter, lift_literals
+from dejima.sql.templates import CACHE_SIZE, StatementCache
+from dejima.sql.tokens import replace_parameters, split_tokens
 
 SCHEMA = """
 CREATE TABLE car (id INTEGER PRIMARY KEY, name TEXT, fare);

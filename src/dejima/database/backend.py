@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from dejima.changes import Row
 from dejima.database.interface import CommitStore, Reader
-from dejima.rules.catalog import Catalog
+from dejima.sql.catalog import Catalog
 from dejima.transactions import StatementResult
 
 if TYPE_CHECKING:

@@ -18,7 +18,7 @@ from dejima.database.shares import SharedView
 from dejima.database.steps import StepRunner
 from dejima.rules.putbacks.column_copies import ColumnCopy, find_column_copy
 from dejima.rules.rows import build_index_getter
-from dejima.rules.views.text import quote_name, quote_names
+from dejima.sql.text import quote_name, quote_names
 
 _Images = dict[tuple[str, Row], Row]
 """The latest image of each row with unwritten operations, by table and primary key."""

@@ -20,7 +20,7 @@ from dejima.database.shares import SharedView
 from dejima.database.totals import GroupTotals
 from dejima.rules.rows import build_getter
 from dejima.rules.views.plan import Dependency
-from dejima.rules.views.text import quote_name
+from dejima.sql.text import quote_name
 
 _Lookup = tuple[SharedView, tuple[str, ...], Row]
 """A view, some of its key columns and their values."""

@@ -14,7 +14,7 @@ from dejima.database.serial_chunks import SerialChunkRunner
 from dejima.database.shares import compile_shares
 from dejima.database.steps import StepRunner
 from dejima.errors import ConfigurationError
-from dejima.rules.views.text import quote_names
+from dejima.sql.text import quote_names
 from dejima.transactions import RefusalError, Statement
 
 

@@ -1,15 +1,15 @@
 """Runs SQL in a trial and collects the locks that it needs."""
 
-from collections.abc import Collection, Container, Sequence
+from collections.abc import Collection, Container, Iterable, Sequence
 from typing import Any
 
-from dejima.changes import EXCLUSIVE, LockSet, Row
+from dejima.changes import EXCLUSIVE, READ, LockSet, Row
 from dejima.database.backend import Backend, ViewWrite
 from dejima.database.refusals import StepError
 from dejima.rules.locks.escalation import MAX_LOCK_COUNT
 from dejima.rules.locks.planner import LockPlanner, StatementPlan
-from dejima.rules.statements.cache import StatementCache
-from dejima.rules.statements.errors import StatementError
+from dejima.sql.errors import StatementError
+from dejima.sql.templates import StatementCache
 from dejima.transactions import Statement, StatementResult, Status
 
 
@@ -79,6 +79,11 @@ class SqlExecutor:
             if template.plan and template.target in targets:
                 template.plan[1].target_plan.add_locks(parameters, locks)
         return dict.fromkeys(locks, EXCLUSIVE)
+
+    def lock_tables(self, names: Iterable[str]) -> None:
+        """Take a READ lock on each of the managed tables `names`."""
+        for name in names:
+            self.locks[name,] = self.locks.get((name,), 0) | READ
 
     def lock_operations(self, start: int) -> None:
         """Lock the trial's operations from index `start`. Call this before undoing them."""

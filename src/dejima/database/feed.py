@@ -9,7 +9,7 @@ from msgspec import msgpack
 from dejima.database.chunks import iterate_operations
 from dejima.database.interface import Commit, CommittedChanges, Operations
 from dejima.database.refusals import StepError
-from dejima.rules.catalog import Catalog, Table
+from dejima.sql.catalog import Catalog, Table
 from dejima.transactions import Status
 
 FEED_RETENTION_BYTES = 64 * 2**20

@@ -16,8 +16,8 @@ from dejima.database.read_snapshots import ReadSnapshot
 from dejima.database.scans import MigrationVerdict, MigrationView
 from dejima.database.sqlite.schema import DEFINITIONS_SQL
 from dejima.errors import DejimaError
-from dejima.rules.statements.tokens import is_blank, split_tokens
-from dejima.rules.views.text import quote_names
+from dejima.sql.text import quote_names
+from dejima.sql.tokens import is_blank, split_tokens
 
 _ADDITION = re.compile(
     r"create (?:unique )?index .*|(?:create table|alter table \w+ add column)(?: if not exists)? (\w+) .*"

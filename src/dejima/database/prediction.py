@@ -21,8 +21,8 @@ from dejima.rules.prediction.terms import (
     find_columns,
 )
 from dejima.rules.prediction.translation import ViewTranslator, split_shared_update
-from dejima.rules.statements.cache import LONG_SQL_LENGTH, Template
-from dejima.rules.statements.errors import StatementError
+from dejima.sql.errors import StatementError
+from dejima.sql.templates import LONG_SQL_LENGTH, Template
 from dejima.transactions import Statement
 from dejima.values import InvalidValueError, RowCanonicalizer
 

@@ -5,16 +5,16 @@ from functools import lru_cache
 from typing import Any, NamedTuple
 
 from msgspec import structs
-from sqlglot import exp
 
 from dejima.changes import Row
 from dejima.config.model import ColumnType, SharedTable
 from dejima.rules.codegen import build_function
 from dejima.rules.putbacks.form import Parameter, Putback, RuleStatement
 from dejima.rules.rows import RowGetter, build_getter
-from dejima.rules.statements.parsing import parse_statement
-from dejima.rules.statements.tokens import replace_parameters
 from dejima.rules.views.python import Input, translate_refutation
+from dejima.sql.parsing import parse_statement
+from dejima.sql.tokens import replace_parameters
+from dejima.sql.tree import exp
 
 _PYTHON_TYPES = {ColumnType.INTEGER: int, ColumnType.TEXT: str}
 _POSTGRES_TYPES = {int: "bigint", str: "text"}

@@ -29,9 +29,9 @@ from dejima.proofs.symbolic.scopes import State
 from dejima.proofs.symbolic.semantics import Semantics
 from dejima.proofs.symbolic.sqlite import SqliteSemantics
 from dejima.proofs.symbolic.values import SHARED_TYPE_KINDS, Value, are_identical, declare_value, list_terms
-from dejima.rules.catalog import Catalog, Table
 from dejima.rules.datalog import program as syntax
-from dejima.rules.views.text import get_affinity
+from dejima.sql.catalog import Catalog, Table
+from dejima.sql.text import get_affinity
 
 _Bindings = dict[syntax.Expression, Value]
 

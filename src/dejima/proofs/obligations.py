@@ -7,11 +7,11 @@ from msgspec import Struct
 
 from dejima.config.model import SharedTable
 from dejima.database.shares import SharedView
-from dejima.rules.catalog import Catalog, ForeignKey
 from dejima.rules.datalog.program import Program
 from dejima.rules.datalog.putback import DatalogPutback
 from dejima.rules.putbacks.compile import ROW_NAMES
-from dejima.rules.statements.tokens import is_blank, split_tokens
+from dejima.sql.catalog import Catalog, ForeignKey
+from dejima.sql.tokens import is_blank, split_tokens
 
 GET_PUT, PUT_GET = "GetPut", "PutGet"
 PASSIVE_ACTIONS = ("NO ACTION", "RESTRICT")

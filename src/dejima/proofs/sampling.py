@@ -9,7 +9,7 @@ from typing import Any
 from dejima.config.model import ColumnType
 from dejima.proofs.obligations import Obligation, SqlObligation, list_tokens
 from dejima.proofs.scenarios import ColumnName, Tables, build_sample
-from dejima.rules.catalog import Column
+from dejima.sql.catalog import Column
 from dejima.values import InvalidValueError, canonicalize_value
 
 MAX_ROW_COUNT = 3

@@ -9,8 +9,7 @@ from dejima.database.execution import SqlExecutor
 from dejima.database.refusals import StepError
 from dejima.proofs.obligations import Obligation
 from dejima.proofs.scenarios import Tables, build_sample, infer_column_types
-from dejima.rules.statements.tokens import quote_table
-from dejima.rules.views.text import quote_names
+from dejima.sql.text import quote_names, quote_table
 
 
 class Sandbox:

@@ -7,13 +7,13 @@ from typing import Any
 from uuid import UUID
 
 from msgspec import Struct
-from sqlglot import exp
 
 from dejima.changes import Row
 from dejima.config.model import ColumnType
 from dejima.proofs.obligations import DatalogObligation, Obligation, SqlObligation
 from dejima.rules.views.query import Query, resolve_query
 from dejima.rules.views.syntax import parse_select
+from dejima.sql.tree import exp
 
 Tables = dict[str, list[dict[str, Any]]]
 """The rows of each base table, as values by column name."""

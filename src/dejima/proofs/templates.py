@@ -10,7 +10,7 @@ from itertools import repeat
 from msgspec import Struct, structs
 
 from dejima.proofs.obligations import Obligation, SqlObligation
-from dejima.rules.statements.tokens import split_tokens
+from dejima.sql.tokens import split_tokens
 
 _MAX_DIGIT_COUNT = 9
 """A longer literal can have another SQL type."""

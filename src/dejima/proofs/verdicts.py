@@ -15,7 +15,7 @@ from dejima.proofs.sampling import DatabaseSampler
 from dejima.proofs.sandbox import Sandbox
 from dejima.proofs.solver import SolverResult
 from dejima.proofs.testing import RandomTest
-from dejima.rules.views.text import quote_text
+from dejima.sql.text import quote_text
 
 
 class Outcome(StrEnum):

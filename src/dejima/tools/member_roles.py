@@ -9,7 +9,7 @@ from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
 
-from dejima.rules.views.text import quote_text
+from dejima.sql.text import quote_text
 from dejima.tools import postgresql
 
 OPERATOR_ROLE = "dejima_operator"

@@ -13,7 +13,7 @@ from dejima.database.comparison import TableReport, compare_scans
 from dejima.database.connect import get_dialect, open_database
 from dejima.database.interface import Database
 from dejima.rules.rows import build_getter
-from dejima.rules.views.text import quote_names
+from dejima.sql.text import quote_names
 from dejima.tools.cluster import get_postgresql_directory, stop_unused_postgresql
 from dejima.tools.manifest import ClusterError, Manifest, RunDirectory, read_manifest
 from dejima.tools.processes import get_running_pid

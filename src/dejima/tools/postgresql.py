@@ -12,7 +12,7 @@ from pathlib import Path
 from urllib.parse import quote
 
 from dejima.errors import DejimaError
-from dejima.rules.views.text import quote_name, quote_text
+from dejima.sql.text import quote_name, quote_text
 from dejima.storage.files import create_directory, replace_file
 from dejima.tools.files import write_private_file
 from dejima.tools.ports import allocate_ports, is_port_free

@@ -17,7 +17,8 @@ from dejima.database.sqlite.connection import open_writer
 from dejima.database.sqlite.installation import create_schema
 from dejima.database.sqlite.schema import DEFINITIONS_SQL
 from dejima.errors import ConfigurationError
-from dejima.rules.statements.tokens import is_blank, quote_table, split_tokens
+from dejima.sql.text import quote_table
+from dejima.sql.tokens import is_blank, split_tokens
 from dejima.tools import postgresql
 
 

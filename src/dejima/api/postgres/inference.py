@@ -3,14 +3,14 @@
 from collections.abc import Iterator
 from contextlib import suppress
 
-import sqlglot
 from msgspec import Struct
-from sqlglot import exp
-from sqlglot.errors import SqlglotError
-from sqlglot.optimizer.annotate_types import annotate_types
 
 from dejima.config.model import ColumnType
 from dejima.database.interface import Reader
+from dejima.sql.errors import StatementError
+from dejima.sql.parsing import parse_sql
+from dejima.sql.tree import exp
+from dejima.sql.types import infer_type_name, translate_calls
 from dejima.transactions import RefusalError, StatementResult
 
 DATA_TYPE_NAMES = {
@@ -49,8 +49,9 @@ def describe_statement(reader: Reader, sql: str, dialect: str) -> Description:
     result = reader.describe_statement(sql)
     column_types = get_declared_types(result)
     parameter_types: dict[str, ColumnType] = {}
-    with suppress(SqlglotError, RecursionError):  # A driver can exchange any value as text.
-        statement = sqlglot.parse_one(sql, dialect)
+    with suppress(StatementError, RecursionError):  # A driver can exchange any value as text.
+        statement = parse_sql(sql, dialect)
+        translate_calls(statement, dialect)
         resolver = TypeResolver(reader, statement, dialect)
         for placeholder in statement.find_all(exp.Placeholder):
             if parameter_type := resolver.get_expected_type(placeholder):
@@ -98,8 +99,7 @@ class TypeResolver:
             operand.replace(
                 exp.cast(exp.null(), DATA_TYPE_NAMES[operand_type][0]) if operand_type else exp.null()
             )
-        data_type = annotate_types(copy, dialect=self._dialect).type
-        return COLUMN_TYPES.get(data_type.this.name) if data_type else None
+        return COLUMN_TYPES.get(infer_type_name(copy, self._dialect))
 
     def get_expected_type(self, node: exp.Expr) -> ColumnType | None:
         """Return the type that the context of `node` implies."""

@@ -27,7 +27,7 @@ from dejima.database.postgresql.trials import TrialRunner
 from dejima.database.postgresql.values import check_shared_type, describe_parameter
 from dejima.database.refusals import StepError, collect_result_rows
 from dejima.rules.views.plan import RowExpression
-from dejima.rules.views.text import quote_name
+from dejima.sql.text import quote_name
 from dejima.transactions import StatementResult
 
 

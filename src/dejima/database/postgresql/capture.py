@@ -20,7 +20,7 @@ from dejima.database.postgresql.triggers import (
 )
 from dejima.database.postgresql.values import get_decoder
 from dejima.database.refusals import StepError, build_row_limit_error
-from dejima.rules.views.text import quote_name
+from dejima.sql.text import quote_name
 from dejima.transactions import Status
 
 UNCAPTURED_EFFECT = "uncaptured_effect"

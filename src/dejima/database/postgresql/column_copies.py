@@ -11,7 +11,6 @@ from dejima.changes import Row
 from dejima.database.column_copies import ColumnCopyRunner, CopyPlan
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import Step, StepResult, Trial
-from dejima.database.postgresql.functions import split_words
 from dejima.database.postgresql.row_cache import Images, RowCache
 from dejima.database.postgresql.tables import StoredTable
 from dejima.database.postgresql.trials import TrialRunner
@@ -20,6 +19,7 @@ from dejima.database.refusals import StepError
 from dejima.database.shares import SharedView
 from dejima.database.steps import StepRunner
 from dejima.rules.putbacks.column_copies import ColumnCopy
+from dejima.sql.tokens import split_words
 
 _Plans = Sequence[CopyPlan | None]
 """The result of `find_plan` for each step."""

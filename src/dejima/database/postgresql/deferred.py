@@ -9,7 +9,7 @@ from dejima.database.postgresql.errors import FOREIGN_KEY_VIOLATION, UNIQUE_VIOL
 from dejima.database.postgresql.statements import Query
 from dejima.database.postgresql.tables import StoredTable
 from dejima.rules.rows import RowGetter, build_getter
-from dejima.rules.views.text import quote_name
+from dejima.sql.text import quote_name
 
 
 class KeyCheck(NamedTuple):

@@ -4,21 +4,10 @@ import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
-from dejima.rules.statements.errors import StatementError
-from dejima.rules.statements.tokens import is_blank, split_tokens
+from dejima.sql.tokens import split_words
 
 _Node = tuple[str, str]
 """("function", name), ("table", name), or ("insert", name) for a table that is only appended to."""
-_ASCII_LOWER_CASE = str.maketrans("ABCDEFGHIJKLMNOPQRSTUVWXYZ", "abcdefghijklmnopqrstuvwxyz")
-
-
-def split_words(sql: str) -> list[str]:
-    """Return the tokens of `sql` without blanks, and each identifier as the name that it stands for."""
-    return [
-        token[1:-1].replace('""', '"') if token[0] == '"' else token.translate(_ASCII_LOWER_CASE)
-        for token in split_tokens(sql, "postgres")
-        if not is_blank(token)
-    ]
 
 
 class AccessGraph:
@@ -43,12 +32,7 @@ class AccessGraph:
             self._add_function(function, declared.get(function.proname))
 
     def _add_function(self, function: Any, declared_tables: Sequence[str] | None) -> None:
-        try:
-            is_readable = function.lanname in ("sql", "plpgsql") and "execute" not in split_words(
-                function.body
-            )
-        except StatementError:
-            is_readable = False
+        is_readable = function.lanname in ("sql", "plpgsql") and "execute" not in split_words(function.body)
         has_handler = re.search(r"\bexception\s+(when|--|/\*)", function.body, re.IGNORECASE) is not None
         self.can_undo_writes |= not function.is_immutable and (has_handler or not is_readable)
         edges = self._edges.setdefault(("function", function.proname), set())

@@ -15,7 +15,7 @@ from dejima.database.postgresql.statements import LearnedLookup, Query
 from dejima.database.postgresql.values import encode_parameters
 from dejima.database.refusals import StepError
 from dejima.database.shares import SharedView
-from dejima.rules.statements.errors import StatementError
+from dejima.sql.errors import StatementError
 from dejima.transactions import RefusalError, Statement
 
 UpdateEvaluator = Callable[[RowUpdate, Callable[[SharedView, Row], Row | None]], list[RowChange]]

@@ -31,8 +31,8 @@ from dejima.database.postgresql.store import PostgresqlStore
 from dejima.database.postgresql.values import encode_parameters
 from dejima.database.refusals import StepError, collect_result_rows
 from dejima.errors import DatabaseUnavailableError
-from dejima.rules.statements.errors import StatementError
-from dejima.rules.statements.literals import LiteralLifter
+from dejima.sql.errors import StatementError
+from dejima.sql.literals import LiteralLifter
 from dejima.transactions import RefusalError, Statement, StatementResult, Status
 
 SharedViews = dict[str, tuple[list[str], str]]

@@ -18,7 +18,7 @@ from dejima.database.postgresql.values import get_column_type
 from dejima.database.refusals import MAX_RESULT_BYTES
 from dejima.rules.locks.schema import TableSchema
 from dejima.rules.rows import build_getter
-from dejima.rules.views.text import quote_name, quote_names
+from dejima.sql.text import quote_name, quote_names
 
 ROW_COUNT_MISMATCH = "22012"
 """The SQLSTATE of a statement that does not find all of its rows: it divides by zero to stop the commit."""

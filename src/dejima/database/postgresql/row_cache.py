@@ -9,7 +9,7 @@ from dejima.changes import Row
 from dejima.database.interface import Commit
 from dejima.database.postgresql.tables import StoredTable
 from dejima.rules.rows import build_index_getter
-from dejima.rules.views.text import quote_name, quote_names
+from dejima.sql.text import quote_name, quote_names
 
 Images = dict[tuple[str, Row], Row | None]
 """By table and primary key. None stands for a deleted row."""

@@ -7,7 +7,7 @@ from itertools import count
 from dejima.changes import Row
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.triggers import REPLAY_SETTINGS
-from dejima.rules.views.text import quote_text
+from dejima.sql.text import quote_text
 
 _CHUNK_ROW_COUNT = 10_000
 

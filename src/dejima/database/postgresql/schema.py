@@ -10,7 +10,7 @@ from dejima.database.postgresql.connection import Session
 from dejima.database.postgresql.functions import AccessGraph
 from dejima.database.postgresql.tables import StoredTable
 from dejima.errors import ConfigurationError
-from dejima.rules.catalog import Catalog, Trigger
+from dejima.sql.catalog import Catalog, Trigger
 
 
 class MemberSchema:

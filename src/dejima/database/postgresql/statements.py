@@ -8,12 +8,11 @@ from msgspec import Struct
 
 from dejima.changes import Row
 from dejima.database.postgresql.connection import Command, Connection
-from dejima.database.postgresql.functions import split_words
 from dejima.database.postgresql.queries import OWN_SCHEMA
 from dejima.database.postgresql.values import UNKNOWN_OID, get_column_type
 from dejima.database.refusals import StepError
-from dejima.rules.statements.tokens import replace_parameters
-from dejima.rules.views.text import quote_name, quote_names
+from dejima.sql.text import quote_name, quote_names
+from dejima.sql.tokens import replace_parameters, split_words
 from dejima.transactions import StatementResult, Status
 
 _FIRST_WORDS = ("select", "values", "table", "with", "insert", "update", "delete", "(")

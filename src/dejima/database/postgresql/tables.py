@@ -5,8 +5,8 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from dejima.database.backend import RowLayout
-from dejima.rules.catalog import Column, ForeignKey, Index, Table, Trigger
-from dejima.rules.views.text import quote_text
+from dejima.sql.catalog import Column, ForeignKey, Index, Table, Trigger
+from dejima.sql.text import quote_text
 
 _ACTIONS = {"a": "NO ACTION", "r": "RESTRICT", "c": "CASCADE", "n": "SET NULL", "d": "SET DEFAULT"}
 _ENUMERATION_PATTERN = re.compile(r"\(+(\w+|\"[^\"]+\")\)?(?:::text)? = ANY \(+ARRAY\[([^\]]*)\][):\w\[\]]*")

@@ -16,7 +16,7 @@ from dejima.database.postgresql.connection import Session
 from dejima.database.postgresql.queries import OWN_SCHEMA
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.tables import StoredTable
-from dejima.rules.views.text import quote_text
+from dejima.sql.text import quote_text
 
 ROW_NOTICE, VIEW_NOTICE, CONFIRMATION_NOTICE = NOTICE_CODES = b"DJ001", b"DJ002", b"DJ003"
 CAPTURE_SETTINGS = {"dejima.is_trial": "on"}

@@ -10,7 +10,7 @@ from msgspec import Struct
 from dejima.config.model import ColumnType
 from dejima.database.refusals import StepError
 from dejima.database.sqlite.schema import PROTOCOL_TABLES
-from dejima.database.sqlite.tokens import Tokens, fold_name
+from dejima.sql.tokens import Tokens, fold_name
 from dejima.transactions import Status
 
 _PASSIVE_ACTIONS = (apsw.SQLITE_SELECT, apsw.SQLITE_RECURSIVE, apsw.SQLITE_FUNCTION)

@@ -30,7 +30,7 @@ from dejima.database.sqlite.rowids import rewrite_inserts
 from dejima.database.sqlite.schema import PROTOCOL_TABLES, read_catalog
 from dejima.database.sqlite.store import SqliteStore
 from dejima.rules.views.plan import RowExpression
-from dejima.rules.views.text import get_affinity, quote_name
+from dejima.sql.text import get_affinity, quote_name
 from dejima.transactions import StatementResult, Status
 
 _PROGRESS_INTERVAL_INSTRUCTIONS = 20_000

@@ -12,7 +12,7 @@ from dejima.changes import Row
 from dejima.database.backend import Operation
 from dejima.database.sqlite.rowids import RowidAllocator
 from dejima.database.sqlite.schema import StoredTable
-from dejima.rules.views.text import quote_name, quote_names
+from dejima.sql.text import quote_name, quote_names
 
 _COMPACTION_THRESHOLD = 10_000
 """After this many operations, consecutive images share the objects of their equal values."""

@@ -5,9 +5,9 @@ from collections.abc import Iterator, Sequence
 from dejima.changes import Row
 from dejima.database.backend import Operation
 from dejima.database.sqlite.schema import StoredTable
-from dejima.rules.catalog import ForeignKey, Table
 from dejima.rules.rows import RowGetter, build_getter
-from dejima.rules.views.text import quote_name
+from dejima.sql.catalog import ForeignKey, Table
+from dejima.sql.text import quote_name
 
 
 class OrphanQueries:

@@ -7,11 +7,11 @@ from dejima.database.refusals import StepError
 from dejima.database.sqlite.access import Inspector
 from dejima.database.sqlite.connection import run_script
 from dejima.database.sqlite.schema import StoredTable, list_table_names
-from dejima.database.sqlite.tokens import fold_name
 from dejima.database.sqlite.triggers import create_trigger_copies
 from dejima.errors import ConfigurationError
-from dejima.rules.catalog import Catalog
-from dejima.rules.views.text import quote_name
+from dejima.sql.catalog import Catalog
+from dejima.sql.text import quote_name
+from dejima.sql.tokens import fold_name
 
 
 def create_schema(connection: apsw.Connection, config: PeerConfig) -> None:

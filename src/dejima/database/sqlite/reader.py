@@ -18,8 +18,8 @@ from dejima.database.sqlite.triggers import (
     create_shared_view,
     list_named_views,
 )
-from dejima.rules.catalog import Catalog
-from dejima.rules.statements.literals import LiteralLifter
+from dejima.sql.catalog import Catalog
+from dejima.sql.literals import LiteralLifter
 from dejima.transactions import RefusalError, Statement, StatementResult, Status
 
 _PROGRESS_INTERVAL_INSTRUCTIONS = 2000

@@ -12,7 +12,7 @@ from dejima.database.sqlite.rowids import RowidAllocator
 from dejima.database.sqlite.schema import StoredTable
 from dejima.errors import StorageError
 from dejima.rules.rows import RowGetter, build_getter
-from dejima.rules.views.text import get_affinity, quote_name, quote_names
+from dejima.sql.text import get_affinity, quote_name, quote_names
 
 _MIN_BULK_COUNT = 16
 _MAX_BULK_COUNT = 500

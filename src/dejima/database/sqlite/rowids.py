@@ -11,8 +11,8 @@ from typing import Any
 import apsw
 
 from dejima.database.sqlite.schema import ROWID_NAMES, StoredTable
-from dejima.database.sqlite.tokens import Tokens
-from dejima.rules.views.text import quote_name, quote_names, quote_text
+from dejima.sql.text import quote_name, quote_names, quote_text
+from dejima.sql.tokens import Tokens
 
 ROWID_FUNCTION = "dejima_internal_rowid"
 _MAX_ROWID = 2**63 - 1

@@ -9,8 +9,8 @@ import apsw
 from msgspec import Struct
 
 from dejima.database.backend import RowLayout
-from dejima.database.sqlite.tokens import Tokens, fold_name
-from dejima.rules.catalog import Catalog, Column, ForeignKey, Index, Table, Trigger
+from dejima.sql.catalog import Catalog, Column, ForeignKey, Index, Table, Trigger
+from dejima.sql.tokens import Tokens, fold_name
 
 PROTOCOL_TABLES = ("dejima_commits", "dejima_format", "dejima_results")
 DEFINITIONS_SQL = """SELECT sql FROM sqlite_schema

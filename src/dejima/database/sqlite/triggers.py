@@ -11,9 +11,9 @@ import apsw
 
 from dejima.database.sqlite.rowids import rewrite_inserts
 from dejima.database.sqlite.schema import GUARD_PREFIX, StoredTable
-from dejima.database.sqlite.tokens import Tokens, fold_name
-from dejima.rules.catalog import Catalog, Trigger
-from dejima.rules.views.text import quote_name, quote_names, quote_text
+from dejima.sql.catalog import Catalog, Trigger
+from dejima.sql.text import quote_name, quote_names, quote_text
+from dejima.sql.tokens import Tokens, fold_name
 
 SharedViews = dict[str, tuple[list[str], str]]
 """The columns and the SELECT of each shared table."""

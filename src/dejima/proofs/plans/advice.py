@@ -3,8 +3,6 @@
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, cast
 
-from sqlglot import exp
-
 from dejima.database.deltas import KeyFinder
 from dejima.database.engine import Engine
 from dejima.database.shares import SharedView
@@ -12,7 +10,8 @@ from dejima.database.sqlite.database import SqliteDatabase
 from dejima.proofs.obligations import restrict_catalog
 from dejima.proofs.plans.interface import Candidate, Plan, Planner
 from dejima.proofs.plans.sqlite import SqlitePlanner
-from dejima.rules.statements.parsing import parse_statement
+from dejima.sql.parsing import parse_statement
+from dejima.sql.tree import exp
 
 if TYPE_CHECKING:
     from dejima.database.postgresql.database import PostgresqlDatabase

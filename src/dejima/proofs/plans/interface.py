@@ -3,8 +3,7 @@
 from collections.abc import Sequence
 from typing import NamedTuple, Protocol
 
-from dejima.rules.statements.tokens import quote_table
-from dejima.rules.views.text import quote_name, quote_names
+from dejima.sql.text import quote_name, quote_names, quote_table
 
 
 class Candidate(NamedTuple):

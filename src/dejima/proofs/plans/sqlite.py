@@ -5,10 +5,10 @@ from collections import defaultdict
 from collections.abc import Sequence
 
 import apsw
-from sqlglot import exp
 
 from dejima.proofs.plans.interface import Candidate, Plan, name_candidates
-from dejima.rules.statements.parsing import parse_statement
+from dejima.sql.parsing import parse_statement
+from dejima.sql.tree import exp
 
 _ACCESS_PATTERN = re.compile(r"(SCAN|SEARCH) (?:main\.)?(.+?)(?: EXISTS)?(?: USING (.+?))?(?: LEFT-JOIN)?")
 _SUBQUERY_PATTERN = re.compile(r"(?:CO-ROUTINE|MATERIALIZE) (.+)")

@@ -14,7 +14,7 @@ from dejima.proofs.symbolic.scopes import Scope, State, qualify_names
 from dejima.proofs.symbolic.semantics import Semantics
 from dejima.proofs.symbolic.syntax import parse_sql
 from dejima.proofs.symbolic.values import Kind, Truth, Value, are_identical, build_truth, declare_value
-from dejima.rules.catalog import Catalog, Column, ForeignKey, Index, Table
+from dejima.sql.catalog import Catalog, Column, ForeignKey, Index, Table
 
 
 def is_rowid(column: Column, table: Table, catalog: Catalog) -> bool:

@@ -2,12 +2,11 @@
 
 from collections.abc import Collection, Iterator
 
-from sqlglot import exp
-
 from dejima.proofs.obligations import PASSIVE_ACTIONS, has_action
-from dejima.rules.catalog import Catalog, ForeignKey, Trigger
 from dejima.rules.locks.triggers import parse_trigger
-from dejima.rules.statements.parsing import WRITE_TYPES, get_table_name, get_target
+from dejima.sql.catalog import Catalog, ForeignKey, Trigger
+from dejima.sql.parsing import WRITE_TYPES, get_table_name, get_target
+from dejima.sql.tree import exp
 
 _EVENTS = ("insert", "update", "delete")
 

@@ -4,8 +4,6 @@ from collections.abc import Sequence
 from dataclasses import replace
 from functools import partial
 
-from sqlglot import exp
-
 from dejima.proofs.symbolic.logic import FALSE, Term, build_exists, conjoin, disjoin, equate, negate
 from dejima.proofs.symbolic.relations import Multiplicity, Relation, Values
 from dejima.proofs.symbolic.scopes import Scope
@@ -24,6 +22,7 @@ from dejima.proofs.symbolic.values import (
     negate_truth,
     select_value,
 )
+from dejima.sql.tree import exp
 
 _COMPARISONS = {"eq": "=", "neq": "<>", "lt": "<", "lte": "<=", "gt": ">", "gte": ">="}
 _OPERATORS = {"add": "+", "sub": "-", "mul": "*", "div": "/", "mod": "%", "dpipe": "||"}

@@ -3,15 +3,14 @@
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 
-from sqlglot import exp
-
 from dejima.proofs.symbolic.expressions import translate_filter, translate_subquery, translate_value
 from dejima.proofs.symbolic.logic import FALSE, NotModelledError, Term, conjoin, negate
 from dejima.proofs.symbolic.relations import Branch, Multiplicity, Relation, combine_multiplicities
 from dejima.proofs.symbolic.scopes import QualifiedName, Scope, State, qualify_names
 from dejima.proofs.symbolic.syntax import check_clauses, parse_sql, refuse_node
 from dejima.proofs.symbolic.values import NULL, Value, select_value
-from dejima.rules.statements.parsing import get_table_name
+from dejima.sql.parsing import get_table_name
+from dejima.sql.tree import exp
 
 
 @dataclass

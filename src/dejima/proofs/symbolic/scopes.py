@@ -3,14 +3,13 @@
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 
-from sqlglot import exp
-
 from dejima.proofs.symbolic.logic import NotModelledError, Term
 from dejima.proofs.symbolic.relations import Branch, Relation
 from dejima.proofs.symbolic.semantics import Semantics
 from dejima.proofs.symbolic.syntax import check_clauses, refuse_node
 from dejima.proofs.symbolic.values import Value
-from dejima.rules.catalog import Catalog
+from dejima.sql.catalog import Catalog
+from dejima.sql.tree import exp
 
 QualifiedName = tuple[str, str]
 """(table alias, column name)"""

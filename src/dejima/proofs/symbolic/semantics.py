@@ -32,7 +32,7 @@ from dejima.proofs.symbolic.values import (
     propagate_nulls,
     select_value,
 )
-from dejima.rules.catalog import Column
+from dejima.sql.catalog import Column
 
 Constant = bool | int | float | str | None
 

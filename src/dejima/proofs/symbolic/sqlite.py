@@ -33,8 +33,8 @@ from dejima.proofs.symbolic.values import (
     list_terms,
     select_value,
 )
-from dejima.rules.catalog import Column
-from dejima.rules.views.text import get_affinity
+from dejima.sql.catalog import Column
+from dejima.sql.text import get_affinity
 
 _NUMERIC_AFFINITIES = ("integer", "numeric", "real")
 _NUMERIC_TEXT_PATTERN = re.compile(r"\s*[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?\s*", re.ASCII)

@@ -1,13 +1,12 @@
 """Parses SQL for the encoding, and refuses the trees whose meaning may differ from the database's."""
 
 from functools import cache
-from typing import Any, NoReturn
-
-from sqlglot import Dialect, TokenType, exp
-from sqlglot.errors import SqlglotError
+from typing import NoReturn
 
 from dejima.proofs.symbolic.logic import NotModelledError
-from dejima.rules.views.syntax import get_parser_class
+from dejima.sql import parsing
+from dejima.sql.errors import StatementError
+from dejima.sql.tree import exp
 
 _ARITHMETIC_TYPES = (exp.Add, exp.Sub, exp.Mul, exp.Div, exp.Mod)
 
@@ -21,18 +20,6 @@ def check_clauses(node: exp.Expr, *modelled: str) -> None:
     for name, argument in node.args.items():
         if argument and name not in modelled:
             raise NotModelledError(f"the {name.strip('_').upper()} clause of {node.key.upper()}")
-
-
-def _refuse_unary_plus(_: Any) -> NoReturn:
-    """sqlglot drops this operator, but in SQLite it removes the affinity of its operand."""
-    raise NotModelledError("the unary operator +")
-
-
-@cache
-def _get_strict_parser_class(dialect: str) -> Any:
-    base = get_parser_class(dialect)
-    unary_parsers = {**base.UNARY_PARSERS, TokenType.PLUS: _refuse_unary_plus}
-    return type("ProofParser", (base,), {"UNARY_PARSERS": unary_parsers})
 
 
 def _is_infix_predicate(node: exp.Expr | None) -> bool:
@@ -53,17 +40,13 @@ def _has_ambiguous_precedence(node: exp.Expr) -> bool:
 @cache
 def parse_sql(sql: str, dialect_name: str) -> exp.Expr:
     """Return the tree of a statement or an expression, with normalized names. It must not be modified."""
-    dialect = Dialect.get_or_raise(dialect_name)
-    if sql[:8].upper().split() == ["REPLACE"]:
-        sql = f"INSERT OR {sql}"
     try:
-        parser = _get_strict_parser_class(dialect_name)(dialect=dialect)
-        tree: exp.Expr = parser.parse(dialect.tokenize(sql), sql)[0]
-    except SqlglotError:
+        tree = parsing.parse_sql(sql, dialect_name)
+    except StatementError:
         raise NotModelledError(f"the syntax of `{sql:.60}`") from None
     for node in tree.walk():
-        if isinstance(node, exp.Identifier):
-            dialect.normalize_identifier(node)
-        elif node.parent and _has_ambiguous_precedence(node):
+        if isinstance(node, exp.Anonymous) and node.name == "+":
+            raise NotModelledError("the unary operator +")
+        if node.parent and _has_ambiguous_precedence(node):
             raise NotModelledError(f"`{node.parent.sql():.60}` without parentheses")
     return tree

@@ -5,8 +5,6 @@ from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 
-from sqlglot import exp
-
 from dejima.proofs.symbolic.constraints import (
     declare_rowid,
     has_parent,
@@ -21,8 +19,9 @@ from dejima.proofs.symbolic.relations import Branch, Multiplicity, Relation, Val
 from dejima.proofs.symbolic.scopes import Scope, State, qualify_names
 from dejima.proofs.symbolic.syntax import check_clauses, parse_sql, refuse_node
 from dejima.proofs.symbolic.values import NULL, Value, select_value
-from dejima.rules.catalog import Column, Index
-from dejima.rules.statements.parsing import WRITE_TYPES, get_table_name, get_target
+from dejima.sql.catalog import Column, Index
+from dejima.sql.parsing import WRITE_TYPES, get_table_name, get_target
+from dejima.sql.tree import exp
 
 
 def execute_statement(sql: str, scope: Scope) -> State:

@@ -7,7 +7,6 @@ from pathlib import Path
 from dejima.config.document import read_text
 from dejima.config.model import Share, SharedTable
 from dejima.errors import ConfigurationError
-from dejima.rules.catalog import Catalog
 from dejima.rules.datalog.loading import load_program
 from dejima.rules.datalog.parser import TYPE_NAMES
 from dejima.rules.datalog.program import DatalogError, Declaration
@@ -15,6 +14,7 @@ from dejima.rules.datalog.putback import DatalogPutback
 from dejima.rules.datalog.sources import SourceTable
 from dejima.rules.datalog.view_sql import ViewRenderer
 from dejima.rules.putbacks.form import Putback
+from dejima.sql.catalog import Catalog
 
 
 class DatalogShare:

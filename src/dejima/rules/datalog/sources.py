@@ -7,13 +7,13 @@ from functools import lru_cache
 from dejima.changes import Row
 from dejima.config.document import suggest_name
 from dejima.config.model import ColumnType
-from dejima.rules.catalog import Catalog, Column
 from dejima.rules.datalog.parser import TYPE_NAMES
 from dejima.rules.datalog.program import DatalogError, Declaration
 from dejima.rules.putbacks.form import create_rejection
 from dejima.rules.putbacks.tables import BaseTable, format_where
 from dejima.rules.rows import build_getter
-from dejima.rules.views.text import get_affinity, quote_name
+from dejima.sql.catalog import Catalog, Column
+from dejima.sql.text import get_affinity, quote_name
 from dejima.values import InvalidValueError, RowCanonicalizer
 
 Indexes = tuple[int, ...]

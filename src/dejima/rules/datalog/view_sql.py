@@ -20,7 +20,7 @@ from dejima.rules.datalog.program import (
 from dejima.rules.datalog.rewriting import Unfolder, simplify_rule
 from dejima.rules.datalog.sources import SourceTable
 from dejima.rules.putbacks.tables import format_where
-from dejima.rules.views.text import quote_name, quote_text
+from dejima.sql.text import quote_name, quote_text
 
 
 class _Scope:

@@ -3,12 +3,11 @@
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from sqlglot import exp
-
-from dejima.rules.catalog import Column
 from dejima.rules.locks.constraints import NULL, Bound, Constant, ConstraintGraph, Parameter, Term, Variable
 from dejima.rules.locks.keys import get_domain
 from dejima.rules.locks.scopes import Relation, Scope
+from dejima.sql.catalog import Column
+from dejima.sql.tree import exp
 
 
 class _Membership(NamedTuple):

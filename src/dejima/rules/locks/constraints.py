@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 from dejima.rules.locks.schema import Prefix, TableSchema
-from dejima.rules.statements.errors import StatementError
+from dejima.sql.errors import StatementError
 
 MAX_RELATION_COUNT = 2000
 UNKNOWN_DOMAIN = "unknown"

@@ -10,8 +10,8 @@ from datetime import date
 from typing import Any, NamedTuple
 from uuid import UUID
 
-from dejima.rules.catalog import Column
-from dejima.rules.views.text import get_affinity
+from dejima.sql.catalog import Column
+from dejima.sql.text import get_affinity
 
 _MAX_INTEGER = 2**63 - 1
 _INTEGER_PATTERN = re.compile(r"\s*[+-]?\d{1,19}\s*", re.ASCII)

@@ -10,7 +10,6 @@ from functools import cached_property
 from typing import Any
 
 from dejima.changes import LockSet
-from dejima.rules.catalog import Catalog
 from dejima.rules.locks.constraints import Bound, Lookup, Parameter, Term
 from dejima.rules.locks.escalation import MAX_LOCK_COUNT, LockEscalator
 from dejima.rules.locks.reads import ReadPlan, RunLookup
@@ -18,8 +17,9 @@ from dejima.rules.locks.rows import Image, RowPlan
 from dejima.rules.locks.schema import Schema, TableSchema
 from dejima.rules.locks.scopes import Relation
 from dejima.rules.locks.writes import StatementAnalyzer
-from dejima.rules.statements.errors import StatementError
-from dejima.rules.statements.parsing import get_target, parse_statement
+from dejima.sql.catalog import Catalog
+from dejima.sql.errors import StatementError
+from dejima.sql.parsing import get_target, parse_statement
 
 RowOperation = tuple[str, Image | None, Image | None]
 """(table, old image, new image)."""

@@ -7,17 +7,14 @@ from dataclasses import dataclass
 from functools import lru_cache
 from typing import NamedTuple
 
-from sqlglot import exp
-
 from dejima.rules.locks.conditions import ConditionAnalyzer
 from dejima.rules.locks.constraints import ConstraintGraph, Term, Variable
 from dejima.rules.locks.schema import Schema
 from dejima.rules.locks.scopes import Relation, Scope
-from dejima.rules.statements.errors import StatementError
-from dejima.rules.statements.parsing import QUERY_TYPES, get_table_name, parse_statement
-
-_SQLITE_AGGREGATE_PREFIXES = ("total", "json_group_", "jsonb_group_", "percentile", "median", "decimal_sum")
-"""The aggregates that sqlglot may parse as ordinary functions."""
+from dejima.sql.errors import StatementError
+from dejima.sql.functions import may_be_aggregate
+from dejima.sql.parsing import QUERY_TYPES, get_table_name, parse_statement
+from dejima.sql.tree import exp
 
 _parse_view = lru_cache(1024)(parse_statement)
 
@@ -238,18 +235,17 @@ class QueryAnalyzer:
         if group:
             keys = [self.conditions.resolve_term(key, scope) for key in group.expressions]
             return [term for term in terms if term in keys]
-        return [] if any(_is_aggregate_of(node, select, scope) for node in nodes) else terms
+        dialect = self._schema.dialect
+        return [] if any(_is_aggregate_of(node, select, scope, dialect) for node in nodes) else terms
 
 
 def list_children(node: exp.Expr, *excluded_keys: str) -> list[exp.Expr]:
     return [child for child in node.iter_expressions() if child.arg_key not in excluded_keys]
 
 
-def _is_aggregate_of(node: exp.Expr, select: exp.Select, scope: Scope) -> bool:
+def _is_aggregate_of(node: exp.Expr, select: exp.Select, scope: Scope, dialect: str) -> bool:
     """An aggregate inside a subquery belongs to `select` if its arguments are columns of `select`."""
-    is_aggregate = isinstance(node, exp.AggFunc) or (
-        isinstance(node, exp.Anonymous) and node.name.lower().startswith(_SQLITE_AGGREGATE_PREFIXES)
-    )
+    is_aggregate = may_be_aggregate(node, dialect)
     if not is_aggregate or node.parent_select is select:
         return is_aggregate
     call = node.parent if isinstance(node.parent, exp.Filter) else node

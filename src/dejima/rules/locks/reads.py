@@ -8,8 +8,7 @@ from typing import Any
 from dejima.changes import READ, LockKey, LockSet
 from dejima.rules.locks.constraints import Access, Bound, Constant, Lookup, Parameter
 from dejima.rules.locks.keys import UnboundedReadError
-from dejima.rules.statements.tokens import quote_table
-from dejima.rules.views.text import quote_name
+from dejima.sql.text import quote_name, quote_table
 
 MAX_LOOKUP_COUNT = 64
 """A lookup with more keys or rows than this is abandoned for a table lock."""

@@ -13,10 +13,10 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NamedTuple
 
 from dejima.changes import EXCLUSIVE, READ, WRITE, LockSet
-from dejima.rules.catalog import ForeignKey
 from dejima.rules.codegen import build_function, format_tuple
 from dejima.rules.locks.keys import UnboundedReadError
 from dejima.rules.locks.schema import Schema, TableSchema
+from dejima.sql.catalog import ForeignKey
 
 Image = Sequence[Any]
 

@@ -3,10 +3,10 @@
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
-from dejima.rules.catalog import Catalog, Column, ForeignKey, Index, Table, Trigger
 from dejima.rules.locks.keys import Domain, get_domain
 from dejima.rules.locks.triggers import ParsedTrigger, parse_trigger
-from dejima.rules.statements.parsing import WRITE_TYPES, get_table_name, get_target
+from dejima.sql.catalog import Catalog, Column, ForeignKey, Index, Table, Trigger
+from dejima.sql.parsing import WRITE_TYPES, get_table_name, get_target
 
 ROWID_NAMES = ("rowid", "_rowid_", "oid")
 PASSIVE_ACTIONS = ("NO ACTION", "RESTRICT")

@@ -3,12 +3,11 @@
 import itertools
 from typing import NamedTuple
 
-from sqlglot import exp
-
-from dejima.rules.catalog import Trigger
-from dejima.rules.statements.errors import StatementError
-from dejima.rules.statements.parsing import parse_statement
-from dejima.rules.statements.tokens import is_blank, split_tokens
+from dejima.sql.catalog import Trigger
+from dejima.sql.errors import StatementError
+from dejima.sql.parsing import parse_statement
+from dejima.sql.tokens import is_blank, split_tokens
+from dejima.sql.tree import exp
 
 
 class ParsedTrigger(NamedTuple):

@@ -7,15 +7,14 @@ fails leaves no operation, so its checks and triggers are executed symbolically 
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
-from sqlglot import exp
-
-from dejima.rules.catalog import Column, Index
 from dejima.rules.locks.constraints import NULL, Access, Bound, Constant, Term, create_row_variables
 from dejima.rules.locks.queries import CommonTables, QueryAnalyzer, list_children
 from dejima.rules.locks.schema import PASSIVE_ACTIONS, Schema, TableSchema, has_action
 from dejima.rules.locks.scopes import Relation, Scope, TriggerScope
 from dejima.rules.locks.triggers import ParsedTrigger
-from dejima.rules.statements.parsing import WRITE_TYPES, get_table_name, get_target, parse_statement
+from dejima.sql.catalog import Column, Index
+from dejima.sql.parsing import WRITE_TYPES, get_table_name, get_target, parse_statement
+from dejima.sql.tree import exp
 
 _MAX_EXPANSION_COUNT = 4
 """After this many symbolic writes of one kind to one table, one write of unknown rows covers the rest."""

@@ -4,11 +4,10 @@ import re
 from collections.abc import Callable
 from functools import reduce
 
-from sqlglot import exp
-
 from dejima.rules.prediction.operators import BINARY_OPERATORS, UnpredictableError
 from dejima.rules.prediction.terms import UNKNOWN, Term, Update
 from dejima.rules.views.syntax import split_conjuncts
+from dejima.sql.tree import exp
 
 _COMMON_TYPE_PATTERNS = {
     "integer": r"(small|big)?int(eger|[248])?",

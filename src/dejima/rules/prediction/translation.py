@@ -1,9 +1,6 @@
 """Translates a base-table update to a shared-row update through the view, and back through the putback."""
 
-from sqlglot import exp
-
 from dejima.config.model import ColumnType, SharedTable
-from dejima.rules.catalog import Catalog
 from dejima.rules.prediction.conversion import TermConverter, cast_term, convert_update, find_value_type
 from dejima.rules.prediction.operators import UnpredictableError
 from dejima.rules.prediction.terms import (
@@ -20,6 +17,8 @@ from dejima.rules.putbacks.mapping import list_equalities
 from dejima.rules.putbacks.policy import NotDerivableError, Policy
 from dejima.rules.putbacks.tables import BaseTable
 from dejima.rules.views.syntax import parse_select
+from dejima.sql.catalog import Catalog
+from dejima.sql.tree import exp
 
 
 def _find_branch(

@@ -5,8 +5,8 @@ from itertools import groupby
 from dejima.config.model import ColumnType, SharedTable
 from dejima.errors import ConfigurationError
 from dejima.rules.putbacks.form import Parameter, RuleStatement
-from dejima.rules.statements.errors import StatementError
-from dejima.rules.statements.tokens import is_blank, is_parameter, split_tokens
+from dejima.sql.errors import StatementError
+from dejima.sql.tokens import is_blank, is_parameter, split_tokens
 
 _POSTGRES_TYPES = {
     ColumnType.INTEGER: "bigint",

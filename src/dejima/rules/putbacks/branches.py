@@ -3,13 +3,13 @@
 from collections.abc import Iterator
 
 from msgspec import Struct, structs
-from sqlglot import exp
 
 from dejima.config.model import SharedTable
-from dejima.rules.catalog import Catalog
 from dejima.rules.putbacks.policy import NotDerivableError
 from dejima.rules.views.query import Block, Query, Source, resolve_query
 from dejima.rules.views.syntax import parse_select
+from dejima.sql.catalog import Catalog
+from dejima.sql.tree import exp
 
 
 class Exclusion(Struct):

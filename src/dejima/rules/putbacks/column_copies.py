@@ -3,14 +3,14 @@
 from collections.abc import Callable, Iterable, Sequence
 
 from msgspec import Struct
-from sqlglot import exp
 
 from dejima.changes import Row
-from dejima.rules.catalog import Catalog, Table
 from dejima.rules.codegen import build_function, format_tuple
 from dejima.rules.putbacks.form import Parameter, Putback
-from dejima.rules.statements.parsing import parse_statement
-from dejima.rules.views.text import get_affinity
+from dejima.sql.catalog import Catalog, Table
+from dejima.sql.parsing import parse_statement
+from dejima.sql.text import get_affinity
+from dejima.sql.tree import exp
 
 _MAX_TEXT_LENGTH = 4096
 _STORAGE_TESTS = {

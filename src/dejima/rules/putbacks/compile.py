@@ -6,12 +6,12 @@ from msgspec import structs
 
 from dejima.config.model import RejectRule, Share, SharedTable
 from dejima.errors import ConfigurationError
-from dejima.rules.catalog import Catalog
 from dejima.rules.putbacks.binding import StatementBinder
 from dejima.rules.putbacks.derive import PutbackDeriver
 from dejima.rules.putbacks.form import AgreementCheck, Putback, RejectQuery, RuleStatement
 from dejima.rules.putbacks.policy import NotDerivableError, Policy
 from dejima.rules.views.syntax import UnsupportedViewError
+from dejima.sql.catalog import Catalog
 
 if TYPE_CHECKING:
     from dejima.rules.datalog.compile import DatalogShare

@@ -3,11 +3,11 @@
 from functools import cached_property
 
 from dejima.config.model import Share, SharedTable
-from dejima.rules.catalog import Catalog
 from dejima.rules.putbacks.branches import list_branches
 from dejima.rules.putbacks.mapping import BranchMapping
 from dejima.rules.putbacks.policy import NotDerivableError, Policy
 from dejima.rules.putbacks.writes import BranchWriter
+from dejima.sql.catalog import Catalog
 
 
 def _negate_guards(guards: list[str]) -> str:

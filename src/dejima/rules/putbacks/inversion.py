@@ -6,13 +6,12 @@ rejects the change.
 
 import re
 
-from sqlglot import exp
-
 from dejima.config.model import ColumnType
-from dejima.rules.catalog import Column
 from dejima.rules.putbacks.policy import Policy, format_policy_line
 from dejima.rules.putbacks.tables import BaseTable, is_integer_column
 from dejima.rules.views.syntax import UnsupportedViewError, parse_select
+from dejima.sql.catalog import Column
+from dejima.sql.tree import exp
 
 _IDEMPOTENT_FUNCTIONS = frozenset(
     ("abs", "coalesce", "date", "datetime", "ifnull", "json", "lower", "round", "trim", "upper")

@@ -3,16 +3,16 @@
 from collections.abc import Iterator, Sequence
 
 from msgspec import Struct, structs
-from sqlglot import exp
 
 from dejima.config.model import SharedTable
-from dejima.rules.catalog import Catalog
 from dejima.rules.putbacks.branches import Branch, Exclusion, get_aliases
 from dejima.rules.putbacks.inversion import Inverter, is_constant, is_injective, list_matching_values
 from dejima.rules.putbacks.policy import NotDerivableError, Policy, format_policy_line
 from dejima.rules.putbacks.tables import BaseTable, format_equalities, format_not_distinct, format_where
 from dejima.rules.views.query import Source
-from dejima.rules.views.text import quote_name
+from dejima.sql.catalog import Catalog
+from dejima.sql.text import quote_name
+from dejima.sql.tree import exp
 
 ColumnReference = tuple[str, str]
 """(source alias, column name)"""

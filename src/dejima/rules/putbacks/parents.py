@@ -5,7 +5,7 @@ from dejima.rules.putbacks.mapping import BranchMapping
 from dejima.rules.putbacks.policy import NotDerivableError
 from dejima.rules.putbacks.tables import format_equalities
 from dejima.rules.views.query import Source
-from dejima.rules.views.text import quote_name
+from dejima.sql.text import quote_name
 
 _CHOICES = {
     "read_only": "reject a row that differs from its parent row",

@@ -3,9 +3,8 @@
 import re
 from collections.abc import Collection, Sequence
 
-from dejima.rules.catalog import Catalog, Column
-from dejima.rules.statements.tokens import quote_table
-from dejima.rules.views.text import quote_name
+from dejima.sql.catalog import Catalog, Column
+from dejima.sql.text import quote_name, quote_table
 
 
 def is_integer_column(column: Column) -> bool:

@@ -1,14 +1,13 @@
 """Derives the insert, update and delete of one branch. `guards` are conditions on the shared row."""
 
-from sqlglot import exp
-
 from dejima.rules.putbacks.branches import Exclusion, get_aliases
 from dejima.rules.putbacks.inversion import find_domain, get_truth_value, is_constant, is_injective
 from dejima.rules.putbacks.mapping import BranchMapping, list_equalities
 from dejima.rules.putbacks.parents import ParentWriter
 from dejima.rules.putbacks.policy import NotDerivableError
 from dejima.rules.putbacks.tables import format_equalities, is_integer_column
-from dejima.rules.views.text import quote_name
+from dejima.sql.text import quote_name
+from dejima.sql.tree import exp
 
 _CONFLICT_CHOICES = {
     "reject": "leave the unshared row as it is",

@@ -4,12 +4,12 @@ MIN and MAX become subqueries, which an index on the grouping columns and the ar
 """
 
 from msgspec import Struct
-from sqlglot import exp
 
-from dejima.rules.catalog import Catalog
 from dejima.rules.views.comparisons import Comparisons
 from dejima.rules.views.query import Block
 from dejima.rules.views.syntax import is_aggregate, render_sql
+from dejima.sql.catalog import Catalog
+from dejima.sql.tree import exp
 
 
 class Aggregation(Struct):

@@ -7,11 +7,10 @@ when there is no collation and all operands are numbers, or all are text.
 import re
 from collections.abc import Iterator
 
-from sqlglot import exp
-
-from dejima.rules.catalog import Catalog, Column
 from dejima.rules.views.query import Source
-from dejima.rules.views.text import get_affinity
+from dejima.sql.catalog import Catalog, Column
+from dejima.sql.text import get_affinity
+from dejima.sql.tree import exp
 
 Guard = list[tuple[str, int | str]]
 """(column, constant) pairs. A row that matches none of them cannot affect the view."""

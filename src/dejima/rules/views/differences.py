@@ -1,11 +1,10 @@
 """Filters the operands of EXCEPT, into which PostgreSQL pushes no condition itself."""
 
-from sqlglot import exp
-
-from dejima.rules.catalog import Catalog
 from dejima.rules.views.comparisons import Comparisons
 from dejima.rules.views.query import Query
 from dejima.rules.views.syntax import render_sql
+from dejima.sql.catalog import Catalog
+from dejima.sql.tree import exp
 
 
 def filter_operands(

@@ -9,10 +9,10 @@ Dropping a condition or forgetting an output preserves it.
 from collections.abc import Iterable, Iterator
 
 from msgspec import Struct
-from sqlglot import exp
 
 from dejima.rules.views.query import Block, Query, Source, Subquery
 from dejima.rules.views.syntax import is_aggregate
+from dejima.sql.tree import exp
 
 
 class Lineage(Struct):

@@ -1,10 +1,9 @@
 """Rewrites IN subqueries with EXISTS. To test one value, a database would compute the whole subquery."""
 
-from sqlglot import exp
-
-from dejima.rules.catalog import Catalog
-from dejima.rules.statements.parsing import get_table_name
 from dejima.rules.views.syntax import split_conjuncts
+from dejima.sql.catalog import Catalog
+from dejima.sql.parsing import get_table_name
+from dejima.sql.tree import exp
 
 
 def rewrite_memberships(tree: exp.Expr, catalog: Catalog) -> exp.Expr | None:

@@ -9,11 +9,9 @@ from collections.abc import Callable, Sequence
 from functools import partial
 
 from msgspec import Struct
-from sqlglot import exp
 
 from dejima.config.model import SharedTable
 from dejima.errors import ConfigurationError
-from dejima.rules.catalog import Catalog, Table
 from dejima.rules.views.aggregates import Aggregation, plan_aggregation
 from dejima.rules.views.comparisons import Comparisons, Guard
 from dejima.rules.views.differences import filter_operands
@@ -22,7 +20,9 @@ from dejima.rules.views.memberships import rewrite_memberships
 from dejima.rules.views.python import Input, Translation, translate_expression
 from dejima.rules.views.query import Block, Query, resolve_query
 from dejima.rules.views.syntax import UnsupportedViewError, parse_select, render_sql
-from dejima.rules.views.text import quote_name, quote_names
+from dejima.sql.catalog import Catalog, Table
+from dejima.sql.text import quote_name, quote_names
+from dejima.sql.tree import exp
 
 
 class RowExpression(Struct, frozen=True):

@@ -7,7 +7,7 @@ evaluates every other expression and every other input.
 from collections.abc import Callable
 from typing import NamedTuple
 
-from sqlglot import exp
+from dejima.sql.tree import exp
 
 Input = tuple[str, type]
 """The Python source of a column or a parameter, and its expected type: int or str."""

@@ -8,11 +8,11 @@ from collections.abc import Iterator
 from itertools import count
 
 from msgspec import Struct
-from sqlglot import exp
 
-from dejima.rules.catalog import Catalog
-from dejima.rules.statements.parsing import get_table_name
 from dejima.rules.views.syntax import UnsupportedViewError, is_aggregate, parse_select, split_conjuncts
+from dejima.sql.catalog import Catalog
+from dejima.sql.parsing import get_table_name
+from dejima.sql.tree import exp
 
 
 class Source(Struct):

@@ -1,15 +1,14 @@
-"""Parses one query or write into a syntax tree for analysis. The database runs the original text."""
+"""The parser entry. Trees serve analysis only: the database runs the original text."""
 
 from itertools import accumulate
 
-import sqlglot
-from sqlglot import exp
+from sqlglot import Dialect, TokenType, exp
 from sqlglot.errors import ParseError, SqlglotError
-from sqlglot.optimizer.normalize_identifiers import normalize_identifiers
 
-from dejima.rules.catalog import Catalog
-from dejima.rules.statements.errors import StatementError
-from dejima.rules.statements.tokens import is_blank, is_parameter, split_tokens
+from dejima.sql.catalog import Catalog
+from dejima.sql.errors import StatementError
+from dejima.sql.grammar import get_parser_class
+from dejima.sql.tokens import fold_name, is_blank, is_parameter, split_tokens
 
 MAX_TOKEN_COUNT = 100_000
 MAX_NESTING_DEPTH = 32
@@ -21,37 +20,53 @@ _FIRST_TOKENS = {"SELECT", "VALUES", "WITH", "INSERT", "REPLACE", "UPDATE", "DEL
 _DEFAULT_SCHEMAS = {"sqlite": ("main", "temp"), "postgres": ("public",)}
 
 
-def parse_statement(sql: str, dialect: str) -> exp.Expr:
-    """Return the tree of `sql` with normalized identifiers, or raise `StatementError`.
+def parse_sql(sql: str, dialect: str) -> exp.Expr:
+    """Return the tree of one statement or expression, or raise `StatementError`.
 
-    A placeholder is named as in `sql`. SQLite's positional ones are named `?N`, counted from 1.
+    Identifiers have their catalog names. A placeholder is named as in `sql`, and a positional one `?N`.
     """
-    tokens = [" " if is_blank(token) else token for token in split_tokens(sql, dialect)]
-    _check_tokens([token for token in tokens if token != " "])
-    names = _rename_parameters(tokens, dialect)
-    text = "".join(tokens).strip("; ")
-    if text[:7].upper() == "REPLACE":
-        text = f"INSERT OR {text}"
+    tokens = [" " if token.startswith(("--", "/*")) else token for token in split_tokens(sql, dialect)]
+    words = (token.upper() for token in tokens if not is_blank(token))
+    if next(words, "") == "REPLACE" and next(words, "") == "INTO":
+        tokens.insert(0, "INSERT OR ")
+    text = "".join(tokens)
+    parameters = _mask_parameters(tokens, dialect)
+    grammar = Dialect.get_or_raise(dialect)
     try:
-        tree = sqlglot.parse_one(text, dialect)
+        parser_tokens = grammar.tokenize("".join(tokens))
+        for token in parser_tokens:
+            if token.start in parameters:
+                token.text, token.end = parameters[token.start]
+                token.token_type = TokenType.PARAMETER
+        trees = list(filter(None, get_parser_class(dialect)(dialect=grammar).parse(parser_tokens, text)))
     except (SqlglotError, RecursionError) as error:
         if "maximum recursion depth" in str(error).lower():
             raise StatementError("statement_too_complex", "the statement is nested too deeply") from None
         details = error.errors if isinstance(error, ParseError) else []
-        location = f" near {details[0]['highlight']!r}" if details else ""
+        location = f" near {details[0]['highlight']!r} on line {details[0]['line']}" if details else ""
         raise StatementError("syntax_error", f"SQL syntax error{location}") from None
+    if not trees:
+        raise StatementError("syntax_error", "the statement is empty")
+    if len(trees) > 1:
+        raise StatementError("multiple_statements", "sql contains several statements: expected one")
+    for identifier in trees[0].find_all(exp.Identifier):
+        if dialect == "sqlite" or not identifier.quoted:
+            identifier.set("this", fold_name(identifier.this))
+    return trees[0]
+
+
+def parse_statement(sql: str, dialect: str) -> exp.Expr:
+    """Return the tree of one query or write within the size limits, or raise `StatementError`."""
+    _check_tokens([token for token in split_tokens(sql, dialect) if not is_blank(token)], dialect)
+    tree = parse_sql(sql, dialect)
     if not isinstance(tree, WRITE_TYPES + QUERY_TYPES):
         raise StatementError("unsupported_statement", "the statement is neither a query nor a write")
     for node in tree.walk():
-        if isinstance(node, exp.Placeholder) and node.name in names:
-            node.set("this", names[node.name])
-        elif isinstance(node, exp.Placeholder | exp.Parameter):
-            raise StatementError("syntax_error", "parameters must be written as :name")
-        elif isinstance(node, exp.Into):
+        if isinstance(node, exp.Into):
             raise StatementError("unsupported_statement", "SELECT INTO is not supported")
-        elif isinstance(node, (*WRITE_TYPES, exp.Merge)) and node is not tree:
+        if isinstance(node, (*WRITE_TYPES, exp.Merge)) and node is not tree:
             raise StatementError("unsupported_statement", "a write in a WITH clause is not supported")
-    return normalize_identifiers(tree, dialect=dialect)
+    return tree
 
 
 def get_table_name(table: exp.Table, catalog: Catalog) -> str:
@@ -69,7 +84,7 @@ def get_target(write: exp.Expr) -> exp.Table:
     return target
 
 
-def _check_tokens(tokens: list[str]) -> None:
+def _check_tokens(tokens: list[str], dialect: str) -> None:
     while tokens and tokens[-1] == ";":
         tokens.pop()
     if not tokens:
@@ -85,7 +100,7 @@ def _check_tokens(tokens: list[str]) -> None:
         raise StatementError(
             "statement_too_large", f"token_count={len(tokens)} exceeds max_token_count={MAX_TOKEN_COUNT}"
         )
-    if "$" in tokens:
+    if any(token[0] in "@$" and token[1:] and dialect == "sqlite" for token in tokens):
         raise StatementError("syntax_error", "parameters must be written as :name")
     depth = max(accumulate((token == "(") - (token == ")") for token in tokens))
     if depth > MAX_NESTING_DEPTH:
@@ -94,19 +109,19 @@ def _check_tokens(tokens: list[str]) -> None:
         )
 
 
-def _rename_parameters(tokens: list[str], dialect: str) -> dict[str, str]:
-    """Give each parameter a name that sqlglot accepts, unlike `:from` or `?2`. Return the original names."""
-    names = {}
-    highest_number = 0
+def _mask_parameters(tokens: list[str], dialect: str) -> dict[int, tuple[str, int]]:
+    """Hide each parameter's name from sqlglot. Return its `:name` or `?N` and last offset by first offset."""
+    parameters = {}
+    highest_number = offset = 0
+    marker = "?" if dialect == "sqlite" else "$"
     for index, token in enumerate(tokens):
-        if is_parameter(token):
-            name = token[1:]
-        elif token[0] == "?" and dialect == "sqlite":
+        name = token if is_parameter(token) else ""
+        if token[0] == marker and (token[1:].isdecimal() or token == "?"):
             number = int(token[1:10] or highest_number + 1)
             highest_number = max(highest_number, number)
             name = f"?{number}"
-        else:
-            continue
-        names[f"parameter_{index}"] = name
-        tokens[index] = f" :parameter_{index} "
-    return names
+        if name:
+            parameters[offset] = name, offset + len(token) - 1
+            tokens[index] = ",".ljust(len(token))
+        offset += len(token)
+    return parameters

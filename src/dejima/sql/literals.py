@@ -12,8 +12,8 @@ from functools import lru_cache
 from itertools import accumulate, pairwise
 from typing import Any
 
-from dejima.rules.catalog import Catalog
-from dejima.rules.statements.tokens import is_blank, split_tokens
+from dejima.sql.catalog import Catalog
+from dejima.sql.tokens import is_blank, split_tokens
 
 LITERAL_PREFIX = "_literal_"
 MAX_LIFTED_COUNT = 1000

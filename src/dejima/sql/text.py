@@ -12,6 +12,11 @@ def quote_names(names: Iterable[str]) -> str:
     return ", ".join(map(quote_name, names))
 
 
+def quote_table(name: str, dialect: str) -> str:
+    """Quote a catalog name, which in PostgreSQL may start with a schema."""
+    return ".".join(map(quote_name, name.split(".", 1) if dialect == "postgres" else [name]))
+
+
 def quote_text(text: str) -> str:
     return "'" + text.replace("'", "''") + "'"
 

@@ -5,13 +5,12 @@ from dataclasses import dataclass
 from functools import lru_cache
 from typing import Any
 
-from sqlglot import exp
-
-from dejima.rules.catalog import Catalog
-from dejima.rules.statements.errors import StatementError
-from dejima.rules.statements.literals import LiteralLifter
-from dejima.rules.statements.parsing import WRITE_TYPES, get_table_name, get_target, parse_statement
-from dejima.rules.statements.tokens import is_parameter, split_tokens
+from dejima.sql.catalog import Catalog
+from dejima.sql.errors import StatementError
+from dejima.sql.literals import LiteralLifter
+from dejima.sql.parsing import WRITE_TYPES, get_table_name, get_target, parse_statement
+from dejima.sql.tokens import is_parameter, split_tokens
+from dejima.sql.tree import exp
 
 MAX_SQL_LENGTH = 1 << 20
 CACHE_SIZE = 512

@@ -1,1 +1,0 @@
-"""Turns client SQL into cached, classified templates."""

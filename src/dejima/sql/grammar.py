@@ -1,0 +1,53 @@
+"""sqlglot's grammar, adapted so that a tree has the meaning that the database gives to its text."""
+
+from functools import cache
+from typing import Any
+
+from sqlglot import Dialect, Parser, TokenType, exp
+
+UNARY_PLUS = "+"
+"""The function name that stands for this operator. In SQLite it removes the affinity of its operand."""
+
+_POSTGRES_CALL_SYNTAXES = (
+    *("CAST", "EXTRACT", "JSON_OBJECT", "JSON_TABLE", "OVERLAY"),
+    *("POSITION", "SUBSTRING", "TRIM", "XMLELEMENT", "XMLTABLE"),
+)
+"""The functions whose arguments are separated by keywords."""
+
+
+def _parse_sqlite_cast(parser: Any) -> exp.Expr:
+    """Keep the type name as written, because it selects the affinity. sqlglot renders NUMERIC as REAL."""
+    operand = parser._parse_assignment()
+    if not parser._match(TokenType.ALIAS):
+        parser.raise_error("expected AS")
+    first_token, depth = parser._curr, 0
+    while parser._curr and (depth or parser._curr.token_type != TokenType.R_PAREN):
+        depth += {TokenType.L_PAREN: 1, TokenType.R_PAREN: -1}.get(parser._curr.token_type, 0)
+        parser._advance()
+    type_name = exp.Var(this=parser._find_sql(first_token, parser._prev))
+    return exp.Anonymous(this="CAST", expressions=[exp.Alias(this=operand, alias=type_name)])
+
+
+def _parse_unary_plus(parser: Any) -> exp.Expr:
+    return exp.Anonymous(this=UNARY_PLUS, expressions=[parser._parse_unary()])
+
+
+def _parse_parameter(parser: Any) -> exp.Expr | None:
+    text = parser._prev.text
+    return exp.Placeholder(this=text.removeprefix(":")) if text[0] in ":?" else None
+
+
+@cache
+def get_parser_class(dialect: str) -> type[Parser]:
+    """Return a parser that keeps each function call as an `exp.Anonymous` instead of translating it."""
+    base = Dialect.get_or_raise(dialect).parser_class
+    function_parsers: dict[str, Any] = {"CAST": _parse_sqlite_cast}
+    if dialect == "postgres":
+        function_parsers = {name: base.FUNCTION_PARSERS[name] for name in _POSTGRES_CALL_SYNTAXES}
+    members = {
+        "FUNCTIONS": {},
+        "FUNCTION_PARSERS": function_parsers,
+        "PLACEHOLDER_PARSERS": {TokenType.PARAMETER: _parse_parameter},
+        "UNARY_PARSERS": {**base.UNARY_PARSERS, TokenType.PLUS: _parse_unary_plus},
+    }
+    return type("VerbatimParser", (base,), members)

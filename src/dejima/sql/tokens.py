@@ -1,0 +1,177 @@
+"""The lexer. It is lossless, takes linear time and is fast enough to run on every write."""
+
+import re
+from collections.abc import Callable
+from itertools import accumulate, pairwise
+from typing import NamedTuple
+
+_LETTER = r"[^\x00-@\[-^`{-\x7f]"  # A-Z, a-z, underscore and everything past ASCII.
+_LETTER_OR_DIGIT = r"[^\x00-/:-@\[-^`{-\x7f]"
+_ESCAPED_TEXT = r"(?:[^'\\]++|\\.?|'')*+"
+_CONTINUATION = r"'[ \t\f]*+(?:--[^\r\n]*+)?+[\r\n](?:[ \t\r\n\f\v]++|--[^\r\n]*+)*+'"
+"""PostgreSQL joins strings that a line break separates, and the first one's prefix applies to all."""
+_COMMON_TOKENS = rf"""
+    | [ \t\r\n\f\v]+
+    | '[^']*+(?:''[^']*+)*+'? | "[^"]*+(?:""[^"]*+)*+"?
+    | :: | :?{_LETTER}(?:{_LETTER_OR_DIGIT}++|\$)*+
+    | (?:[0-9][0-9_]*\.?|\.[0-9])(?:[eE][+-]|{_LETTER_OR_DIGIT})*+
+    | .
+"""
+_SQLITE_PATTERN = re.compile(
+    rf"""--[^\n]* | /\*.*?(?:\*/|\Z) | [xX]'[^']*'? | (?:`[^`]*`?)+ | \[[^\]]*\]?
+    | \?[0-9]* | :[0-9]{_LETTER_OR_DIGIT}* | [@$](?:{_LETTER_OR_DIGIT}|\$)+ {_COMMON_TOKENS}""",
+    re.VERBOSE | re.DOTALL,
+)
+_POSTGRES_PATTERN = re.compile(
+    rf"""--[^\r\n]* | /\* | [eE]'{_ESCAPED_TEXT}(?:{_CONTINUATION}{_ESCAPED_TEXT})*+'? | [bBxX]'[^']*'?
+    | (\$(?:{_LETTER}{_LETTER_OR_DIGIT}*)?\$).*?(?:\1|\Z) | \$[0-9]+
+    | (?<=\w):(?!:) {_COMMON_TOKENS}""",
+    re.VERBOSE | re.DOTALL,
+)
+_COMMENT_DELIMITER_PATTERN = re.compile(r"/\*|\*/")
+_BLANK_PREFIXES = (" ", "\t", "\r", "\n", "\f", "\v", "--", "/*")
+_ASCII_LOWER_CASE = str.maketrans("ABCDEFGHIJKLMNOPQRSTUVWXYZ", "abcdefghijklmnopqrstuvwxyz")
+
+
+def split_tokens(sql: str, dialect: str) -> list[str]:
+    """Return tokens whose concatenation is `sql`. An unterminated quote or comment extends to the end."""
+    if dialect == "sqlite":
+        return _SQLITE_PATTERN.findall(sql)
+    if "/*" not in sql:
+        return [match[0] for match in _POSTGRES_PATTERN.finditer(sql)]
+    tokens, start = [], 0
+    while match := _POSTGRES_PATTERN.match(sql, start):
+        end = _find_comment_end(sql, start) if match[0] == "/*" else match.end()
+        tokens.append(sql[start:end])
+        start = end
+    return tokens
+
+
+def _find_comment_end(sql: str, start: int) -> int:
+    """Return the offset after the PostgreSQL block comment at `start`, which may contain others."""
+    depth = 0
+    for delimiter in _COMMENT_DELIMITER_PATTERN.finditer(sql, start):
+        depth += 1 if delimiter[0] == "/*" else -1
+        if depth == 0:
+            return delimiter.end()
+    return len(sql)
+
+
+def is_blank(token: str) -> bool:
+    """Return whether `token` is white space or a comment."""
+    return token.startswith(_BLANK_PREFIXES)
+
+
+def is_parameter(token: str) -> bool:
+    """Return whether `token` is a `:name` parameter."""
+    return token[0] == ":" and token not in (":", "::")
+
+
+def fold_name(name: str) -> str:
+    """Return `name` with its ASCII letters in lower case. Neither database folds other letters."""
+    return name.lower() if name.isascii() else name.translate(_ASCII_LOWER_CASE)
+
+
+def normalize_name(token: str, dialect: str) -> str:
+    """Return the catalog name that an identifier stands for. Any other token is only folded."""
+    if token[0] != '"' and not (dialect == "sqlite" and token[0] in "`["):
+        return fold_name(token)
+    name = token[1:-1].replace(token[-1] * 2, token[-1])
+    return fold_name(name) if dialect == "sqlite" else name
+
+
+def split_words(sql: str, dialect: str = "postgres") -> list[str]:
+    """Return the normalized tokens of `sql`, without blanks."""
+    return [normalize_name(token, dialect) for token in split_tokens(sql, dialect) if not is_blank(token)]
+
+
+def replace_parameters(sql: str, dialect: str, get_replacement: Callable[[str], str]) -> str:
+    """Replace each `:name` outside quotes and comments with `get_replacement(name)`."""
+    tokens = split_tokens(sql, dialect)
+    return "".join(get_replacement(token[1:]) if is_parameter(token) else token for token in tokens)
+
+
+class Token(NamedTuple):
+    text: str
+    """Folded to lower case, with any quotes."""
+    start: int
+    end: int
+
+
+class Tokens:
+    """The tokens of `sql` without blanks and followed by a semicolon, for edits that keep all other text."""
+
+    def __init__(self, sql: str, dialect: str = "sqlite") -> None:
+        self.sql = sql
+        self.dialect = dialect
+        texts = split_tokens(sql, dialect)
+        self.items = [
+            Token(fold_name(text), end - len(text), end)
+            for text, end in zip(texts, accumulate(map(len, texts)), strict=True)
+            if not is_blank(text)
+        ]
+        self.items.append(Token(";", len(sql), len(sql)))
+
+    def __getitem__(self, index: int) -> str:
+        return self.items[index].text
+
+    def get_name(self, index: int) -> str:
+        """Return the catalog name at `index`. Where SQLite expects a name, it also accepts a string."""
+        text = self[index]
+        if text[0] == "'":
+            return text[1:-1].replace("''", "'")
+        return normalize_name(self.get_text(index, index + 1) or text, self.dialect)
+
+    def get_text(self, start: int, stop: int) -> str:
+        """Return the SQL of the tokens from index `start` up to, but excluding, `stop`."""
+        return self.sql[self.items[start].start : self.items[stop - 1].end]
+
+    def find_token(self, start: int, *texts: str) -> int:
+        """Return the index of the next of `texts` outside parentheses, or else of the enclosing end."""
+        depth = 0
+        for index in range(start, len(self.items)):
+            text = self[index]
+            if depth == 0 and (text in texts or text in (")", ";")):
+                return index
+            depth += (text == "(") - (text == ")")
+        return len(self.items) - 1
+
+    def split_list(self, opening: int) -> list[tuple[int, int]]:
+        """Return the (start, stop) indexes of each item in the parentheses that open at index `opening`."""
+        items = [(opening + 1, self.find_token(opening + 1, ","))]
+        while self[stop := items[-1][1]] == ",":
+            items.append((stop + 1, self.find_token(stop + 1, ",")))
+        return items
+
+
+def split_statements(script: str, dialect: str) -> list[str]:
+    """Return the non-empty statements of `script`, without the blanks and the semicolons around them.
+
+    The body of a SQLite trigger and a PostgreSQL BEGIN ATOMIC block belong to their statement.
+    """
+    tokens = Tokens(script, dialect)
+    statements = []
+    start = 0
+    while start < len(tokens.items):
+        end = _find_statement_end(tokens, start)
+        if end > start:
+            statements.append(tokens.get_text(start, end))
+        start = end + 1
+    return statements
+
+
+def _find_statement_end(tokens: Tokens, start: int) -> int:
+    last_index = len(tokens.items) - 1
+    end = tokens.find_token(start)
+    while tokens[end] != ";":
+        end = tokens.find_token(end + 1)
+    if tokens[start] != "create":
+        return end
+    words = [token.text for token in tokens.items[start:end]]
+    if tokens.dialect == "sqlite":
+        has_body = "trigger" in words[1:3] and "begin" in words
+    else:
+        has_body = ("begin", "atomic") in pairwise(words) and words[-2:] != ["atomic", "end"]
+    while has_body and end < last_index and (tokens[end - 2], tokens[end - 1]) != (";", "end"):
+        end = tokens.find_token(end + 1)
+    return end

@@ -1,0 +1,24 @@
+"""Infers the result types of expressions, where SQLite declares none."""
+
+from contextlib import suppress
+
+from sqlglot import Dialect, exp
+from sqlglot.errors import SqlglotError
+from sqlglot.optimizer.annotate_types import annotate_types
+
+
+def translate_calls(tree: exp.Expr, dialect: str) -> None:
+    """Replace each call below `tree` with sqlglot's node for that function, which has a result type."""
+    known_names = Dialect.get_or_raise(dialect).parser_class.FUNCTIONS
+    for call in reversed(list(tree.find_all(exp.Anonymous))):
+        with suppress(SqlglotError, ValueError):
+            if call.name == "CAST":
+                call.replace(exp.cast(call.expressions[0].this, call.expressions[0].alias, dialect=dialect))
+            elif call.name.upper() in known_names:
+                call.replace(exp.func(call.name, *call.expressions, dialect=dialect))
+
+
+def infer_type_name(expression: exp.Expr, dialect: str) -> str:
+    """Return the upper-case name of the type of `expression`, which must not refer to a column."""
+    data_type = annotate_types(expression, dialect=dialect).type
+    return str(data_type.this.name) if data_type else "UNKNOWN"
