@@ -1,6 +1,7 @@
 """Runs SQL in a trial and collects the locks that it needs."""
 
 from collections.abc import Collection, Container, Iterable, Sequence
+from contextvars import ContextVar
 from typing import Any
 
 from dejima.changes import EXCLUSIVE, READ, LockSet, Row
@@ -12,14 +13,15 @@ from dejima.sql.errors import StatementError
 from dejima.sql.templates import StatementCache
 from dejima.transactions import Statement, StatementResult, Status
 
+_locks: ContextVar[LockSet] = ContextVar("locks")
+
 
 class SqlExecutor:
     def __init__(
         self, backend: Backend, shared_tables: Collection[str], exempt_tables: Collection[str]
     ) -> None:
         self.backend = backend
-        self.locks: LockSet = {}
-        """The locks of the current trial."""
+        self.locks = {}
         self.statement_cache = StatementCache(backend.catalog, shared_tables, exempt_tables)
         image_columns = {name: layout.columns for name, layout in backend.layouts.items()}
         self._planner = LockPlanner(backend.catalog, backend.fetch_rows, image_columns)
@@ -27,6 +29,15 @@ class SqlExecutor:
         self.add_intention_locks = self._planner.escalator.add_intention_locks
         self.coarsen_locks = self._planner.escalator.coarsen_locks
         self._rules: dict[str, tuple[Any, StatementPlan]] = {}
+
+    @property
+    def locks(self) -> LockSet:
+        """The locks of the current trial. Trials that interleave run in different greenlets."""
+        return _locks.get()
+
+    @locks.setter
+    def locks(self, locks: LockSet) -> None:
+        _locks.set(locks)
 
     def compile_rule(self, sql: str) -> tuple[Any, StatementPlan]:
         if sql not in self._rules:
