@@ -7,7 +7,7 @@ import pytest
 
 from dejima.bench.fault_impact import summarize_impact
 from dejima.bench.history import Sample, ShardSummary, open_sample_writer, read_history, write_summary
-from dejima.bench.parameters import BenchmarkError, Load
+from dejima.bench.parameters import BenchmarkError, FaultWindow, Load
 from dejima.bench.report import compute_percentiles, summarize_history
 from dejima.bench.resource_report import add_usage
 from dejima.bench.resources import HostUsage, ProcessUsage
@@ -100,7 +100,7 @@ def test_fault_impact_separates_phases_and_counts_a_write_that_was_in_flight(tmp
     ]
     write_shard(tmp_path, Shard(0, 1), samples)
 
-    impact = summarize_impact(read_history(tmp_path), "fleet", fault_time=0.5, repair_time=1.75)
+    impact = summarize_impact(read_history(tmp_path), FaultWindow("fleet", 0.5, 1.25), 0.0, 2.0)
 
     avoiding, touching = impact["phases"]["avoiding_peer"], impact["phases"]["touching_peer"]
     assert [avoiding[phase]["p99_ms"] for phase in ("before", "fault", "fault_from_250ms")] == [10, 200, 20]

@@ -1,6 +1,7 @@
 """The faults take effect, and the schedule stays within what an alliance tolerates."""
 
 import socket
+import time
 from contextlib import closing
 from random import Random
 
@@ -47,7 +48,7 @@ def test_one_way_partition_withholds_data_and_disconnection_until_it_ends(links_
         socket.create_connection(parse_address(proxy.addresses["app", "fleet"])) as app,
         listener.accept()[0] as fleet,
     ):
-        proxy.set_blocked_links([("app", "fleet")])
+        proxy.configure_links([("app", "fleet")], {})
         app.sendall(b"1")
         fleet.sendall(b"2")
         assert app.recv(1) == b"2"
@@ -56,9 +57,28 @@ def test_one_way_partition_withholds_data_and_disconnection_until_it_ends(links_
         with pytest.raises(TimeoutError):
             fleet.recv(1)
 
-        proxy.set_blocked_links([])
+        proxy.configure_links([], {})
         fleet.settimeout(None)
         assert [fleet.recv(1), fleet.recv(1)] == [b"1", b""]
+
+
+def test_delayed_data_arrives_late_and_in_order_when_the_delay_ends():
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        closing(Proxy({("app", "fleet"): listener.getsockname()[1]})) as proxy,
+        socket.create_connection(parse_address(proxy.addresses["app", "fleet"])) as app,
+        listener.accept()[0] as fleet,
+    ):
+        proxy.configure_links([], {("app", "fleet"): 300_000})
+        sent_time = time.monotonic()
+        app.sendall(b"1")
+        assert fleet.recv(1) == b"1"
+        assert time.monotonic() - sent_time > 0.29
+
+        app.sendall(b"2")
+        proxy.configure_links([], {})
+        app.sendall(b"3")
+        assert fleet.recv(2, socket.MSG_WAITALL) == b"23"
 
 
 def test_disk_is_replaced_by_an_old_copy_or_an_empty_directory(tmp_path):

@@ -13,8 +13,9 @@ import httpx
 import msgspec
 
 from dejima.bench.generator import Endpoint
+from dejima.bench.sql_sessions import SessionPool
 from dejima.bench.workload import Route
-from dejima.history.checksums import format_checksum_query
+from dejima.history.checksums import MODULUS, format_checksum_query
 from dejima.history.databases import compute_read_interval, create_database_readers
 from dejima.history.files import Recorder, open_recorder
 from dejima.history.peers import FeedReader, create_http_client
@@ -33,10 +34,13 @@ class ReadSampler:
         directory: Path,
         columns: CounterColumns,
         endpoints: Mapping[str, Endpoint],
+        session_pools: Mapping[str, SessionPool],
         interval_factor: float,
         record: Recorder,
     ) -> None:
         self._endpoints = endpoints
+        self._session_pools = session_pools
+        self._columns = columns
         self._interval_factor = interval_factor
         self._record = record
         self._databases = create_database_readers(directory, columns)
@@ -63,12 +67,23 @@ class ReadSampler:
         start_time = get_time()
         if peer in self._databases and self._random.random() < 0.5:
             read = await asyncio.to_thread(self._databases[peer].read_checksum, clock, get_time)
+        elif peer in self._session_pools and self._random.random() < 0.5:
+            read = await self._read_in_session(peer, clock, get_time)
         else:
             read = await self._query_peer(peer, clock, get_time)
         if read is not None:
             self._record(read)
         now = get_time()
         self._next_read_times[peer] = now + self._interval_factor * compute_read_interval(now - start_time)
+
+    async def _read_in_session(self, peer: str, clock: str, get_time: Callable[[], float]) -> Read | None:
+        """Read each column in its own statement. Their sum shows a prefix only if they share a snapshot."""
+        sent_time = get_time()
+        queries = [format_checksum_query([column]) for column in self._columns[peer]]
+        checksums = await self._session_pools[peer].read_values(queries)
+        if checksums is None:
+            return None
+        return Read(peer, clock, sent_time, get_time(), sum(checksums) % MODULUS, is_interactive=True)
 
     async def _query_peer(self, peer: str, clock: str, get_time: Callable[[], float]) -> Read | None:
         responses: asyncio.Queue[bytes] = asyncio.Queue()

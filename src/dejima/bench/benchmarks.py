@@ -14,6 +14,7 @@ from dejima.bench.directory import add_peer_keys
 from dejima.bench.gimlet import alliance as gimlet_alliance
 from dejima.bench.gimlet import checks as gimlet_checks
 from dejima.bench.gimlet import counters as gimlet_counters
+from dejima.bench.gimlet.participants import Participants
 from dejima.bench.gimlet.workload import GimletWorkload
 from dejima.bench.history import History, Sample
 from dejima.bench.parameters import (
@@ -108,7 +109,12 @@ def list_increments(parameters: Parameters, write: Sample, route: Route) -> list
     return [create_version_increment("item", write, route)]
 
 
-def find_violations(directory: Path, histories: list[History], region_index: int | None) -> list[str]:
+def find_violations(
+    directory: Path,
+    histories: list[History],
+    region_index: int | None,
+    participants: Participants | None = None,
+) -> list[str]:
     """Compare the idle cluster in `directory` with `histories`, which must hold every load that it took."""
     from dejima.tools.verify import verify_alliance
 
@@ -121,6 +127,8 @@ def find_violations(directory: Path, histories: list[History], region_index: int
             violations += gimlet_checks.check_writes(parameters, reader, writes, region_index)
         else:
             violations += chain.check_writes(parameters, reader, writes)
+        if participants:
+            violations += participants.check_routes(histories)
         return violations + comparison.result().differences
 
 

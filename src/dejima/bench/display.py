@@ -12,6 +12,7 @@ from dejima.bench.report import PERCENTILES, Report
 from dejima.bench.workload import SHARED_CLASSES
 
 MIN_PRINTED_TREND_INTERVAL_SECONDS = 6.0
+PRINTED_PHASES = ("before", "fault_from_1s", "after_from_5s")
 
 
 def publish_report(report: Report, json_file: Path | None) -> None:
@@ -40,6 +41,8 @@ def publish_report(report: Report, json_file: Path | None) -> None:
         console.print("{core_count} cores: {cpu_percent}% busy, {steal_percent}% steal".format_map(machine))
     if "trend" in report and report["trend"]["interval_seconds"] >= MIN_PRINTED_TREND_INTERVAL_SECONDS:
         console.print("\n".join(_describe_trend(report["trend"])))
+    for impact in filter(None, (report.get("fault"), *report.get("fault_windows", ()))):
+        console.print(_create_phase_table(impact))
     if "setup_seconds" in report:
         console.print(f"setup: {report['setup_seconds']} s, verification: {report['report_seconds']} s")
     console.print(f"committed shared writes: {report['committed_per_second']}/s")
@@ -82,13 +85,27 @@ def _describe_trend(trend: Report) -> Iterator[str]:
         yield f"{measure} grew most at {growth['process']}: {trend[measure].get(growth['process'])}"
 
 
+def _create_phase_table(impact: Report) -> Table:
+    title = f"Fault of {impact['node']} at {impact['at_seconds']:g} s: p50_ms/p99_ms/infinite_count"
+    table = Table("", *PRINTED_PHASES, title=title, box=None)
+    for relation, phases in sorted(impact["phases"].items()):
+        cells = (
+            "{p50_ms:.0f}/{p99_ms:.0f}/{infinite_count}".format_map(phases[name]) if name in phases else ""
+            for name in PRINTED_PHASES
+        )
+        table.add_row(relation, *cells)
+    return table
+
+
 def _create_latency_table(report: Report) -> Table:
     headers = ("count", "rejected", "infinite", "peers", *PERCENTILES)
     table = Table(
         "", *(Column(header, justify="right") for header in headers), box=None, padding=(0, 0, 0, 1)
     )
     details = {f" {name}": entry for name, entry in report["types"].items() if name not in report["classes"]}
-    for name, entry in ({"standard": report["classes"]["standard"]} | details | report["classes"]).items():
+    rows = {"standard": report["classes"]["standard"]} | details | report["classes"]
+    rows |= {f"SQL {name}": entry for name, entry in report.get("sql_port", {}).items()}
+    for name, entry in rows.items():
         if entry["count"]:
             counts = (entry["count"], entry["outcomes"]["rejected"], entry["infinite_count"])
             latencies = (f"{entry[percentile]:.1f}" for percentile in PERCENTILES)

@@ -10,7 +10,7 @@ from dejima.bench.parameters import BenchmarkError, Fault
 from dejima.bench.report import Report
 from dejima.history.faults.cluster import LocalCluster
 from dejima.history.faults.injector import FaultInjector
-from dejima.history.faults.kinds import DATA_LOSS_KINDS, MULTI_NODE_KINDS
+from dejima.history.faults.kinds import DATA_LOSS_KINDS, MULTI_NODE_KINDS, FaultKind
 from dejima.history.peers import create_http_client
 from dejima.tools.cluster import wait_until_ready
 
@@ -26,7 +26,7 @@ def sleep_until(unix_time: float) -> None:
 
 def inject_fault(cluster: LocalCluster, fault: Fault, start_time: float) -> Report:
     """Inject `fault`, timed from the Unix time `start_time`, and return once its node is ready again."""
-    injector = FaultInjector(cluster, Random(0))
+    injector = FaultInjector(cluster, Random(0), fault.delay_ms)
     if fault.kind in DATA_LOSS_KINDS:
         injector.save_disks(fault.node)
     with ExitStack() as resources:
@@ -54,6 +54,7 @@ def inject_fault(cluster: LocalCluster, fault: Fault, start_time: float) -> Repo
     return {
         "kind": fault.kind,
         "node": fault.node,
+        **({"delay_ms": fault.delay_ms} if fault.kind is FaultKind.DELAY else {}),
         "at_seconds": round(fault_time - start_time, 3),
         "duration_seconds": round(repair_time - fault_time, 3),
         "recovery_seconds": round(recovery_seconds, 3),

@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from random import Random
+from random import Random, uniform
 from typing import Protocol
 
 import msgspec
@@ -20,6 +20,7 @@ from dejima.bench.parameters import BenchmarkError, Load
 from dejima.bench.responses import Response
 from dejima.bench.sql_sessions import SessionPool
 from dejima.bench.workload import LatencyClass, Operation, Route, Shard, Stream, StreamBlockedError, Workload
+from dejima.client.operations import MAX_BACKOFF_SECONDS, MIN_BACKOFF_SECONDS
 from dejima.transactions import Statement, Status
 
 DRAIN_TIMEOUT_SECONDS = 60.0
@@ -47,6 +48,7 @@ class _Request(Struct, gc=False):
     sample: Sample
     write: "_Request | None" = None
     """The committed write whose lookup this is."""
+    backoff_seconds: float = MIN_BACKOFF_SECONDS
 
 
 _encode_json = msgspec.json.Encoder().encode
@@ -79,7 +81,8 @@ async def record_shard(
 class LoadGenerator:
     """Poisson arrivals that never wait for a response, or a closed loop of clients.
 
-    A write with an unknown outcome is repeated with its idempotency key. A refusal is final.
+    A write with an unknown outcome is repeated with its idempotency key. A refusal is final, unless
+    `Load.retries_refusals` is set.
     """
 
     def __init__(
@@ -200,7 +203,10 @@ class LoadGenerator:
         """Start every arrival that is due. A late one keeps its scheduled time, so lag counts as latency."""
         limit = min(now, self._load.duration_seconds)
         while (arrival_time := self._arrival_time) < limit:
-            self._arrival_time += self._random.expovariate(self._arrival_rate)
+            rate, burst = self._arrival_rate, self._load.burst
+            if burst and 0 <= arrival_time - burst.at_seconds < burst.duration_seconds:
+                rate *= burst.factor
+            self._arrival_time += self._random.expovariate(rate)
             self._start_next_operation(self._request_count, arrival_time)
 
     def _start_next_operation(self, client_index: int, scheduled_time: float) -> None:
@@ -234,6 +240,7 @@ class LoadGenerator:
             operation.parameters,
             scheduled_time,
             self._get_time(),
+            uses_sql_port=operation.uses_sql_port,
         )
         request = _Request(self._request_count, client_index, operation, sample, write)
         self._open_requests[request.sequence] = request
@@ -268,8 +275,10 @@ class LoadGenerator:
 
     def _handle_outcome(self, request: _Request, response: Response) -> None:
         now, sample, operation = self._get_time(), request.sample, request.operation
+        sample.conflict_count += response.conflict_count
+        if self._load.retries_refusals and self._schedule_retry(request, response.status, now):
+            return
         sample.status, sample.finished_time = response.status, now
-        sample.conflict_count = response.conflict_count
         if response.status is not Status.COMMITTED:
             self._handle_refusal(request, response, now)
         elif sample.latency_class is LatencyClass.READ:
@@ -286,6 +295,17 @@ class LoadGenerator:
             self._finish_request(request)
         if request.write is None or self._handle_lookup(request.write, response, now):
             self._start_successors(request, now)
+
+    def _schedule_retry(self, request: _Request, status: Status, now: float) -> bool:
+        """Repeat a temporarily refused request after a backoff. Return False if its outcome is final."""
+        if status not in (Status.UNAVAILABLE, Status.OVERLOADED):
+            return False
+        delay_seconds = request.backoff_seconds * uniform(0.5, 1.0)
+        if now + delay_seconds > request.sample.scheduled_time + self._load.timeout_seconds:
+            return False
+        request.backoff_seconds = min(2 * request.backoff_seconds, MAX_BACKOFF_SECONDS)
+        asyncio.get_running_loop().call_later(delay_seconds, self._send_request, request)
+        return True
 
     def _handle_refusal(self, request: _Request, response: Response, now: float) -> None:
         sample, operation, error = request.sample, request.operation, response.error

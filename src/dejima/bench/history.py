@@ -36,11 +36,12 @@ class Sample(Struct, array_like=True, gc=False):
     is_expected: bool = False
     """Whether the operation committed, or was rejected as the alliance's rules warrant."""
     returned: tuple[int, ...] = ()
-    """The row that a write returned."""
+    """The row that a write returned, or the `Operation.locked_column` that its transaction read."""
     transaction_id: str = ""
     """Empty for an interactive transaction."""
     conflict_count: int = 0
     """How often the client repeated the transaction after SQLSTATE 40001."""
+    uses_sql_port: bool = False
 
 
 class ShardSummary(Struct):

@@ -171,7 +171,7 @@ async def _run_shard(
             interval_factor = max(
                 1, shard.count / region_count, len(columns) / region_count / FULL_RATE_PEER_COUNT
             )
-            sampler = ReadSampler(directory, columns, pools, interval_factor, record)
+            sampler = ReadSampler(directory, columns, pools, session_pools, interval_factor, record)
             resources.callback(sampler.close)
             listener = partial(sampler.start_reads, format_clock_name(start_time, shard))
         controller = partial(_control_generator, pipe)

@@ -10,6 +10,7 @@ from dejima.errors import DejimaError
 from dejima.history.faults.kinds import FaultKind
 
 PARAMETERS_FILE = "benchmark.json"
+DEFAULT_DELAY_MS = 200.0
 
 SettingValues = dict[str, bool | int | float | str]
 """The `[settings]` table of alliance.toml."""
@@ -81,6 +82,26 @@ class ChainParameters(Struct, frozen=True, tag_field="name", tag="chain"):
 Parameters = GimletParameters | ChainParameters
 
 
+class Burst(Struct, frozen=True):
+    """An interval in which the arrival rate is `factor` times the usual one."""
+
+    factor: float
+    at_seconds: float
+    duration_seconds: float
+
+
+class FaultWindow(Struct, frozen=True):
+    """An interval in which `node` had a fault, in seconds since the end of the warm-up."""
+
+    node: str
+    at_seconds: float
+    duration_seconds: float
+
+    @property
+    def end_seconds(self) -> float:
+        return self.at_seconds + self.duration_seconds
+
+
 class Load(Struct, frozen=True):
     rate: float = 3000.0
     """Shared writes per second, over all shards, or 0 for a closed loop."""
@@ -94,6 +115,9 @@ class Load(Struct, frozen=True):
     """Whether to record change feeds and extra reads for the history checker, at a cost in CPU time."""
     has_faults: bool = False
     """Whether interactive transactions set an idempotency key, which resolves a lost COMMIT."""
+    retries_refusals: bool = False
+    """Whether clients repeat an `unavailable` or `overloaded` write until `timeout_seconds`."""
+    burst: Burst | None = None
 
 
 class Fault(Struct, frozen=True):
@@ -104,7 +128,7 @@ class Fault(Struct, frozen=True):
     duration_seconds: float
     voters: tuple[str, ...] = ()
     """The fault waits until all these peers show the same undecided attempt that `node` coordinates."""
-    delay_ms: float = 200.0
+    delay_ms: float = DEFAULT_DELAY_MS
     """What a `delay` fault adds to the round trip of each link of `node`."""
 
 

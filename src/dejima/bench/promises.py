@@ -8,12 +8,14 @@ from functools import partial
 from pathlib import Path
 
 from dejima.bench.benchmarks import find_violations, list_counter_columns, list_increments
+from dejima.bench.gimlet.participants import read_participants
 from dejima.bench.history import History, format_clock_name
 from dejima.bench.load import run_shards
 from dejima.bench.parameters import Load, Parameters, read_parameters
 from dejima.bench.regions import read_histories, read_roaming_histories
 from dejima.bench.report import Report, summarize_violations
 from dejima.bench.runs import create_cluster, list_shards, start_all_nodes
+from dejima.bench.verification import ClusterReader
 from dejima.bench.workload import SHARED_CLASSES, LatencyClass
 from dejima.history.checks.promises import check_promises, compute_boundary_order, count_evidence
 from dejima.history.faults.diagnosis import diagnose_delay, diagnose_failure
@@ -52,8 +54,10 @@ def check_histories(
     anomalies = list(check_promises(evidence, columns, list_counter_columns(parameters)))
     violations = [f"{promise}: {message}" for promise, message in anomalies if promise != WARNING]
     violations += [f"progress: {message}" for message in check_progress(histories[-1])]
+    participants = read_participants(parameters, ClusterReader(directory), region_index)
     violations += [
-        f"final state: {message}" for message in find_violations(directory, histories, region_index)
+        f"final state: {message}"
+        for message in find_violations(directory, histories, region_index, participants)
     ]
     report = {
         **summarize_violations(violations),
@@ -143,4 +147,5 @@ def _list_writes(parameters: Parameters, history: History) -> Iterator[Write]:
                 sample.transaction_id,
                 sample.error,
                 list_increments(parameters, sample, history.get_route(sample)),
+                sample.uses_sql_port,
             )

@@ -4,7 +4,7 @@ import math
 from array import array
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from itertools import accumulate
 from typing import Any
 
@@ -107,11 +107,13 @@ def summarize_history(
     split_peer: str | None = None,
     *,
     has_histograms: bool = False,
+    list_participants: Callable[[Sample], Route] | None = None,
 ) -> Report:
     """Report the operations that were scheduled in the measured interval, and the commits that ended in it.
 
     With `split_peer`, each bucket of the timeline also divides its operations by that peer's part in them.
-    `has_histograms` adds what merging the report with others requires.
+    `has_histograms` adds what merging the report with others requires. `list_participants` returns the
+    peers at which a committed write was observed, in place of the route that its client recorded.
     """
     load = history.summaries[0].load
     duration_seconds, timeout_seconds = load.duration_seconds, load.timeout_seconds
@@ -132,9 +134,13 @@ def summarize_history(
         if 0 <= scheduled_time < duration_seconds:
             lags.append(sample.sent_time - scheduled_time)
             route = history.get_route(sample)
+            if list_participants and class_name in SHARED_CLASSES and sample.status is Status.COMMITTED:
+                route = list_participants(sample)
             relation = split_peer and get_relation(sample, route, split_peer)
             bucket, interval = int(scheduled_time / bucket_seconds), int(scheduled_time / interval_seconds)
-            type_cells[class_name, sample.kind, sample.origin].add_sample(sample, route, timeout_seconds)
+            type_cells[class_name, sample.kind, sample.origin, sample.uses_sql_port].add_sample(
+                sample, route, timeout_seconds
+            )
             time_cells[class_name, bucket, interval, relation].add_sample(sample, route, timeout_seconds)
     report: Report = {
         "load": load,
@@ -142,6 +148,7 @@ def summarize_history(
         "classes": {},
         "types": {},
         "origins": {},
+        "sql_port": {},
         "generator": {
             "process_count": len(history.summaries),
             "cpu_seconds": round(sum(summary.cpu_seconds for summary in history.summaries), 2),
@@ -169,9 +176,11 @@ def _merge_cells(type_cells: _Cells, time_cells: _Cells) -> _Cells:
     statistics: _Cells = defaultdict(
         Statistics, {("classes", name.value): Statistics() for name in LatencyClass}
     )
-    for (class_name, kind, origin), cell in type_cells.items():
+    for (class_name, kind, origin, uses_sql_port), cell in type_cells.items():
         statistics["classes", class_name.value].add_statistics(cell)
         statistics["types", kind].add_statistics(cell)
+        if uses_sql_port:
+            statistics["sql_port", class_name.value].add_statistics(cell)
         if class_name in SHARED_CLASSES:
             statistics["origins", origin].add_statistics(cell)
     for (class_name, bucket, _, relation), cell in time_cells.items():

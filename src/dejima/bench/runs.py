@@ -10,13 +10,16 @@ from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing, contextmanager
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from dejima.bench.benchmarks import find_violations, generate_directory
 from dejima.bench.directory import add_mirror_processes
 from dejima.bench.fault_impact import summarize_impact
 from dejima.bench.faults import inject_fault
+from dejima.bench.gimlet.participants import read_participants
 from dejima.bench.history import read_history
 from dejima.bench.load import run_shards
-from dejima.bench.parameters import BenchmarkError, Fault, Load, Parameters, read_parameters
+from dejima.bench.parameters import BenchmarkError, Fault, FaultWindow, Load, Parameters, read_parameters
 from dejima.bench.regions import list_region_peers, read_histories
 from dejima.bench.report import Report, summarize_history, summarize_violations
 from dejima.bench.resource_report import add_usage
@@ -25,7 +28,7 @@ from dejima.bench.verification import ClusterReader
 from dejima.bench.workload import Shard
 from dejima.history.faults.cluster import LocalCluster
 from dejima.history.faults.injector import list_targets
-from dejima.history.faults.kinds import PARTITION_KINDS
+from dejima.history.faults.kinds import LINK_KINDS
 from dejima.tools.cluster import wait_until_ready
 
 RATE_PER_PROCESS = 3000
@@ -47,6 +50,7 @@ def run_benchmark(
     with create_cluster(parameters, directory) as cluster:
         if fault is not None:
             _prepare_fault(cluster, fault)
+            load = replace(load, has_faults=True)
         start_all_nodes(cluster)
         measurements: Report = {"setup_seconds": round(time.monotonic() - setup_time, 1)}
         print(f"Running for {load.warmup_seconds:g} + {load.duration_seconds:g} s", file=sys.stderr)
@@ -92,6 +96,7 @@ def create_report(
     """Verify the running cluster in `directory` against the history of every load, and report the last."""
     parameters, start_time = read_parameters(directory), time.monotonic()
     histories = read_histories(parameters, history_directories, region_index)
+    participants = read_participants(parameters, ClusterReader(directory), region_index)
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
         summary = executor.submit(
             summarize_history,
@@ -99,12 +104,13 @@ def create_report(
             bucket_seconds,
             split_peer,
             has_histograms=region_index is not None,
+            list_participants=participants.list_peers if participants else None,
         )
         report = {
             "benchmark": parameters,
             "region_index": region_index,
             "counters": ClusterReader(directory).sum_counters(list_region_peers(parameters, region_index)),
-            **summarize_violations(find_violations(directory, histories, region_index)),
+            **summarize_violations(find_violations(directory, histories, region_index, participants)),
             **summary.result(),
         }
     add_usage(report, read_usage(history_directories[-1]))
@@ -118,7 +124,7 @@ def _prepare_fault(cluster: LocalCluster, fault: Fault) -> None:
     for voter in fault.voters:
         if voter not in cluster.manifest.peers:
             raise BenchmarkError(f"fault voter {voter!r} is not one of {', '.join(cluster.manifest.peers)}")
-    if fault.kind in PARTITION_KINDS:
+    if fault.kind in LINK_KINDS:
         cluster.insert_proxy([fault.node])
 
 
@@ -129,5 +135,8 @@ def _apply_load(cluster: LocalCluster, load: Load, process_count: int, fault: Fa
         if fault is None:
             return {}
         entry = inject_fault(cluster, fault, running_load.start_time + load.warmup_seconds)
-    times = entry["at_seconds"], entry["at_seconds"] + entry["duration_seconds"]
-    return {"fault": entry | summarize_impact(read_history(directory / "history"), entry["node"], *times)}
+    window = FaultWindow(fault.node, entry["at_seconds"], entry["duration_seconds"])
+    return {
+        "fault": entry
+        | summarize_impact(read_history(directory / "history"), window, 0.0, load.duration_seconds)
+    }

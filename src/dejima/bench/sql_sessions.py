@@ -5,13 +5,13 @@ import re
 import ssl
 import time
 from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from functools import cache
 
 import asyncpg
 
 from dejima.bench.connections import CONNECT_TIMEOUT_SECONDS, RECONNECT_DELAY_SECONDS
-from dejima.bench.responses import ErrorBody, Response
+from dejima.bench.responses import ErrorBody, Response, Result
 from dejima.bench.workload import LatencyClass, Operation
 from dejima.transactions import Status
 
@@ -63,6 +63,16 @@ class SessionPool:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
+    async def read_values(self, queries: list[str]) -> list[int] | None:
+        """Return the value of each of `queries` from one read-only transaction, or None if that fails."""
+        with suppress(*CLIENT_ERRORS):
+            async with self._acquire_connection() as connection:
+                await connection.execute("BEGIN READ ONLY")
+                values = [await connection.fetchval(query) for query in queries]
+                await connection.execute("COMMIT")
+                return values
+        return None
+
     def close(self) -> None:
         for task in self._tasks:
             task.cancel()
@@ -93,11 +103,10 @@ class SessionPool:
 
     async def _run_query(self, sql: str, parameters: dict[str, int]) -> Response:
         """Repeat the query until a connection lasts long enough for its result or refusal."""
-        text, names = _convert_placeholders(sql)
         while True:
             try:
                 async with self._acquire_connection() as connection:
-                    rows = await connection.fetch(text, *map(parameters.__getitem__, names))
+                    rows = await connection.fetch(*_bind_parameters(sql, parameters))
                 return Response(list(map(tuple, rows)))
             except CLIENT_ERRORS as error:
                 if refusal := _convert_error(error):
@@ -119,6 +128,8 @@ class SessionPool:
                     response = Response()
                 elif response.status is Status.PENDING:
                     continue
+            if has_lost_commit:
+                response.results = []  # The rows of this attempt need not be those of the one that committed.
             if response.error.code != "conflict" or time.monotonic() > deadline:
                 response.conflict_count = conflict_count
                 return response
@@ -132,18 +143,20 @@ class SessionPool:
                 if key:
                     await connection.execute(f"SET dejima.idempotency_key = '{key}'")
                 await connection.execute("BEGIN")
-                for sql in operation.statements:
-                    text, names = _convert_placeholders(sql)
-                    command_tag = await connection.execute(
-                        text, *map(operation.parameters.__getitem__, names)
-                    )
-                    if not command_tag.endswith(" 1"):
-                        message = f"{command_tag!r} differs from expected_row_count=1"
-                        return Response(status=Status.REJECTED, error=ErrorBody("row_count", message))
+                lock, *writes = (_bind_parameters(sql, operation.parameters) for sql in operation.statements)
+                rows = await connection.fetch(*lock)
+                command_tags = [
+                    f"SELECT {len(rows)}",
+                    *[await connection.execute(*write) for write in writes],
+                ]
+                if not all(tag.endswith(" 1") for tag in command_tags):
+                    message = f"{command_tags=} differ from expected_row_count=1"
+                    return Response(status=Status.REJECTED, error=ErrorBody("row_count", message))
                 unknown_outcome = Response(status=Status.PENDING)
                 if (command_tag := await connection.execute("COMMIT")) != "COMMIT":
                     return Response(status=Status.INVALID, error=ErrorBody("command_tag", command_tag))
-            return Response()
+            column = operation.locked_column
+            return Response(results=[Result([(rows[0][column],)])] if column else [])
         except CLIENT_ERRORS as error:
             return _convert_error(error) or unknown_outcome
 
@@ -154,6 +167,11 @@ class SessionPool:
             if response.rows and response.rows[0][0] != Status.PENDING:
                 return bool(response.rows[0][0] == Status.COMMITTED)
             await asyncio.sleep(RECONNECT_DELAY_SECONDS)
+
+
+def _bind_parameters(sql: str, parameters: dict[str, int]) -> tuple[str | int, ...]:
+    text, names = _convert_placeholders(sql)
+    return (text, *map(parameters.__getitem__, names))
 
 
 @cache

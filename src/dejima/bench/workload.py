@@ -44,6 +44,8 @@ class Operation(Struct, gc=False):
     parameters: dict[str, int]
     uses_sql_port: bool = False
     """On the SQL port, a write is an interactive transaction."""
+    locked_column: str = ""
+    """The integer column of an interactive transaction's first statement that its sample records."""
     lookup: "Lookup | None" = None
     """Set if another member chooses some parameters. `route` is then incomplete until the outcome."""
 

@@ -2,17 +2,20 @@
 
 import time
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 import msgspec
 import typer
 from typer import Argument, Option
 
 from dejima.bench.parameters import (
+    DEFAULT_DELAY_MS,
     BenchmarkError,
+    Burst,
     ChainParameters,
     DatabaseKind,
     Fault,
+    FaultWindow,
     GimletParameters,
     KeyDistribution,
     Load,
@@ -24,9 +27,12 @@ from dejima.bench.parameters import (
 from dejima.config.model import Settings
 from dejima.history.faults.kinds import FaultKind
 
+Interval = TypeVar("Interval", Burst, FaultWindow)
+
 app = typer.Typer(no_args_is_help=True, help="Run verified benchmarks.")
 
 GIMLET, CHAIN, LOAD = GimletParameters(), ChainParameters(), Load()
+MAX_BURST_FACTOR = 100
 PRODUCTION_SQL_FRACTION = 0.5
 
 Rate = Annotated[float, Option(min=0.1, help="Shared writes per second, open loop.")]
@@ -67,8 +73,18 @@ FaultText = Annotated[
     str | None,
     Option(
         metavar="KIND:NODE:AT:SECONDS[:VOTER...]",
-        help="Kill, pause or partition one node, as in kill:fleet_1:10:3.",
+        help="Kill, pause, partition or delay one node, as in kill:fleet_1:10:3.",
     ),
+]
+DelayMs = Annotated[
+    float, Option(min=0, help="What a `delay` fault adds to the round trip of the node's links.")
+]
+Retries = Annotated[
+    bool,
+    Option("--retry", help="Repeat `unavailable` and `overloaded` requests with backoff, until --timeout."),
+]
+BurstText = Annotated[
+    str | None, Option(metavar="FACTOR:AT:SECONDS", help="Multiply --rate for a time, as in 3:10:15.")
 ]
 GeneratedDirectory = Annotated[Path, Argument(help="A directory written by --generate-only.")]
 RegionIndex = Annotated[
@@ -114,7 +130,10 @@ def run_gimlet(
     setting: SettingTexts = None,
     http_workers: HttpWorkers = 0,
     processes: Processes = 0,
+    retry: Retries = False,
+    burst: BurstText = None,
     fault: FaultText = None,
+    delay_ms: DelayMs = DEFAULT_DELAY_MS,
     bucket_ms: BucketMs = 1000,
     directory: OutputDirectory = None,
     generate_only: GenerateOnly = False,
@@ -141,8 +160,17 @@ def run_gimlet(
         profile,
         sql_fraction,
     )
-    load = Load(rate, 0, duration, warmup, timeout, seed)
-    _run_locally(parameters, load, directory, generate_only, processes, fault, bucket_ms, json_file)
+    load = Load(rate, 0, duration, warmup, timeout, seed, retries_refusals=retry, burst=_parse_burst(burst))
+    _run_locally(
+        parameters,
+        load,
+        directory,
+        generate_only,
+        processes,
+        _parse_fault(fault, delay_ms, load),
+        bucket_ms,
+        json_file,
+    )
 
 
 @app.command("chain")
@@ -170,6 +198,7 @@ def run_chain(
     http_workers: HttpWorkers = 0,
     processes: Processes = 0,
     fault: FaultText = None,
+    delay_ms: DelayMs = DEFAULT_DELAY_MS,
     bucket_ms: BucketMs = 1000,
     directory: OutputDirectory = None,
     generate_only: GenerateOnly = False,
@@ -187,7 +216,16 @@ def run_chain(
         http_workers,
     )
     load = Load(rate or 0.0, 0 if rate else clients, duration, warmup, timeout, seed)
-    _run_locally(parameters, load, directory, generate_only, processes, fault, bucket_ms, json_file)
+    _run_locally(
+        parameters,
+        load,
+        directory,
+        generate_only,
+        processes,
+        _parse_fault(fault, delay_ms, load),
+        bucket_ms,
+        json_file,
+    )
 
 
 @app.command("large")
@@ -223,6 +261,8 @@ def run_load(
     processes: Annotated[int, Option(min=1, help="Processes, the same on every load host.")] = 1,
     start_at: Annotated[float | None, Option(help="Unix time at which all hosts begin the warm-up.")] = None,
     audit: Annotated[bool, Option("--audit", help="Also record what `dejima history check` needs.")] = False,
+    retry: Retries = False,
+    burst: BurstText = None,
 ) -> None:
     """Send this host's part of a load to a running cluster, and record its history."""
     from dejima.bench.load import run_shards
@@ -235,7 +275,18 @@ def run_load(
             f"--host-count {host_count} requires --start-at, so that the hosts' loads overlap"
         )
     shards = [Shard(host_index * processes + index, host_count * processes) for index in range(processes)]
-    load = Load(0.0 if clients else rate, clients, duration, warmup, timeout, seed, audit, has_faults=audit)
+    load = Load(
+        0.0 if clients else rate,
+        clients,
+        duration,
+        warmup,
+        timeout,
+        seed,
+        audit,
+        audit or retry,
+        retry,
+        _parse_burst(burst),
+    )
     with run_shards(directory, history_directory, load, shards, start_at) as running_load:
         print(
             f"measuring from Unix time {running_load.start_time + warmup:.3f} for {duration:g} s", flush=True
@@ -266,13 +317,22 @@ def run_report(
     split_peer: Annotated[
         str | None, Option(help="Divide the timeline by this peer's part in each write.")
     ] = None,
+    fault_window: Annotated[
+        list[str] | None,
+        Option(metavar="NODE:AT:SECONDS", help="Report the phases of a fault from outside; repeatable."),
+    ] = None,
     region_index: RegionIndex = None,
 ) -> None:
     """Merge the shards of a load, verify the running cluster against them and report."""
     from dejima.bench.display import publish_report
+    from dejima.bench.fault_impact import summarize_windows
+    from dejima.bench.history import read_history
     from dejima.bench.runs import create_report
 
+    windows = [_parse_interval("--fault-window", text, FaultWindow) for text in fault_window or ()]
     report = create_report(directory, history_directories, bucket_ms / 1000, split_peer, region_index)
+    if windows:
+        report["fault_windows"] = list(summarize_windows(read_history(history_directories[-1]), windows))
     publish_report(report, json_file)
 
 
@@ -345,7 +405,7 @@ def _run_locally(
     directory: Path | None,
     generate_only: bool,
     process_count: int,
-    fault_text: str | None,
+    fault: Fault | None,
     bucket_ms: int,
     json_file: Path | None,
 ) -> None:
@@ -357,7 +417,6 @@ def _run_locally(
         if directory is None:
             raise BenchmarkError("--generate-only requires --directory")
         return generate_directory(parameters, directory)
-    fault = _parse_fault(fault_text, load) if fault_text else None
     report = run_benchmark(
         parameters,
         load,
@@ -378,10 +437,29 @@ def _parse_settings(texts: list[str] | None) -> SettingValues:
     return {name: getattr(settings, name) for name in values}
 
 
-def _parse_fault(text: str, load: Load) -> Fault:
+def _parse_interval(option: str, text: str, interval_type: type[Interval]) -> Interval:
+    names = interval_type.__struct_fields__
+    try:
+        return msgspec.convert(dict(zip(names, text.split(":"), strict=True)), interval_type, strict=False)
+    except (ValueError, msgspec.ValidationError):
+        raise BenchmarkError(f"{option} {text} must be {names[0].upper()}:AT:SECONDS") from None
+
+
+def _parse_burst(text: str | None) -> Burst | None:
+    burst = _parse_interval("--burst", text, Burst) if text else None
+    if burst and not 0 < burst.factor <= MAX_BURST_FACTOR:
+        raise BenchmarkError(f"--burst {text} must have a FACTOR above 0 and at most {MAX_BURST_FACTOR}")
+    return burst
+
+
+def _parse_fault(text: str | None, delay_ms: float, load: Load) -> Fault | None:
+    if not text:
+        return None
     try:
         kind, node, at_seconds, duration_seconds, *voters = text.split(":")
-        fault = Fault(FaultKind(kind), node, float(at_seconds), float(duration_seconds), tuple(voters))
+        fault = Fault(
+            FaultKind(kind), node, float(at_seconds), float(duration_seconds), tuple(voters), delay_ms
+        )
     except ValueError:
         raise BenchmarkError(
             f"--fault {text} must be KIND:NODE:AT:SECONDS, where KIND is one of {', '.join(FaultKind)}"

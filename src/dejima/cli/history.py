@@ -12,7 +12,7 @@ from dejima.cli.bench import GeneratedDirectory, JsonFile, OutputDirectory, Rate
 from dejima.history.faults.kinds import FaultKind
 
 MAX_DURATION_SECONDS = 1e7
-SMALL_GIMLET = GimletParameters(scale=0.001, app_count=2, dispatcher_count=2, fleet_count=4)
+SMALL_GIMLET = GimletParameters(scale=0.001, app_count=2, dispatcher_count=2, fleet_count=4, sql_fraction=0.5)
 
 app = typer.Typer(no_args_is_help=True, help="Check the promises on real processes under faults.")
 
@@ -37,7 +37,14 @@ def run_faults(
 
     parameters = read_parameters(template) if template else SMALL_GIMLET
     parameters = msgspec.structs.replace(parameters, database=database or parameters.database)
-    load = Load(rate, duration_seconds=MAX_DURATION_SECONDS, warmup_seconds=0, seed=seed, is_audited=True)
+    load = Load(
+        rate,
+        duration_seconds=MAX_DURATION_SECONDS,
+        warmup_seconds=0,
+        seed=seed,
+        is_audited=True,
+        has_faults=True,
+    )
     publish_verdict(run_random_faults(parameters, load, faults, kind, directory), json_file)
 
 

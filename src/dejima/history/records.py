@@ -60,6 +60,8 @@ class Write(Struct, gc=False):
     transaction_id: str
     error: str
     increments: list[Increment]
+    is_interactive: bool = False
+    """Its client learns no `transaction_id`, so its first increments must identify its commit."""
 
     @property
     def commit_id(self) -> str:
@@ -88,7 +90,7 @@ class Commit(Struct, array_like=True, tag=True, gc=False):
 
 
 class Read(Struct, array_like=True, tag=True, gc=False):
-    """The checksum of all counters of one member, from one SQL statement."""
+    """The checksum of all counters of one member, from one SQL statement or one interactive transaction."""
 
     peer: str
     clock: str
@@ -98,6 +100,7 @@ class Read(Struct, array_like=True, tag=True, gc=False):
     is_direct: bool = False
     is_serving: bool = True
     """False for a direct read while the peer was down or recovering, when the database may be an old copy."""
+    is_interactive: bool = False
 
 
 class MarkerScan(Struct, array_like=True, tag=True):

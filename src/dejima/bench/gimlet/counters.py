@@ -35,15 +35,18 @@ def list_counter_columns(parameters: GimletParameters, region_index: int | None 
 
 def list_increments(write: Sample, route: Route) -> Iterator[Increment]:
     parameters = write.parameters
+    locked_value = write.returned[0] if write.returned else None
     if "note" in parameters:
         yield Increment(route[:1], "note", parameters["note"], 1, 0)
     if write.kind == "hot":
         yield create_version_increment("terminal", write, route)
-    elif write.kind in ("tariff", "local"):
-        name = "tariff" if write.kind == "tariff" else "balance"
-        yield Increment(route, name, parameters["id"], parameters["amount"])
+    elif write.kind == "tariff":
+        previous_value = None if locked_value is None else locked_value - INITIAL_FARE_CENTS
+        yield Increment(route, "tariff", parameters["id"], parameters["amount"], previous_value)
+    elif write.kind == "local":
+        yield Increment(route, "balance", parameters["id"], parameters["amount"], locked_value)
     elif write.kind in DRIVER_BREAK:
-        yield Increment(route, "duty", parameters["vehicle"], 1)
+        yield Increment(route, "duty", parameters["vehicle"], 1, locked_value)
     else:
         yield from _list_ride_increments(write.kind, parameters, route)
 

@@ -1,15 +1,16 @@
 """Builds an operation from its origin's SQL, for the HTTP port or the SQL port."""
 
 from collections.abc import Iterator
+from functools import cache
 from random import Random
 
-from dejima.bench.gimlet.templates import get_statements
+from dejima.bench.gimlet.templates import get_statements, load_schema
 from dejima.bench.workload import LatencyClass, Operation, Route
 
 LOCK_STATEMENTS = {
     "book": "lock_rider",
     **dict.fromkeys(("cancel", "accept", "pick_up", "complete"), "lock_ride"),
-    **dict.fromkeys(("off_duty", "on_duty"), "lock_vehicle"),
+    **dict.fromkeys(("off_duty", "on_duty"), "lock_duty"),
     "tariff": "lock_tariff",
     "local": "lock_balance",
 }
@@ -26,10 +27,16 @@ class OperationFactory:
         self, kind: str, latency_class: LatencyClass, route: Route, schema: str, parameters: dict[str, int]
     ) -> Operation:
         """Return an operation that uses the SQL port with the probability `sql_fraction`."""
-        statements = get_statements(schema, kind)
+        statements, column = get_statements(schema, kind), ""
         uses_sql_port = self._sql_fraction > 0 and self._random.random() < self._sql_fraction
         if uses_sql_port and latency_class is not LatencyClass.READ:
             lock, note = get_statements(schema, LOCK_STATEMENTS[kind]), get_statements(schema, "insert_note")
             statements = [*lock, *statements, *note]
             parameters = parameters | {"note": next(self.unique_ids)}
-        return Operation(kind, latency_class, route, statements, parameters, uses_sql_port)
+            column = _get_counter_column(schema, LOCK_STATEMENTS[kind].removeprefix("lock_"))
+        return Operation(kind, latency_class, route, statements, parameters, uses_sql_port, column)
+
+
+@cache
+def _get_counter_column(schema: str, counter_name: str) -> str:
+    return next((entry[-1] for entry in load_schema(schema)["counters"] if entry[0] == counter_name), "")

@@ -1,6 +1,6 @@
 """Checks that a peer applied each committed write once and whole, and nothing else."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from dejima.history.records import Commit, Increment, Violation, Write
@@ -54,6 +54,10 @@ def _compare_changes(commit: Commit, increments: list[Increment]) -> Iterator[Vi
             values = [entry.previous_value for entry in increments if entry.key == key and entry.name == name]
             if old_value not in values and None not in values:
                 yield _create_violation("P3", commit, f"should have found {name}[{key}] in {values}")
+            elif any(value is not None and count > 1 for value, count in Counter(values).items()):
+                yield _create_violation(
+                    "P3", commit, f"has writes that found the same {name}[{key}]: {values}"
+                )
 
 
 def _list_increments(peer: str, writes: list[Write]) -> list[Increment]:

@@ -18,6 +18,7 @@ def check_promises(
     evidence: Evidence, peers: Collection[str], all_peers: Collection[str] = ()
 ) -> Iterator[Violation]:
     """Check `peers`, a subset of `all_peers`. Raises `HistoryError` if a part of a change feed is missing."""
+    _identify_interactive_commits(evidence)
     writes_by_peer: defaultdict[str, list[Write]] = defaultdict(list)
     for write in evidence.writes:
         affected_peers = write.peers
@@ -51,6 +52,8 @@ def count_evidence(evidence: Evidence) -> dict[str, int]:
     committed_count = sum(write.status is Status.COMMITTED for write in evidence.writes)
     return {
         "committed_writes": committed_count,
+        "interactive_writes": sum(write.is_interactive for write in evidence.writes),
+        "interactive_reads": sum(read.is_interactive for read in reads),
         "other_writes": len(evidence.writes) - committed_count,
         "feed_events": sum(map(len, evidence.commits.values())),
         "peer_reads": sum(not read.is_direct for read in reads),
@@ -58,6 +61,25 @@ def count_evidence(evidence: Evidence) -> dict[str, int]:
         "scanned_nodes": len({scan.node for scan in evidence.scans}),
         "members_with_markers": len({scan.node for scan in evidence.scans if scan.node in scan.locations}),
     }
+
+
+def _identify_interactive_commits(evidence: Evidence) -> None:
+    """Give each committed interactive write the id of the first commit that has one of its increments."""
+    writes = [write for write in evidence.writes if write.is_interactive and write.status is Status.COMMITTED]
+    commit_ids = {
+        (peer, name, key, old_value): commit.commit_id
+        for peer, commits in (evidence.commits if writes else {}).items()
+        for commit in commits
+        for name, key, old_value, _ in commit.changes
+    }
+    for index, write in enumerate(writes):
+        candidates = (
+            commit_ids.get((peer, increment.name, increment.key, increment.previous_value))
+            for increment in write.increments
+            if increment.previous_value is not None
+            for peer in increment.peers
+        )
+        write.transaction_id = next(filter(None, candidates), f"unidentified-{index}")
 
 
 def _list_commit_ids(commits: list[Commit]) -> list[str]:

@@ -4,7 +4,7 @@ import os
 import signal
 from collections import Counter
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from itertools import permutations
 from pathlib import Path
 
@@ -33,6 +33,7 @@ class LocalCluster:
         """The nodes that a partition can separate."""
         self._proxy: Proxy | None = None
         self._blocked_links: Counter[Link] = Counter()
+        self._delay_microseconds: Counter[Link] = Counter()
 
     def list_worker_peers(self) -> list[str]:
         """Return the peers that have HTTP workers."""
@@ -49,7 +50,7 @@ class LocalCluster:
         return {pid: name for name, pid in pids.items() if pid is not None}
 
     def insert_proxy(self, nodes: Collection[str]) -> None:
-        """Relay every link of `nodes`, so that `block_links` can stop it. No node may be running yet."""
+        """Relay every link of `nodes`, for `block_links` and `delay_links`. No node may be running yet."""
         plan = read_plan(self.directory)
         self._proxy = Proxy(
             {
@@ -110,14 +111,20 @@ class LocalCluster:
         yield
         os.kill(pid, signal.SIGCONT)
 
+    def block_links(self, links: list[Link]) -> AbstractContextManager[None]:
+        return self._impair_links(self._blocked_links, Counter(links))
+
+    def delay_links(self, links: list[Link], microseconds: int) -> AbstractContextManager[None]:
+        return self._impair_links(self._delay_microseconds, Counter(dict.fromkeys(links, microseconds)))
+
     @contextmanager
-    def block_links(self, links: list[Link]) -> Iterator[None]:
+    def _impair_links(self, totals: Counter[Link], amounts: Counter[Link]) -> Iterator[None]:
         assert self._proxy is not None
-        self._blocked_links += Counter(links)
-        self._proxy.set_blocked_links(self._blocked_links)
+        totals += amounts
+        self._proxy.configure_links(self._blocked_links, self._delay_microseconds)
         yield
-        self._blocked_links -= Counter(links)
-        self._proxy.set_blocked_links(self._blocked_links)
+        totals -= amounts
+        self._proxy.configure_links(self._blocked_links, self._delay_microseconds)
 
     def _redirect_links(self, name: str, proxy: Proxy) -> None:
         launch_file = self.run_directory.get_launch_file(name)

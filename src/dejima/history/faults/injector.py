@@ -11,7 +11,14 @@ from random import Random
 from dejima.config.peer import SQLITE_PREFIX
 from dejima.history.faults.cluster import LocalCluster
 from dejima.history.faults.disks import DiskCopies
-from dejima.history.faults.kinds import DATA_LOSS_KINDS, MIRROR_KINDS, PARTITION_KINDS, FaultKind
+from dejima.history.faults.kinds import (
+    DATA_LOSS_KINDS,
+    LINK_KINDS,
+    MIRROR_KINDS,
+    PARTITION_KINDS,
+    POSTGRESQL_KINDS,
+    FaultKind,
+)
 from dejima.history.faults.proxy import Link
 from dejima.tools import postgresql
 from dejima.tools.cluster import get_postgresql_directory
@@ -20,24 +27,27 @@ from dejima.tools.plan import MIRROR_SUFFIX
 
 MAX_RECOVERY_SECONDS = 1.5
 EXIT_GRACE_SECONDS = 0.3
+RANDOM_DELAYS_MS = (20, 50, 200, 500, 1000)
 FILE_SIZE_LIMITS = (1, 1 << 18, 1 << 20)
 
 
 def list_targets(kind: FaultKind, manifest: Manifest) -> list[str]:
     """Return the nodes that a fault of `kind` can name."""
-    if kind is FaultKind.KILL_DATABASE:
+    if kind in POSTGRESQL_KINDS:
         return [
             name for name, peer in manifest.peers.items() if not peer.database_url.startswith(SQLITE_PREFIX)
         ]
     if kind in (*MIRROR_KINDS, FaultKind.KILL_WORKER):
         return list(manifest.peers)
-    if kind in (*PARTITION_KINDS, *DATA_LOSS_KINDS):
+    if kind in (*LINK_KINDS, *DATA_LOSS_KINDS):
         return [*manifest.witnesses, *manifest.peers]
     return list(manifest.nodes)
 
 
 class FaultInjector:
-    def __init__(self, cluster: LocalCluster, random: Random) -> None:
+    def __init__(self, cluster: LocalCluster, random: Random, delay_ms: float | None = None) -> None:
+        """`delay_ms` is what a `delay` fault adds to a round trip; by default one of `RANDOM_DELAYS_MS`."""
+        self._delays_ms = RANDOM_DELAYS_MS if delay_ms is None else (delay_ms,)
         self._cluster = cluster
         self._random = random
         self._copies = DiskCopies(cluster.run_directory.path / "disk-copies")
@@ -52,6 +62,9 @@ class FaultInjector:
         match kind:
             case FaultKind.PAUSE:
                 return cluster.pause_node(node)
+            case FaultKind.DELAY:
+                one_way_microseconds = round(self._random.choice(self._delays_ms) * 500)
+                return cluster.delay_links(self._select_links(kind, node), one_way_microseconds)
             case FaultKind.FULL_DISK:
                 return self._fail_writes(node)
             case FaultKind.KILL_TWICE:
@@ -60,6 +73,8 @@ class FaultInjector:
                 return cluster.stop_nodes(cluster.manifest.nodes)
             case FaultKind.KILL_DATABASE:
                 return self._crash_database_server(node)
+            case FaultKind.KILL_BACKEND | FaultKind.TERMINATE_BACKENDS:
+                return self._end_backends(kind, node)
             case FaultKind.KILL_WORKER:
                 return cluster.kill_worker(node)
             case FaultKind.TERMINATE:
@@ -128,3 +143,12 @@ class FaultInjector:
         postgresql.stop_server(server_directory, "immediate")
         yield
         postgresql.create_database(server_directory, node)
+
+    @contextmanager
+    def _end_backends(self, kind: FaultKind, node: str) -> Iterator[None]:
+        from dejima.history.faults.backends import kill_backend, terminate_backends
+
+        end_backends = kill_backend if kind is FaultKind.KILL_BACKEND else terminate_backends
+        # The number of backends must not change the later draws of the seeded schedule.
+        end_backends(self._cluster.manifest.peers[node].database_url, Random(self._random.random()))
+        yield

@@ -11,6 +11,10 @@ class FaultKind(StrEnum):
     KILL_ALL = "kill-all"
     KILL_DATABASE = "kill-database"
     """Crashes the PostgreSQL server of the peer, which all members on this machine share."""
+    KILL_BACKEND = "kill-backend"
+    """SIGKILL for one of the peer's PostgreSQL backends, after which the shared server restarts by itself."""
+    TERMINATE_BACKENDS = "terminate-backends"
+    """Ends some of the peer's PostgreSQL backends, mostly those that have an open transaction."""
     KILL_WORKER = "kill-worker"
     """Kills an HTTP worker, which its peer must replace."""
     PAUSE = "pause"
@@ -19,6 +23,8 @@ class FaultKind(StrEnum):
     PARTITION_OUTBOUND = "partition-outbound"
     PARTITION_PARTIAL = "partition-partial"
     """Blocks a random half of the node's inbound and outbound links."""
+    DELAY = "delay"
+    """Adds to the round trip of each of the node's links."""
     EMPTY_DISK = "empty-disk"
     OLD_DISK = "old-disk"
     EMPTY_MIRROR = "empty-mirror"
@@ -26,7 +32,9 @@ class FaultKind(StrEnum):
     FULL_DISK = "full-disk"
 
 
-MULTI_NODE_KINDS = (FaultKind.KILL_ALL, FaultKind.KILL_DATABASE)
+MULTI_NODE_KINDS = (FaultKind.KILL_ALL, FaultKind.KILL_DATABASE, FaultKind.KILL_BACKEND)
+POSTGRESQL_KINDS = (FaultKind.KILL_DATABASE, FaultKind.KILL_BACKEND, FaultKind.TERMINATE_BACKENDS)
 MIRROR_KINDS = (FaultKind.EMPTY_MIRROR, FaultKind.OLD_MIRROR)
 DATA_LOSS_KINDS = (FaultKind.EMPTY_DISK, FaultKind.OLD_DISK, *MIRROR_KINDS)
 PARTITION_KINDS = tuple(kind for kind in FaultKind if kind.startswith(FaultKind.PARTITION))
+LINK_KINDS = (*PARTITION_KINDS, FaultKind.DELAY)

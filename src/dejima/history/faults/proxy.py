@@ -1,4 +1,4 @@
-"""Processes that relay the connections between nodes, and can silently stop each direction of each link.
+"""Processes that relay the connections between nodes, and can stop or delay each direction of each link.
 
 A blocked direction delivers neither data nor a disconnection. What was sent arrives after the partition ends,
 as it does when TCP retransmits.
@@ -9,9 +9,11 @@ import math
 import multiprocessing
 import resource
 import signal
+import time
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from contextlib import closing, suppress
+from dataclasses import dataclass, field
 from functools import partial
 from multiprocessing.connection import Connection
 from multiprocessing.process import BaseProcess
@@ -21,10 +23,17 @@ import uvloop
 from dejima.tools.ports import LOOPBACK
 
 CHUNK_BYTES = 1 << 16
+MAX_QUEUED_CHUNK_COUNT = 4096
 LINKS_PER_PROCESS = 1000
 
 Link = tuple[str, str]
 """(sender, receiver)."""
+
+
+@dataclass
+class _LinkState:
+    unblocked: asyncio.Event = field(default_factory=asyncio.Event)
+    delay_seconds: float = 0.0
 
 
 class Proxy:
@@ -45,9 +54,11 @@ class Proxy:
         self.addresses: dict[Link, str] = dict(entry for pipe in self._pipes for entry in pipe.recv().items())
         """What the sender of each link must use as the address of its receiver."""
 
-    def set_blocked_links(self, links: Collection[Link]) -> None:
+    def configure_links(
+        self, blocked_links: Collection[Link], delay_microseconds: Mapping[Link, int]
+    ) -> None:
         for pipe in self._pipes:
-            pipe.send(set(links))
+            pipe.send((set(blocked_links), dict(delay_microseconds)))
         for pipe in self._pipes:
             pipe.recv()
 
@@ -70,33 +81,34 @@ def raise_file_limit() -> None:
 
 
 async def _serve_links(target_ports: dict[Link, int], pipe: Connection) -> None:
-    unblocked: defaultdict[Link, asyncio.Event] = defaultdict(asyncio.Event)
+    states: defaultdict[Link, _LinkState] = defaultdict(_LinkState)
     servers = {
         link: await asyncio.start_server(
-            partial(_relay_connection, port, unblocked[link], unblocked[link[::-1]]), LOOPBACK, 0
+            partial(_relay_connection, port, states[link], states[link[::-1]]), LOOPBACK, 0
         )
         for link, port in target_ports.items()
     }
     pipe.send({link: f"{LOOPBACK}:{server.sockets[0].getsockname()[1]}" for link, server in servers.items()})
-    for event in unblocked.values():
-        event.set()
+    for state in states.values():
+        state.unblocked.set()
     while True:
-        blocked_links = await asyncio.to_thread(pipe.recv)
-        for link, event in unblocked.items():
-            (event.clear if link in blocked_links else event.set)()
+        blocked_links, delay_microseconds = await asyncio.to_thread(pipe.recv)
+        for link, state in states.items():
+            (state.unblocked.clear if link in blocked_links else state.unblocked.set)()
+            state.delay_seconds = delay_microseconds.get(link, 0) / 1e6
         pipe.send(None)
 
 
 async def _relay_connection(
     port: int,
-    forward: asyncio.Event,
-    backward: asyncio.Event,
+    forward: _LinkState,
+    backward: _LinkState,
     client_reader: asyncio.StreamReader,
     client_writer: asyncio.StreamWriter,
 ) -> None:
     with closing(client_writer), suppress(OSError):
-        await forward.wait()
-        await backward.wait()
+        await forward.unblocked.wait()
+        await backward.unblocked.wait()
         target_reader, target_writer = await asyncio.open_connection(LOOPBACK, port)
         await asyncio.gather(
             _relay_data(client_reader, target_writer, forward),
@@ -104,12 +116,29 @@ async def _relay_connection(
         )
 
 
-async def _relay_data(
-    reader: asyncio.StreamReader, writer: asyncio.StreamWriter, unblocked: asyncio.Event
-) -> None:
+async def _relay_data(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, link: _LinkState) -> None:
+    chunks: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(MAX_QUEUED_CHUNK_COUNT)
+    reading = asyncio.create_task(_read_chunks(reader, chunks, link))
     with suppress(OSError):
-        while (data := await reader.read(CHUNK_BYTES)) and await unblocked.wait() and not writer.is_closing():
+        while True:
+            due_time, data = await chunks.get()
+            if (remaining_seconds := due_time - time.monotonic()) > 0:
+                await asyncio.sleep(remaining_seconds)
+            await link.unblocked.wait()
+            if not data or writer.is_closing():
+                break
             writer.write(data)
             await writer.drain()
-    await unblocked.wait()
+    reading.cancel()
+    await link.unblocked.wait()
     writer.close()
+
+
+async def _read_chunks(
+    reader: asyncio.StreamReader, chunks: asyncio.Queue[tuple[float, bytes]], link: _LinkState
+) -> None:
+    """Queue each chunk with the time of its delivery. An empty chunk ends the stream."""
+    with suppress(OSError):
+        while data := await reader.read(CHUNK_BYTES):
+            await chunks.put((time.monotonic() + link.delay_seconds, data))
+    await chunks.put((time.monotonic() + link.delay_seconds, b""))

@@ -9,8 +9,8 @@ from dejima.history.faults.cluster import LocalCluster
 from dejima.history.faults.injector import FaultInjector, list_targets
 from dejima.history.faults.kinds import (
     DATA_LOSS_KINDS,
+    LINK_KINDS,
     MULTI_NODE_KINDS,
-    PARTITION_KINDS,
     FaultKind,
 )
 from dejima.history.files import Recorder
@@ -55,8 +55,8 @@ def draw_round(
 
 
 def _is_valid_round(faults: Round, manifest: Manifest) -> bool:
-    """A member or a witness has one fault besides partitions, and at most one witness loses its disk."""
-    owners = [node.removesuffix(MIRROR_SUFFIX) for kind, node in faults if kind not in PARTITION_KINDS]
+    """A member or a witness has one fault besides those of links, and at most one witness loses its disk."""
+    owners = [node.removesuffix(MIRROR_SUFFIX) for kind, node in faults if kind not in LINK_KINDS]
     return (
         len(owners) == len(set(owners))
         and (len(owners) == 1 or all(kind not in MULTI_NODE_KINDS for kind, _ in faults))
