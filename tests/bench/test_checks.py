@@ -1,8 +1,12 @@
 """The history checks accept a serial execution and name each kind of anomaly."""
 
+from collections import Counter, defaultdict
+from types import SimpleNamespace
+
 import pytest
 
-from dejima.bench.gimlet.checks import check_exclusive_claims
+from dejima.bench.gimlet.checks import check_breaks, check_exclusive_claims
+from dejima.bench.gimlet.participants import Participants
 from dejima.bench.history import Sample
 from dejima.bench.serial_order import check_serial_order
 from dejima.bench.verification import check_outcome
@@ -62,3 +66,34 @@ def test_second_rider_is_a_violation_only_before_the_release_was_sent(second_cla
 def test_write_without_final_outcome_is_a_violation():
     [violation] = check_outcome(create_sample("book", {}, 0.0, 60.0, Status.PENDING))
     assert "never got a final outcome" in violation
+
+
+@pytest.mark.parametrize(
+    ("booking_times", "expected_count"), [((2.0, 3.0), 1), ((0.5, 3.0), 0), ((2.0, 4.5), 0)]
+)
+def test_booking_is_a_violation_only_if_it_lies_within_a_break(booking_times, expected_count):
+    driver_break, ride = {"ride": 1, "vehicle": 7}, {"ride": 2, "vehicle": 7}
+    assignments = [
+        [create_sample("off_duty", driver_break, 0.0, 1.0), create_sample("on_duty", driver_break, 4.0, 5.0)],
+        [create_sample("book", ride, *booking_times)],
+    ]
+    assert len(list(check_breaks(assignments))) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("audited_peers", "expected_count"),
+    [
+        (["fleet_1", "dispatcher_1"], 0),
+        (["fleet_1"], 1),
+        (["fleet_1", "dispatcher_1", "dispatcher_1"], 1),
+        (["fleet_1", "dispatcher_1", "dispatcher_2"], 1),
+    ],
+)
+def test_audit_logs_give_the_participants_and_must_match_the_route(audited_peers, expected_count):
+    write = create_sample("off_duty", {"ride": 1, "vehicle": 7}, 0.0, 1.0)
+    write.latency_class = LatencyClass.STANDARD
+    history = SimpleNamespace(read_samples=lambda: [write], get_route=lambda _: ("fleet_1", "dispatcher_1"))
+    participants = Participants(defaultdict(Counter, {("vehicle", 7): Counter(audited_peers)}))
+
+    assert set(participants.list_peers(write)) == set(audited_peers)
+    assert len(list(participants.check_routes([history]))) == expected_count

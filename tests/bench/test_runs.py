@@ -76,6 +76,18 @@ def test_gimlet_runs_and_verifies_across_two_regions(tmp_path):
     assert report["roles"]["witness"]["node_count"] == 6
 
 
+def test_production_profile_verifies_with_a_delayed_fleet(tmp_path):
+    options = ["--profile=production", "--rides-per-vehicle=2", "--rate=30", "--duration=4", "--warmup=0"]
+    report = run_verified(tmp_path, *SMALL_GIMLET, *options, "--fault=delay:fleet_1:2:2", "--delay-ms=50")
+
+    assert 3 <= report["types"]["book"]["mean_participants"] <= 5
+    assert report["types"]["hot"]["mean_participants"] == 9
+    assert all(report["sql_port"][name]["outcomes"]["committed"] for name in ("standard", "local", "read"))
+    assert [entry["outcomes"]["invalid"] for entry in report["classes"].values()] == [0, 0, 0, 0]
+    delayed_p50_ms = report["fault"]["phases"]["from_peer"]["fault"]["p50_ms"]
+    assert delayed_p50_ms is None or delayed_p50_ms > 50
+
+
 def test_chain_verifies_with_rejections_and_a_killed_origin(tmp_path):
     options = [
         "--keys=one-row",

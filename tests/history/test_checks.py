@@ -184,3 +184,27 @@ def test_gap_in_a_feed_is_an_error_and_not_a_pass(evidence):
     evidence.add_observation(Commit("app", 3, "", []))
     with pytest.raises(HistoryError, match="position=2"):
         list(check_promises(evidence, PEERS))
+
+
+def add_interactive_write(evidence, note_id, locked_balance):
+    increments = [
+        Increment(("app",), "note", note_id, 1, 0),
+        Increment(("app",), "balance", 1, 5, locked_balance),
+    ]
+    add_write(evidence, "", increments)
+    evidence.writes[-1].is_interactive = True
+
+
+def test_interactive_write_is_identified_by_its_private_insert(evidence):
+    add_interactive_write(evidence, note_id=8, locked_balance=0)
+    assert get_violation(evidence).startswith("P1: app lacks")
+
+    add_commit(evidence, "app", "session", ("note", 8, 0, 1), ("balance", 1, 0, 5))
+    assert list(check_promises(evidence, PEERS)) == []
+
+
+def test_two_interactive_writes_that_locked_the_same_value_violate_p3(evidence):
+    add_interactive_write(evidence, note_id=8, locked_balance=0)
+    add_interactive_write(evidence, note_id=9, locked_balance=0)
+    add_commit(evidence, "app", "batch", ("note", 8, 0, 1), ("note", 9, 0, 1), ("balance", 1, 0, 10))
+    assert "found the same balance[1]" in get_violation(evidence)

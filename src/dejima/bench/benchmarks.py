@@ -14,6 +14,7 @@ from dejima.bench.directory import add_peer_keys
 from dejima.bench.gimlet import alliance as gimlet_alliance
 from dejima.bench.gimlet import checks as gimlet_checks
 from dejima.bench.gimlet import counters as gimlet_counters
+from dejima.bench.gimlet.bookings import BookingWorkload
 from dejima.bench.gimlet.participants import Participants
 from dejima.bench.gimlet.workload import GimletWorkload
 from dejima.bench.history import History, Sample
@@ -93,7 +94,8 @@ def _sample_shard(parameters: Parameters, shard: Shard) -> Iterator[Operation]:
 def create_workload(parameters: Parameters, shard: Shard, seed: int) -> Workload:
     random = Random(f"operations {seed} {shard.index}")
     if isinstance(parameters, GimletParameters):
-        return GimletWorkload(parameters, shard, random)
+        workload_type = BookingWorkload if parameters.booking_dispatcher else GimletWorkload
+        return workload_type(parameters, shard, random)
     return chain.ChainWorkload(parameters, random)
 
 

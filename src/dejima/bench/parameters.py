@@ -61,6 +61,9 @@ class GimletParameters(Struct, frozen=True, tag_field="name", tag="gimlet"):
     profile: Profile = Profile.MINIMAL
     sql_fraction: float = 0.0
     """The fraction of the reads, standard writes and local writes that use the SQL port."""
+    rides_per_vehicle: int = 200
+    booking_dispatcher: int | None = None
+    """If set, the only operations are the production profile's bookings at the dispatcher of this number."""
 
     def __post_init__(self) -> None:
         if self.profile is Profile.PRODUCTION and self.database is not DatabaseKind.POSTGRESQL:

@@ -67,7 +67,7 @@ class SessionPool:
         """Return the value of each of `queries` from one read-only transaction, or None if that fails."""
         with suppress(*CLIENT_ERRORS):
             async with self._acquire_connection() as connection:
-                await connection.execute("BEGIN READ ONLY")
+                await connection.execute("BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY")
                 values = [await connection.fetchval(query) for query in queries]
                 await connection.execute("COMMIT")
                 return values

@@ -109,6 +109,7 @@ def run_gimlet(
     scale: Annotated[
         float, Option(min=0, help="Fraction of 200,000 vehicles and 40 million rides.")
     ] = GIMLET.scale,
+    rides_per_vehicle: Annotated[int, Option(min=1, help="Initial rides.")] = GIMLET.rides_per_vehicle,
     regions: Annotated[int, Option(min=1, help="Alliances, joined by roaming groups.")] = GIMLET.region_count,
     apps: Annotated[int, Option(min=1, help="Per region.")] = GIMLET.app_count,
     dispatchers: Annotated[int, Option(min=2, help="Per region.")] = GIMLET.dispatcher_count,
@@ -159,6 +160,7 @@ def run_gimlet(
         http_workers,
         profile,
         sql_fraction,
+        rides_per_vehicle,
     )
     load = Load(rate, 0, duration, warmup, timeout, seed, retries_refusals=retry, burst=_parse_burst(burst))
     _run_locally(

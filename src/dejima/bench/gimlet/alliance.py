@@ -68,14 +68,19 @@ class _RegionGenerator:
         self.region = region
         self.is_production = parameters.profile is Profile.PRODUCTION
         self.tables = PRODUCTION_TABLES if self.is_production else TABLES
-        row_counts = (topology.RIDERS_PER_APP, parameters.hot_row_count, len(region.fleets[0].vehicle_ids))
+        row_counts = (
+            topology.RIDERS_PER_APP,
+            parameters.rides_per_vehicle,
+            parameters.hot_row_count,
+            len(region.fleets[0].vehicle_ids),
+        )
         self.variables = {
             "max_number": max(row_counts),
             "first_app": region.apps[0].number,
             "app_count": parameters.app_count,
             "hot_row_count": parameters.hot_row_count,
             "airport_capacity": parameters.airport_capacity,
-            "rides_per_vehicle": topology.RIDES_PER_VEHICLE,
+            "rides_per_vehicle": parameters.rides_per_vehicle,
             "rider_count": topology.RIDERS_PER_APP,
             "zone_count": topology.ZONE_COUNT,
             "zone_expression": topology.VehicleZones(parameters.skew).format_expression(),

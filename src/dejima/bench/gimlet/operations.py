@@ -1,11 +1,12 @@
 """Builds an operation from its origin's SQL, for the HTTP port or the SQL port."""
 
-from collections.abc import Iterator
+import itertools
+import time
 from functools import cache
 from random import Random
 
 from dejima.bench.gimlet.templates import get_statements, load_schema
-from dejima.bench.workload import LatencyClass, Operation, Route
+from dejima.bench.workload import LatencyClass, Operation, Route, Shard
 
 LOCK_STATEMENTS = {
     "book": "lock_rider",
@@ -18,8 +19,10 @@ LOCK_STATEMENTS = {
 
 
 class OperationFactory:
-    def __init__(self, sql_fraction: float, unique_ids: Iterator[int], random: Random) -> None:
-        self.unique_ids = unique_ids
+    def __init__(self, sql_fraction: float, shard: Shard, random: Random) -> None:
+        # Microseconds since 1970 exceed the ride ids of the initial data and of every earlier load.
+        first_id = time.time_ns() // 1000 // shard.count * shard.count + shard.index
+        self.unique_ids = itertools.count(first_id, shard.count)
         self._sql_fraction = sql_fraction
         self._random = random
 

@@ -13,7 +13,6 @@ from dejima.bench.parameters import GimletParameters, Profile
 from dejima.bench.workload import Route
 
 FULL_VEHICLE_COUNT = 200_000
-RIDES_PER_VEHICLE = 200
 RIDERS_PER_APP = 5_000
 ZONE_COUNT = 100
 INITIAL_FARE_CENTS = 300
@@ -111,7 +110,7 @@ def create_regions(parameters: GimletParameters, region_index: int | None = None
 def get_min_new_ride_id(parameters: GimletParameters) -> int:
     """Return the first id above those of the initial rides."""
     last_region = create_region(parameters, parameters.region_count - 1)
-    return last_region.fleets[-1].vehicle_ids.stop * RIDES_PER_VEHICLE
+    return last_region.fleets[-1].vehicle_ids.stop * parameters.rides_per_vehicle
 
 
 def _get_schema_name(parameters: GimletParameters, name: str) -> str:

@@ -1,7 +1,5 @@
 """The mix of operations, and its division among shards."""
 
-import itertools
-import time
 from collections import defaultdict
 from random import Random
 
@@ -12,7 +10,6 @@ from dejima.bench.gimlet.requests import RequestTracker
 from dejima.bench.gimlet.templates import CAPACITY_MESSAGE, get_statements
 from dejima.bench.gimlet.topology import (
     RIDERS_PER_APP,
-    RIDES_PER_VEHICLE,
     ZONE_COUNT,
     Member,
     Region,
@@ -43,11 +40,7 @@ class GimletWorkload:
         for offset in range(parameters.region_count):
             region_index, slice_index = divmod(shard.index * parameters.region_count + offset, shard.count)
             slices[region_index].add(slice_index)
-        # Microseconds since 1970 exceed the ride ids of the initial data and of every earlier load.
-        first_ride_id = time.time_ns() // 1000 // shard.count * shard.count + shard.index
-        factory = OperationFactory(
-            parameters.sql_fraction, itertools.count(first_ride_id, shard.count), random
-        )
+        factory = OperationFactory(parameters.sql_fraction, shard, random)
         self._regions = [
             _RegionWorkload(parameters, index, slice_indexes, shard.count, factory, random)
             for index, slice_indexes in slices.items()
@@ -107,6 +100,7 @@ class _RegionWorkload:
                 f"scale={parameters.scale} has too few vehicles for shard_count={slice_count}"
             )
         self._factory = factory
+        self._rides_per_vehicle = parameters.rides_per_vehicle
         tracker_type = RequestTracker if parameters.profile is Profile.PRODUCTION else AssignmentTracker
         self.tracker = tracker_type(region, self._vehicles, parameters.skew, factory, random)
         hot_members = (region.airport, *region.hot_links, *region.hot_links.values())
@@ -145,9 +139,9 @@ class _RegionWorkload:
         member: Member
         member, key = self._random.choice(self._vehicles)
         if self._random.random() < 0.5:
-            ride_index = self._random.randrange(RIDES_PER_VEHICLE)
+            ride_index = self._random.randrange(self._rides_per_vehicle)
             member = self.region.apps[(key + ride_index) % len(self.region.apps)]
-            key = key * RIDES_PER_VEHICLE + ride_index
+            key = key * self._rides_per_vehicle + ride_index
         return self._factory.create_operation(
             "read", LatencyClass.READ, (member.name,), member.schema, {"id": key}
         )
