@@ -64,9 +64,13 @@ def summarize_impact(history: History, window: FaultWindow, start_time: float, e
 
 
 def _reads_changing_tariff(sample: Sample, tariff_changes: defaultdict[int, list[Sample]]) -> bool:
-    return sample.kind == "book" and any(
-        change.sent_time < sample.finished_time and sample.sent_time < change.finished_time
-        for change in tariff_changes[sample.parameters["pickup"]]
+    return (
+        "pickup" in sample.parameters
+        and sample.kind == "book"
+        and any(
+            change.sent_time < sample.finished_time and sample.sent_time < change.finished_time
+            for change in tariff_changes[sample.parameters["pickup"]]
+        )
     )
 
 
