@@ -5,6 +5,7 @@ from contextlib import closing
 import psycopg
 
 from dejima.config.model import PeerConfig
+from dejima.database.metadata import INSTALLATION_ID
 from dejima.database.postgresql import queries
 from dejima.database.postgresql.connection import Connection, Session
 from dejima.database.postgresql.queries import OWN_SCHEMA
@@ -16,6 +17,7 @@ FORMAT_VERSION = 1
 WRITER_LOCK_KEY = int.from_bytes(b"deji")
 
 _WRITER_LOCK_TIMEOUT = "2s"
+_METADATA_SQL = f"CREATE TABLE {OWN_SCHEMA}.metadata (name text PRIMARY KEY, value bytea NOT NULL)"
 _TABLES_SQL = f"""
 CREATE SCHEMA {OWN_SCHEMA};
 CREATE TABLE {OWN_SCHEMA}.format AS SELECT {FORMAT_VERSION} AS version;
@@ -29,7 +31,9 @@ ALTER TABLE {OWN_SCHEMA}.commits ALTER commits SET STORAGE EXTERNAL, SET (toast_
 CREATE TABLE {OWN_SCHEMA}.results (
     key_digest bytea PRIMARY KEY, stored_at float8 NOT NULL, result bytea NOT NULL
 );
-CREATE INDEX ON {OWN_SCHEMA}.results (stored_at)"""
+CREATE INDEX ON {OWN_SCHEMA}.results (stored_at);
+{_METADATA_SQL};
+INSERT INTO {OWN_SCHEMA}.metadata VALUES ('{INSTALLATION_ID}', uuid_send(gen_random_uuid()))"""
 _GRANTS_SQL = f"""SELECT format(CASE WHEN can_read
     THEN 'GRANT USAGE ON SCHEMA %%s TO %%I; GRANT SELECT ON ALL TABLES IN SCHEMA %%1$s TO %%I'
     ELSE 'REVOKE ALL ON SCHEMA %%s FROM %%I; REVOKE ALL ON ALL TABLES IN SCHEMA %%1$s FROM %%I' END,
@@ -71,15 +75,27 @@ def create_schema(session: Session, url: str, config: PeerConfig) -> None:
 def install_objects(session: Session, schema: MemberSchema, peer: str) -> None:
     """Guard exactly the managed tables. No table is locked if they already are."""
     with session.transaction():
-        if not session.execute("SELECT FROM pg_namespace WHERE nspname = %s", (OWN_SCHEMA,)).rowcount:
+        if not _has_own_schema(session):
             session.execute(_TABLES_SQL)
         [(version,)] = session.execute(f"SELECT max(version) FROM {OWN_SCHEMA}.format")
         if version not in (FORMAT_VERSION, None):  # A schema-only dump has no rows.
             raise FormatVersionError(f"schema {OWN_SCHEMA}", version, FORMAT_VERSION)
+        if session.execute(f"SELECT WHERE to_regclass('{OWN_SCHEMA}.metadata') IS NULL").rowcount:
+            session.execute(_METADATA_SQL)
         install_triggers(session, schema, peer)
         table_oids = [table.oid for table in schema.tables.values()]
         for (sql,) in session.execute(_GRANTS_SQL, (table_oids,)):
             session.execute(sql)
+
+
+def is_installed(url: str) -> bool:
+    """Return whether the database at `url` has the peer's schema."""
+    with closing(Connection(url)) as connection, connection.open_session() as session:
+        return _has_own_schema(session)
+
+
+def _has_own_schema(session: Session) -> bool:
+    return bool(session.execute("SELECT FROM pg_namespace WHERE nspname = %s", (OWN_SCHEMA,)).rowcount)
 
 
 def uninstall_objects(url: str) -> None:

@@ -20,6 +20,7 @@ from dejima.database.postgresql.tables import StoredTable
 from dejima.database.postgresql.triggers import REPLAY_SETTINGS
 from dejima.database.postgresql.values import encode_parameters
 from dejima.errors import StorageError
+from dejima.sql.catalog import Table
 
 _EXPIRY_INTERVAL_SECONDS = 1.0
 _MIN_EXPIRY_ROW_COUNT = 64
@@ -40,6 +41,8 @@ _EXPIRE_FEED_SQL = f"""DELETE FROM {_COMMITS}
 WHERE position < (SELECT position FROM {_COMMITS} WHERE end_offset > $1 ORDER BY position LIMIT 1)"""
 _EXPIRE_RESULTS_SQL = f"""DELETE FROM {_RESULTS} WHERE ctid = ANY
 (ARRAY(SELECT ctid FROM {_RESULTS} WHERE stored_at < $1 ORDER BY stored_at LIMIT $2))"""
+_SET_METADATA_SQL = f"""INSERT INTO {OWN_SCHEMA}.metadata VALUES ($1, $2)
+ON CONFLICT (name) DO UPDATE SET value = excluded.value"""
 _DIGESTS_SQL = f"SELECT key_digest FROM {_RESULTS} WHERE key_digest >= $1 ORDER BY 1 LIMIT $2"
 _SYNC_SQL = f"""UPDATE {_COMMITS} SET end_offset = end_offset
 WHERE position = (SELECT max(position) FROM {_COMMITS})
@@ -183,6 +186,16 @@ class PostgresqlStore:
             return None
         rows = self._fetch_rows(f"SELECT result FROM {_RESULTS} WHERE key_digest = $1", digest)
         return rows[0][0] if rows else None
+
+    def get_metadata(self, name: str) -> bytes:
+        rows = self._fetch_rows(f"SELECT value FROM {OWN_SCHEMA}.metadata WHERE name = $1", name)
+        return rows[0][0] if rows else b""
+
+    def set_metadata(self, name: str, value: bytes) -> None:
+        self._fetch_rows(_SET_METADATA_SQL, name, value)
+
+    def list_tables(self) -> list[Table]:
+        return [table.definition for table in self._tables.values()]
 
     def reserve_keys(self, operations: Operations) -> None:
         """A crash or a failover loses the progress that only rolled-back trials made in a sequence."""

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from typing import Any
+from uuid import uuid4
 
 import apsw
 from msgspec import msgpack
@@ -9,6 +10,7 @@ from msgspec import msgpack
 from dejima.database.chunks import unpack_operations
 from dejima.database.feed import FEED_RETENTION_BYTES, encode_batch
 from dejima.database.interface import Commit, Operations
+from dejima.database.metadata import INSTALLATION_ID
 from dejima.database.refusals import MAX_RESULT_BYTES
 from dejima.database.sqlite.checkpoints import Checkpointer
 from dejima.database.sqlite.connection import run_script
@@ -17,6 +19,7 @@ from dejima.database.sqlite.rowids import RowidAllocator
 from dejima.database.sqlite.schema import read_tables
 from dejima.database.sqlite.wal_syncs import WalSyncer
 from dejima.errors import FormatVersionError, StorageError
+from dejima.sql.catalog import Table
 
 FORMAT_VERSION = 1
 _EXPIRY_INTERVAL_SECONDS = 1.0
@@ -37,6 +40,8 @@ CREATE TABLE IF NOT EXISTS dejima_commits (
 CREATE TABLE IF NOT EXISTS dejima_results (
     id INTEGER PRIMARY KEY, key TEXT NOT NULL UNIQUE, stored_at REAL NOT NULL, result BLOB NOT NULL
 )"""
+_METADATA_SQL = "CREATE TABLE IF NOT EXISTS dejima_metadata (name TEXT PRIMARY KEY, value BLOB NOT NULL)"
+_SET_METADATA_SQL = "INSERT OR REPLACE INTO dejima_metadata VALUES (?, ?)"
 _INSERT_BATCH_SQL = "INSERT INTO dejima_commits VALUES (?, ?, ?, ?, ?, ?)"
 _INSERT_POSITION_SQL = f"{_INSERT_BATCH_SQL} ON CONFLICT DO NOTHING"
 _INSERT_RESULT_SQL = "INSERT OR REPLACE INTO dejima_results (key, stored_at, result) VALUES (?, ?, ?)"
@@ -54,6 +59,9 @@ class SqliteStore:
 
     def __init__(self, connection: apsw.Connection, result_retention_seconds: float) -> None:
         with connection:
+            connection.execute(_METADATA_SQL)
+            if not connection.table_exists("main", "dejima_commits"):
+                connection.execute(_SET_METADATA_SQL, (INSTALLATION_ID, uuid4().bytes))
             connection.execute(_SCHEMA_SQL)
             if (version := connection.execute("SELECT version FROM dejima_format").get) != FORMAT_VERSION:
                 raise FormatVersionError(connection.filename, version, FORMAT_VERSION)
@@ -212,6 +220,19 @@ class SqliteStore:
             return self._unindexed_results[idempotency_key][2]
         rows = self._fetch_rows("SELECT result FROM dejima_results WHERE key = ?", idempotency_key)
         return rows[0][0] if rows else None
+
+    def get_metadata(self, name: str) -> bytes:
+        rows = self._fetch_rows("SELECT value FROM dejima_metadata WHERE name = ?", name)
+        return rows[0][0] if rows else b""
+
+    def set_metadata(self, name: str, value: bytes) -> None:
+        try:
+            self._execute(_SET_METADATA_SQL, (name, value))
+        except apsw.Error as error:
+            raise StorageError(f"storing the metadata {name=} failed: {error}") from error
+
+    def list_tables(self) -> list[Table]:
+        return [table.definition for table in self.tables.values()]
 
     def _fetch_rows(self, sql: str, *parameters: str | int) -> list[Any]:
         try:
