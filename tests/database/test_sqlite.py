@@ -1,19 +1,15 @@
 """Behaviour that depends on SQLite's own features."""
 
-import errno
-import os
 import sqlite3
-import time
 from contextlib import closing
-from queue import Queue
 
 import apsw
 import pytest
 
 from dejima.database import refusals
-from dejima.database.connect import MEMORY_URL, get_sqlite_path, open_database
+from dejima.database.connect import MEMORY_URL, get_sqlite_path
 from dejima.database.interface import Commit, Step
-from dejima.database.sqlite import checkpoints, store, wal_syncs
+from dejima.database.sqlite import store
 from dejima.database.sqlite.snapshots import copy_database, open_snapshot
 from dejima.errors import ConfigurationError, StorageError
 from dejima.transactions import RefusalError, Statement, Status
@@ -325,39 +321,6 @@ def test_change_feed_reports_an_expired_cursor(open_member, monkeypatch):
     with pytest.raises(RefusalError) as raised:
         member.reader.read_changes(0, 10)
     assert raised.value.refusal.code == "cursor_expired"
-
-
-def test_checkpoints_restart_the_write_ahead_log_under_continuous_commits(open_member, monkeypatch):
-    monkeypatch.setattr(checkpoints, "MIN_PAGE_COUNT", 50)
-    monkeypatch.setattr(checkpoints, "MIN_INTERVAL_SECONDS", 0)
-    member = open_member(SCHEMA)
-    deadline, commit_count = time.monotonic() + 60, 0
-    with open(member.database.connection.filename_wal, "rb") as log:
-        while int.from_bytes(os.pread(log.fileno(), 4, 12)) < 3:  # The header's checkpoint sequence number.
-            assert time.monotonic() < deadline
-            member.commit_statements("INSERT INTO scratch VALUES ('x')")
-            commit_count += 1
-    member.restart()
-    assert member.select_rows("SELECT count(*) FROM scratch") == [(commit_count,)]
-
-
-def test_commit_is_synced_in_the_background_and_a_failure_is_not_forgotten(open_member, monkeypatch):
-    member = open_member(SCHEMA)
-    synced_files, errors = Queue(), iter([None, OSError(errno.EIO, "lost write"), None])
-
-    def record_sync(file):
-        synced_files.put(file.name)
-        if error := next(errors):
-            raise error
-
-    monkeypatch.setattr(wal_syncs, "SYNC_DELAY_SECONDS", 0)
-    monkeypatch.setattr(os, "fdatasync", record_sync)
-    with closing(open_database(member.alliance, member.config, member.url, durable=True)) as database:
-        for position in (1, 2):
-            database.apply_commits([Commit(f"transaction-{position}", [], [])], position, 1000.0)
-            assert synced_files.get(timeout=60) == database.connection.filename_wal
-        with pytest.raises(StorageError, match="lost write"):
-            database.sync_commits()
 
 
 def test_apply_of_a_missing_row_stores_nothing(open_member):

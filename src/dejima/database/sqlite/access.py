@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Collection
+from functools import partial
 from typing import Any
 
 import apsw
@@ -18,6 +19,10 @@ _WRITE_ACTIONS = (apsw.SQLITE_INSERT, apsw.SQLITE_UPDATE, apsw.SQLITE_DELETE)
 _STATEMENT_KEYWORDS = ("select", "values", "with", "insert", "replace", "update", "delete")
 _SYSTEM_TABLE_PATTERN = re.compile("|".join(("sqlite_.*", "pragma_.*", "dbstat", *PROTOCOL_TABLES)))
 _SYSTEM_FUNCTION_PATTERN = re.compile("dejima_internal_.*|load_extension|fts3_tokenizer")
+_UNBOUNDED_FUNCTION_PATTERN = re.compile(
+    "instr|like|glob|replace|[lr]?trim|unhex|jsonb?_patch|printf|format|zeroblob|randomblob|match"
+)
+"""One call takes quadratic time, or makes a value of any size."""
 _TYPE_PATTERNS = {
     ColumnType.BOOLEAN: "bool",
     ColumnType.INTEGER: "int",
@@ -37,6 +42,11 @@ class InspectedStatement(Struct):
     columns: list[str] = []
     column_types: list[str | None] = []
     is_query: bool = True
+    read_tables: set[str] = set()
+    """The tables and views that SQLite reports, also through views, triggers and foreign keys."""
+    may_block: bool = False
+    """The time between two calls of the progress handler is not bounded."""
+    reads_last_rowid: bool = False
 
 
 def build_forbidden_error(message: str) -> StepError:
@@ -68,7 +78,7 @@ class Inspector:
 
         cursor = self._connection.cursor()
         cursor.exec_trace = describe_cursor
-        self._connection.authorizer = self._authorize_action
+        self._connection.authorizer = partial(self._authorize_action, statement)
         try:
             cursor.execute(statement.sql, _NullParameters(), can_cache=False)
         except apsw.ExecTraceAbort:
@@ -77,8 +87,18 @@ class Inspector:
             self._connection.authorizer = None
         return statement
 
-    def _authorize_action(self, action: int, name: str | None, *_: str | None) -> int:
+    def _authorize_action(
+        self,
+        statement: InspectedStatement,
+        action: int,
+        name: str | None,
+        function: str | None,
+        *_: str | None,
+    ) -> int:
         if action in _PASSIVE_ACTIONS:
+            is_unbounded = _UNBOUNDED_FUNCTION_PATTERN.fullmatch(function or "")
+            statement.may_block |= action == apsw.SQLITE_RECURSIVE or bool(is_unbounded)
+            statement.reads_last_rowid |= function == "last_insert_rowid"
             return apsw.SQLITE_OK
         table = fold_name(name or "")
         if action != apsw.SQLITE_READ and action not in _WRITE_ACTIONS:
@@ -87,6 +107,8 @@ class Inspector:
             raise build_forbidden_error(f"table {table} is internal")
         if table in self._exempt_tables:
             raise build_forbidden_error(f"table {table} is exempt or virtual, so no transaction can use it")
+        if action == apsw.SQLITE_READ:
+            statement.read_tables.add(table)
         return apsw.SQLITE_OK
 
 

@@ -3,13 +3,14 @@
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from functools import partial
 from typing import Any
 
 import apsw
 
 from dejima.changes import Row
 from dejima.config.model import PeerConfig, Settings
-from dejima.database import refusals
+from dejima.database import refusals, waiting
 from dejima.database.backend import Operation, ViewWrite
 from dejima.database.chunks import ChunkList
 from dejima.database.interface import Reader
@@ -24,16 +25,18 @@ from dejima.database.sqlite.access import InspectedStatement, Inspector
 from dejima.database.sqlite.capture import Capture
 from dejima.database.sqlite.connection import STATEMENT_ERRORS, translate_error
 from dejima.database.sqlite.foreign_keys import OrphanQueries, may_be_restricted
+from dejima.database.sqlite.guards import install_guards
 from dejima.database.sqlite.reader import SqliteReader
 from dejima.database.sqlite.replay import ReplayError
 from dejima.database.sqlite.rowids import rewrite_inserts
 from dejima.database.sqlite.schema import PROTOCOL_TABLES, read_catalog
+from dejima.database.sqlite.schema_changes import SchemaWatcher
 from dejima.database.sqlite.store import SqliteStore
 from dejima.rules.views.plan import RowExpression
 from dejima.sql.text import get_affinity, quote_name
 from dejima.transactions import StatementResult, Status
 
-_PROGRESS_INTERVAL_INSTRUCTIONS = 20_000
+_PROGRESS_INTERVAL_INSTRUCTIONS = 2000
 _CAPTURE_ALLOWANCE_SECONDS = 20e-6
 
 
@@ -82,9 +85,8 @@ class SqliteBackend:
         )
         connection.create_scalar_function(triggers.VIEW_WRITE_FUNCTION, self._record_view_write)
         installation.copy_triggers(connection, self.catalog, tables, self._inspector, config.file)
-        triggers.install_guards(connection, [*tables, *PROTOCOL_TABLES], config.name)
-        self._schema_version = connection.pragma("schema_version")
-        self._schema = self._read_schema()
+        install_guards(connection, [*tables, *PROTOCOL_TABLES], config.name)
+        self.schema = SchemaWatcher(connection, {*tables, *self.catalog.views})
         self._data_version: int | None = None
         """Changes when another connection commits."""
 
@@ -116,6 +118,10 @@ class SqliteBackend:
     def prepare_rule(self, sql: str) -> str:
         return self._prepare_statement(sql, is_client_sql=False).sql
 
+    def list_read_tables(self, sql: str) -> set[str]:
+        """Return `InspectedStatement.read_tables` of a rule."""
+        return self._prepare_statement(sql, is_client_sql=False).read_tables
+
     def prepare_client_statement(self, sql: str) -> InspectedStatement:
         return self._prepare_statement(sql, is_client_sql=True)
 
@@ -124,7 +130,7 @@ class SqliteBackend:
             self.define_named_views(sql)
             statement = self._inspector.inspect_statement(sql)
         except STATEMENT_ERRORS as error:
-            raise translate_error(error, is_client_sql=is_client_sql) from None
+            raise translate_error(error, self.connection.filename, is_client_sql=is_client_sql) from None
         if not statement.is_query:
             statement.sql = rewrite_inserts(statement.sql, self._tables)
         return statement
@@ -144,28 +150,20 @@ class SqliteBackend:
         return lambda *arguments: self.fetch_rows(sql, arguments)[0][0]
 
     def begin_trial(self, base: Sequence[Any]) -> None:
-        self._execute_command("BEGIN IMMEDIATE")
+        try:
+            self.store.begin_transaction()
+            if (version := self.connection.data_version() - self.store.commit_count) != self._data_version:
+                self.schema.check_schema()
+                self._data_version = version
+        except apsw.Error as error:
+            raise translate_error(error, self.connection.filename, is_client_sql=False) from None
+        if self.schema.problem:
+            message = "the database schema has changed"
+            raise StepError("schema_changed", message, self.schema.problem, Status.UNAVAILABLE)
         self.store.replayer.has_bypassed_foreign_keys = False
-        if self.connection.data_version() - self.store.commit_count != self._data_version:
-            self._check_schema()
         if base:
             self.replay_operations(base)
         self._capture.set_enabled(True)
-
-    def _read_schema(self) -> list[Any]:
-        """Return the definitions that locks and replay rely on. A plain index is not among them."""
-        sql = """SELECT lower(tbl_name), sql FROM main.sqlite_schema
-                 WHERE sql NOT LIKE 'CREATE INDEX%' AND name NOT GLOB 'dejima_*' ORDER BY sql"""
-        rows = self.fetch_rows(sql, ())
-        return [row for row in rows if row[0] in self._tables or row[0] in self.catalog.views]
-
-    def _check_schema(self) -> None:
-        [(version,)] = self.fetch_rows("PRAGMA schema_version", ())
-        if version != self._schema_version and self._read_schema() != self._schema:
-            message = "another connection changed the database schema: restart the peer"
-            raise StepError("schema_changed", message, status=Status.UNAVAILABLE)
-        self._schema_version = version
-        self._data_version = self.connection.data_version() - self.store.commit_count
 
     def end_trial(self) -> None:
         self._capture.set_enabled(False)
@@ -221,7 +219,7 @@ class SqliteBackend:
         try:
             self._cursor.execute(sql)
         except apsw.Error as error:
-            raise translate_error(error, is_client_sql=False) from None
+            raise translate_error(error, self.connection.filename, is_client_sql=False) from None
 
     def replay_operations(self, operations: Sequence[Operation]) -> None:
         self.operations.extend(operations)
@@ -232,7 +230,7 @@ class SqliteBackend:
             message = "another transaction changed the rows of this one"
             raise StepError("conflict", message, str(error), Status.UNAVAILABLE) from None
         except apsw.Error as error:
-            raise translate_error(error, is_client_sql=False) from None
+            raise translate_error(error, self.connection.filename, is_client_sql=False) from None
         finally:
             self._capture.set_enabled(True)
 
@@ -244,7 +242,7 @@ class SqliteBackend:
         except apsw.InterruptError:
             raise self._build_limit_error() from None
         except STATEMENT_ERRORS as error:
-            raise translate_error(error, is_client_sql=is_client_sql) from None
+            raise translate_error(error, self.connection.filename, is_client_sql=is_client_sql) from None
         finally:
             self._deadline = None
             if self._capture.unread_row is not None:
@@ -254,7 +252,7 @@ class SqliteBackend:
         try:
             self._capture.complete_operation()
         except STATEMENT_ERRORS as error:
-            raise translate_error(error, is_client_sql=is_client_sql) from None
+            raise translate_error(error, self.connection.filename, is_client_sql=is_client_sql) from None
 
     def execute_client_statement(
         self, statement: InspectedStatement, parameters: dict[str, Any]
@@ -262,7 +260,8 @@ class SqliteBackend:
         view_writes: list[ViewWrite] = []
         self._view_writes = view_writes
         try:
-            rows = self.fetch_rows(statement.sql, parameters, is_client_sql=True)
+            fetch_rows = partial(self.fetch_rows, statement.sql, parameters, is_client_sql=True)
+            rows = waiting.run_in_thread(fetch_rows) if statement.may_block else fetch_rows()
         finally:
             self._view_writes = None
         row_count = len(rows) if statement.is_query else len(view_writes) or self.connection.changes()
@@ -290,8 +289,12 @@ class SqliteBackend:
         return bool(self._savepoints) and self._count_changed_rows() - self._savepoints[0] > self._row_limit
 
     def _should_stop(self) -> bool:
+        pause_time = time.monotonic()
+        waiting.yield_if_due()
         if self._deadline is None:
             return False
+        if self._deadline:
+            self._deadline += time.monotonic() - pause_time
         if self.spilled is not None and self._view_writes is not None:
             self.spilled.move_full_chunks(self.operations)
         # Capturing rows does not count as the statement's time: `max_changed_rows` limits that.
@@ -340,7 +343,7 @@ class SqliteBackend:
         try:
             yield from self.connection.execute(sql, can_cache=False)
         except STATEMENT_ERRORS as error:
-            raise translate_error(error, is_client_sql=False) from None
+            raise translate_error(error, self.connection.filename, is_client_sql=False) from None
 
     def open_reader(self) -> Reader:
         return SqliteReader(self._filename, self._peer, self.catalog, self._shared_views)

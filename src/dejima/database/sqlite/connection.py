@@ -2,7 +2,9 @@
 
 import apsw
 
+from dejima.database import waiting
 from dejima.database.refusals import FOREIGN_KEY_VIOLATION, StepError
+from dejima.database.sqlite.damage import is_corruption, mark_corrupt
 from dejima.errors import StorageError
 from dejima.transactions import Status
 
@@ -11,19 +13,13 @@ STATEMENT_ERRORS = (apsw.Error, UnicodeError, OverflowError, KeyError, TypeError
 
 _CONNECTION_PRAGMAS = ("journal_mode", "synchronous", "temp_store", "locking_mode")
 _BUSY_TIMEOUT_MS = 250
+_BUSY_INTERVAL_MS = 2
 _STATEMENT_CACHE_SIZE = 512
 """apsw scans its cache on every execution, and evicts a statement after this many executions of others."""
 _PAGE_SIZE = 1024
 """Of a new database. A commit writes and checksums each changed page whole."""
 _MAX_IDLE_WAL_BYTES = 32 << 20
-_STORAGE_ERRORS = (
-    apsw.CantOpenError,
-    apsw.CorruptError,
-    apsw.FullError,
-    apsw.IOError,
-    apsw.NotADBError,
-    apsw.ReadOnlyError,
-)
+_STORAGE_ERRORS = (apsw.CantOpenError, apsw.IOError, apsw.ReadOnlyError)
 _UNIQUE_VIOLATION = ("unique_violation", "a unique constraint is violated")
 _CONSTRAINT_REFUSALS = {
     apsw.SQLITE_CONSTRAINT_CHECK: ("check_violation", "a check constraint is violated"),
@@ -46,8 +42,17 @@ def open_connection(filename: str, flags: int) -> apsw.Connection:
     return connection
 
 
+def wait_while_busy(attempt_count: int) -> bool:
+    """A busy handler that lets the event loop run. Return False once the timeout has passed."""
+    if attempt_count * _BUSY_INTERVAL_MS >= _BUSY_TIMEOUT_MS:
+        return False
+    waiting.sleep(_BUSY_INTERVAL_MS / 1000)
+    return True
+
+
 def open_writer(filename: str, *, durable: bool, flags: int = 0) -> apsw.Connection:
     connection = open_connection(filename, apsw.SQLITE_OPEN_READWRITE | flags)
+    connection.set_busy_handler(wait_while_busy)
     connection.pragma("page_size", _PAGE_SIZE)
     connection.pragma("synchronous", "NORMAL" if durable else "OFF")
     connection.pragma("journal_mode", "WAL")
@@ -71,9 +76,15 @@ def run_script(connection: apsw.Connection, script: str) -> None:
         connection.authorizer = authorizer
 
 
-def translate_error(error: Exception, *, is_client_sql: bool) -> StepError | StorageError:
+def translate_error(error: Exception, filename: str, *, is_client_sql: bool) -> StepError | StorageError:
     """Classify one of `STATEMENT_ERRORS`. Its text, which may hold private values, becomes the detail."""
     detail = f"parameter {error} has no value" if isinstance(error, KeyError) else str(error)
+    if is_corruption(error):
+        return mark_corrupt(filename, error)
+    if isinstance(error, apsw.FullError):  # Also raised for a large sort, and for the last AUTOINCREMENT key.
+        return StepError(
+            "storage_failure", "the database has no space for the write", detail, Status.UNAVAILABLE
+        )
     if isinstance(error, _STORAGE_ERRORS):
         return StorageError(f"the SQLite database failed: {detail}")
     if isinstance(error, apsw.BusyError):

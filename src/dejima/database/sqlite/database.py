@@ -1,26 +1,35 @@
 """Opens a member's SQLite database."""
 
-from collections.abc import Sequence
-from contextlib import ExitStack
+import logging
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack, suppress
+from functools import partial
 from itertools import count
 from pathlib import Path
 
 import apsw
 
 from dejima.config.model import Alliance, PeerConfig
+from dejima.database import waiting
 from dejima.database.chunks import ChunkList
 from dejima.database.column_copies import ColumnCopyRunner
 from dejima.database.engine import Engine
-from dejima.database.interface import Accepted, Trial
-from dejima.database.refusals import TRANSACTION_TOO_LARGE
+from dejima.database.interface import Accepted, Commit, Step, StepResult, Trial
+from dejima.database.refusals import TRANSACTION_TOO_LARGE, StepError
 from dejima.database.sqlite.backend import SqliteBackend
 from dejima.database.sqlite.connection import open_writer
+from dejima.database.sqlite.damage import check_marked_database, is_corruption, is_marked, mark_corrupt
+from dejima.database.sqlite.store import BlockedWriteError
 from dejima.errors import ConfigurationError, StorageError
 from dejima.transactions import Statement
 
 _LIMIT_CODES = (TRANSACTION_TOO_LARGE, "statement_timeout", "result_too_large")
 
+_APPLY_RETRY_SECONDS = 0.05
+
 _memory_database_numbers = count()
+
+logger = logging.getLogger(__name__)
 
 
 class SqliteDatabase(Engine):
@@ -32,8 +41,48 @@ class SqliteDatabase(Engine):
         self.connection = connection
         self.define_named_views = backend.define_named_views
         self._sqlite = backend
+        self._apply_problem = ""
         if connection.pragma("encoding") == "UTF-8":
-            self._execute_steps = ColumnCopyRunner(self._runner, self._executor, self._predictor).run_steps
+            self._copy_runner = ColumnCopyRunner(self._runner, self._executor, self._predictor)
+            self._execute_steps = self._run_steps
+
+    def _run_steps(self, steps: Sequence[Step]) -> list[StepResult]:
+        runner = self._runner if self._sqlite.schema.has_new_index_expression else self._copy_runner
+        return runner.run_steps(steps)
+
+    def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
+        self._repeat_while_blocked(partial(super().apply_commits, commits, position, now))
+
+    def apply_migration(self, commit: Commit, position: int, now: float) -> None:
+        self._repeat_while_blocked(partial(super().apply_migration, commit, position, now))
+
+    def _repeat_while_blocked(self, apply: Callable[[], None]) -> None:
+        """A decided commit cannot be refused, so wait until the member has removed the cause."""
+        while True:
+            try:
+                apply()
+            except BlockedWriteError as error:
+                if str(error) != self._apply_problem:
+                    logger.warning("apply_blocked", extra={"cause": str(error)})
+                self._apply_problem = str(error)
+            else:
+                self._apply_problem = ""
+                return
+            waiting.sleep(_APPLY_RETRY_SECONDS)
+
+    def check_server(self) -> None:
+        """Also checkpoint what other connections wrote, and stop if a reader has met corruption."""
+        with suppress(StepError):  # `get_problem` reports the cause.
+            self._sqlite.begin_trial(())
+        self._sqlite.end_trial()
+        self._sqlite.store.advance_checkpoint()
+        if is_marked(filename := self.connection.filename):
+            waiting.run_in_thread(partial(check_marked_database, filename))
+
+    def get_problem(self) -> str:
+        if self._sqlite.store.is_locked:
+            return "another connection holds the write lock of the SQLite database"
+        return self._apply_problem or self._sqlite.schema.problem
 
     def capture_statements(self, statements: Sequence[Statement]) -> Trial:
         backend = self._sqlite
@@ -59,6 +108,7 @@ def open_sqlite_database(
     """Open or create the database at `path`, or a new one in memory."""
     filename = str(path) if path else f"file:/dejima-{next(_memory_database_numbers)}?vfs=memdb"
     try:
+        check_marked_database(filename)
         with ExitStack() as cleanup:
             connection = open_writer(filename, durable=durable, flags=apsw.SQLITE_OPEN_CREATE)
             cleanup.callback(connection.close)
@@ -70,4 +120,6 @@ def open_sqlite_database(
         fix = "name a writable SQLite file in an existing directory, with a schema that needs no extension"
         raise ConfigurationError(config.file, "database", cause, fix) from None
     except apsw.Error as error:
+        if is_corruption(error):
+            raise mark_corrupt(filename, error) from error
         raise StorageError(f"opening {filename} failed: {error}") from error

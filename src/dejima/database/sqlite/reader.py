@@ -22,7 +22,9 @@ from dejima.sql.catalog import Catalog
 from dejima.sql.literals import LiteralLifter
 from dejima.transactions import RefusalError, Statement, StatementResult, Status
 
-_PROGRESS_INTERVAL_INSTRUCTIONS = 2000
+_PROGRESS_INTERVAL_INSTRUCTIONS = 1000
+_MAX_STRICT_TIMEOUT_SECONDS = 0.001
+"""A query that might overrun a timeout this short does not start."""
 
 ReaderArguments = tuple[str, str, Catalog, SharedViews]
 
@@ -72,6 +74,8 @@ class SqliteReader:
         try:
             inspected, literals = self._get_query(statement.sql)
             parameters = statement.parameters | literals if literals else statement.parameters
+            if inspected.may_block and timeout_seconds <= _MAX_STRICT_TIMEOUT_SECONDS:
+                raise apsw.InterruptError
             self._deadline = time.monotonic() + timeout_seconds
             rows = collect_result_rows(self._cursor.execute(inspected.sql, parameters))
         except apsw.InterruptError:
@@ -108,7 +112,7 @@ class SqliteReader:
 
     def _build_error(self, error: Exception) -> RefusalError:
         if not isinstance(error, StepError):
-            error = translate_error(error, is_client_sql=True)
+            error = translate_error(error, self._connection.filename, is_client_sql=True)
         if not isinstance(error, StepError):
             error = StepError("storage_failure", "the database is unreadable", str(error), Status.UNAVAILABLE)
         return RefusalError(error.build_refusal(self._peer))

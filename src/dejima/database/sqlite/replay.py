@@ -37,13 +37,24 @@ class _TableStatements:
         self._columns = layout.columns
         self._writable = table.list_insertable_columns()
         self._identity = list(layout.identity)
-        if table.has_hidden_rowid:
-            # A dump and restore renumbers hidden rowids. Replay must then fail, not change another row.
-            self._identity += definition.primary_key or self._writable
-            self._writable += layout.identity
-        self._condition = " AND ".join(f"{quote_name(name)} IS ?" for name in self._identity)
+        conditions = [f"{quote_name(name)} = ?" for name in self._identity]
         # Without affinity a column can change from 1 to 1.0, which are equal in Python.
         self._untyped = [c.name for c in definition.columns if get_affinity(c.declared_type) == "blob"]
+        self.has_hidden_rowid = table.has_hidden_rowid
+        if table.has_hidden_rowid:
+            # A dump and restore renumbers hidden rowids, so a rowid alone could name another row.
+            rowid = quote_name(layout.identity[0])
+            equality, compared_names = self._build_row_equality()
+            self.rowid_query = f"SELECT 1 FROM {self._name} WHERE {rowid} = ?"
+            self.row_query = (
+                f"SELECT {rowid} FROM {self._name} WHERE {equality} ORDER BY {rowid} <> ? LIMIT 1"
+            )
+            self.get_row_parameters = build_getter(self._columns, [*compared_names, *layout.identity])
+            conditions += [f"{quote_name(name)} IS ?" for name in definition.primary_key] or [equality]
+            self.key_indexes = [self._columns.index(name) for name in definition.primary_key]
+            self._identity += definition.primary_key or compared_names
+            self._writable += layout.identity
+        self._condition = " AND ".join(conditions)
         keys = [key for child in tables.values() for key in child.definition.foreign_keys]
         keys = [key for key in keys if key.parent_table == definition.name]
         self._cascading = [
@@ -61,6 +72,17 @@ class _TableStatements:
             any(key.on_delete not in _PASSIVE_ACTIONS for key in keys),
         )
         self.get_update: Callable[[tuple[bool, ...]], _ReplayStatement] = lru_cache(256)(self._build_update)
+
+    def _build_row_equality(self) -> tuple[str, list[str]]:
+        """Return a condition that only identical rows meet, and the column of each of its parameters."""
+        columns = list(map(quote_name, self._writable))
+        types = [f"typeof({quote_name(name)})" for name in self._untyped]
+        exact_values = ["? COLLATE BINARY"] * len(columns) + ["typeof(?)"] * len(types)
+        return (
+            f"({', '.join(columns)}) IS ({', '.join('?' * len(columns))}) "  # This one can use an index.
+            f"AND ({', '.join(columns + types)}) IS ({', '.join(exact_values)})",
+            self._writable * 2 + self._untyped,
+        )
 
     def _build_update(self, is_changed: tuple[bool, ...]) -> _ReplayStatement:
         """Assign only the changed columns, so that SQLite skips the indexes and constraints of the others."""
@@ -122,7 +144,7 @@ class Replayer:
             sql, get_parameters, can_cascade = statements.get_update(tuple(map(ne, old, new)))
         else:
             sql, get_parameters, can_cascade = statements.insert if new else statements.delete
-        if can_cascade:
+        if can_cascade or (old and statements.has_hidden_rowid):
             return 0
         if new and statements.rowid_index is not None:
             self._rowids.reserve_rowid(tables[0], max(new[statements.rowid_index]))
@@ -136,10 +158,14 @@ class Replayer:
             raise _build_missing_row_error(tables[0])
         return replayed_count
 
-    def _replay_each(self, operations: Sequence[Any]) -> None:
+    def _replay_each(self, operations: Sequence[Any], may_renumber: bool = True) -> None:
         execute, count_changes = self._execute, self._connection.changes
         for table, old, new in operations:
             statements = self._statements[table]
+            has_unstable_rowid = may_renumber and statements.has_hidden_rowid
+            if has_unstable_rowid and old and any(old[index] is None for index in statements.key_indexes):
+                self._replay_by_value(table, old, new)
+                continue
             if old is None:
                 (sql, get_parameters, can_cascade), images = statements.insert, new
             elif new is None:
@@ -159,10 +185,28 @@ class Replayer:
                 try:
                     execute(sql, get_parameters(images))
                 except apsw.ConstraintError:
+                    if has_unstable_rowid:
+                        self._replay_by_value(table, old, new)
+                        continue
                     # The original statement may have repaired this violation with a later row.
                     self._execute_without_foreign_keys(sql, get_parameters(images))
             if count_changes() != 1:
+                if not has_unstable_rowid:
+                    raise _build_missing_row_error(table)
+                self._replay_by_value(table, old, new)
+
+    def _replay_by_value(self, table: str, old: Any, new: Any) -> None:
+        """Repeat an operation whose hidden rowids may differ from those of this copy of the database."""
+        statements, rowid = self._statements[table], None
+        is_same_rowid = old and new and old[-1] == new[-1]
+        if old:
+            if (rowid := self._execute(statements.row_query, statements.get_row_parameters(old)).get) is None:
                 raise _build_missing_row_error(table)
+            old = (*old[:-1], rowid)
+        if new and not is_same_rowid:
+            is_taken = self._execute(statements.rowid_query, new[-1:]).get
+            rowid = self._largest_rowids[table] + 1 if is_taken else new[-1]
+        self._replay_each([(table, old, new and (*new[:-1], rowid))], may_renumber=False)
 
     def reserve_keys(self, operations: Sequence[Any]) -> None:
         for table, _, new in operations:

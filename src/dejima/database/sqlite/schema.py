@@ -100,13 +100,18 @@ def _read_table(connection: apsw.Connection, name: str, triggers: tuple[Trigger,
     column_names = tuple(fold_name(row[1]) for row in column_rows)
     primary_key = _read_primary_key(connection, name)
     index_rows = _fetch_rows(connection, 'SELECT name, "unique", origin FROM pragma_index_list(?)', name)
-    indexes = [_read_index(connection, index_name, is_unique) for index_name, is_unique, _ in index_rows]
+    indexes = [
+        read_index(connection, index_name, is_unique)
+        for index_name, is_unique, _ in index_rows
+        if not index_name.startswith(GUARD_PREFIX)
+    ]
     rowid_column = None
     if primary_key and all(origin != "pk" for _, _, origin in index_rows):
         rowid_column = primary_key[0]
         indexes.insert(0, Index("primary key", primary_key, is_unique=True, collations=(None,)))
     elif not is_without_rowid:
-        rowid_column = next(alias for alias in ROWID_NAMES if alias not in column_names)
+        if not (rowid_column := next((alias for alias in ROWID_NAMES if alias not in column_names), None)):
+            raise apsw.SQLError(f"the columns of table {name} hide every name of its rowid")
         column_names += (rowid_column,)
     definition = Table(
         name=fold_name(name),
@@ -156,7 +161,7 @@ def _read_column(
     )
 
 
-def _read_index(connection: apsw.Connection, name: str, is_unique: int) -> Index:
+def read_index(connection: apsw.Connection, name: str, is_unique: int) -> Index:
     rows = _fetch_rows(connection, "SELECT lower(name), coll FROM pragma_index_xinfo(?) WHERE key", name)
     query = "SELECT coalesce(max(sql), '') FROM main.sqlite_schema WHERE type = 'index' AND name = ?"
     tokens = Tokens(_fetch_rows(connection, query, name)[0][0])

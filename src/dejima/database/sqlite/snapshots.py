@@ -8,6 +8,7 @@ import apsw
 from dejima.config.model import Settings
 from dejima.database.interface import CommitStore
 from dejima.database.sqlite.connection import open_connection, open_writer
+from dejima.database.sqlite.damage import check_structure
 from dejima.database.sqlite.store import SqliteStore
 from dejima.errors import StorageError
 
@@ -15,15 +16,17 @@ from dejima.errors import StorageError
 def copy_database(source: Path, destination: Path) -> None:
     """Durably replace the contents of `destination` with one committed state of `source`, rowids included.
 
-    Any thread may call this while the peer writes. The result is a single file.
+    Any thread may call this while the peer writes. The result is a single file. A corrupt source raises
+    `CorruptDatabaseError`, so that its copy replaces no intact snapshot.
     """
     try:
         with (
             closing(open_connection(str(source), apsw.SQLITE_OPEN_READWRITE)) as reader,
             closing(apsw.Connection(str(destination))) as writer,
-            writer.backup("main", reader, "main") as backup,
         ):
-            backup.step()
+            with writer.backup("main", reader, "main") as backup:
+                backup.step()
+            check_structure(writer, str(source))
     except apsw.Error as error:
         raise StorageError(f"copying {source} to {destination} failed: {error}") from error
 

@@ -1,19 +1,22 @@
 """Applies commits, and stores the applied position, the change feed and idempotency results with them."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any
 from uuid import uuid4
 
 import apsw
 from msgspec import msgpack
 
+from dejima.database import waiting
 from dejima.database.chunks import unpack_operations
 from dejima.database.feed import FEED_RETENTION_BYTES, encode_batch
 from dejima.database.interface import Commit, Operations
 from dejima.database.metadata import INSTALLATION_ID
 from dejima.database.refusals import MAX_RESULT_BYTES
 from dejima.database.sqlite.checkpoints import Checkpointer
-from dejima.database.sqlite.connection import run_script
+from dejima.database.sqlite.connection import run_script, wait_while_busy
+from dejima.database.sqlite.damage import is_corruption, mark_corrupt
 from dejima.database.sqlite.replay import Replayer
 from dejima.database.sqlite.rowids import RowidAllocator
 from dejima.database.sqlite.schema import read_tables
@@ -25,7 +28,13 @@ FORMAT_VERSION = 1
 _EXPIRY_INTERVAL_SECONDS = 1.0
 _MIN_EXPIRY_ROW_COUNT = 64
 _MAX_UNINDEXED_RESULT_BYTES = 16 * 1024
-_MAX_BUSY_RETRY_COUNT = 240
+_CORRECTABLE_ERRORS = (
+    apsw.BusyError,
+    apsw.ConstraintError,
+    apsw.FullError,
+    apsw.MismatchError,
+    apsw.SQLError,
+)
 
 _SCHEMA_SQL = f"""
 CREATE TABLE IF NOT EXISTS dejima_format AS SELECT {FORMAT_VERSION} AS version;
@@ -51,6 +60,10 @@ _EXPIRE_RESULTS_SQL = """DELETE FROM dejima_results WHERE id IN
 (SELECT id FROM (SELECT id, stored_at FROM dejima_results ORDER BY id LIMIT ?) WHERE stored_at < ?)"""
 
 
+class BlockedWriteError(StorageError):
+    """A write changed nothing, and can succeed once the member removes a lock, a schema change or files."""
+
+
 class SqliteStore:
     """Implements `CommitStore`. It needs no rules, so a mirror can use it on a snapshot.
 
@@ -68,9 +81,14 @@ class SqliteStore:
         self._load_tables(connection)
         self.commit_count = 0
         self._connection = connection
-        self._checkpointer = Checkpointer(connection)
-        self._syncer = WalSyncer(connection.filename_wal)
-        self._is_durable = connection.pragma("journal_mode") == "wal" and connection.pragma("synchronous") > 0
+        self._checkpointer: Checkpointer | None = None
+        self._syncer: WalSyncer | None = None
+        if connection.pragma("journal_mode") == "wal":
+            self._checkpointer = Checkpointer(connection)
+            self._syncer = WalSyncer(connection.filename_wal) if connection.pragma("synchronous") else None
+        self.is_locked = False
+        """Another connection has outlasted the busy timeout, so no write waits for it again."""
+        connection.set_busy_handler(self._wait_while_busy)
         self._execute = connection.cursor().execute
         self._result_retention_seconds = result_retention_seconds
         self._apply_length_limit = connection.limit(apsw.SQLITE_LIMIT_LENGTH, MAX_RESULT_BYTES)
@@ -96,13 +114,14 @@ class SqliteStore:
             except (apsw.ConstraintError, apsw.TooBigError):
                 self._commit_without_limits(commits, position, now)
         except apsw.Error as error:
-            raise StorageError(f"applying commits up to position={position} failed: {error}") from error
+            raise self._build_error(f"applying commits up to {position=}", error) from error
+        self.advance_checkpoint()
 
     def apply_migration(self, commit: Commit, position: int, now: float) -> None:
         connection = self._connection
         connection.config(apsw.SQLITE_DBCONFIG_ENABLE_FKEY, 0)
         try:
-            with connection:
+            with self._open_transaction():
                 self._index_results([], now)
                 run_script(connection, commit.migration)
                 connection.execute("DELETE FROM dejima_commits")
@@ -111,7 +130,7 @@ class SqliteStore:
                     _INSERT_BATCH_SQL, (position, now, self._end_offset + byte_count, position, None, feed)
                 )
         except apsw.Error as error:
-            raise StorageError(f"applying the migration at position={position} failed: {error}") from error
+            raise self._build_error(f"applying the migration at {position=}", error) from error
         finally:
             connection.config(apsw.SQLITE_DBCONFIG_ENABLE_FKEY, 1)
         self._load_tables(connection)
@@ -128,19 +147,18 @@ class SqliteStore:
         length_limit = connection.limit(apsw.SQLITE_LIMIT_LENGTH, self._apply_length_limit)
         # COMMIT misses the repair of a deferred violation by an operation that bypassed foreign keys.
         connection.config(apsw.SQLITE_DBCONFIG_ENABLE_FKEY, 0)
+        # The trial has evaluated each check. Another evaluation may differ, or cover an unchanged column.
+        connection.pragma("ignore_check_constraints", True)
         try:
             self._commit_batch(commits, position, now)
         finally:
+            connection.pragma("ignore_check_constraints", False)
             connection.config(apsw.SQLITE_DBCONFIG_ENABLE_FKEY, 1)
             connection.limit(apsw.SQLITE_LIMIT_LENGTH, length_limit)
 
     def _commit_batch(self, commits: Sequence[Commit], position: int, now: float) -> None:
         execute = self._execute
-        try:
-            execute("BEGIN IMMEDIATE")
-        except apsw.BusyError:
-            self._wait_for_transaction()
-        try:
+        with self._open_transaction():
             results: list[tuple[str, bytes]] = []
             operations: Operations = []
             for commit in commits:
@@ -166,14 +184,6 @@ class SqliteStore:
                 self._index_results(results, now)
                 if end_offset > FEED_RETENTION_BYTES:
                     execute(_EXPIRE_FEED_SQL, (end_offset - FEED_RETENTION_BYTES,))
-            execute("COMMIT")
-        except BaseException:
-            if self._connection.in_transaction:
-                execute("ROLLBACK")
-            raise
-        self.commit_count += 1
-        if self._is_durable and not self._syncer.is_scheduled:
-            self._syncer.schedule_sync()
         self._end_offset = end_offset
         if is_indexed:
             self._unindexed_results.clear()
@@ -183,15 +193,45 @@ class SqliteStore:
             for key, result in results:
                 self._unindexed_results[key] = (key, now, result)
 
-    def _wait_for_transaction(self) -> None:
-        """Outwait a connection that writes exempt tables: a decided commit cannot be refused."""
-        for _ in range(_MAX_BUSY_RETRY_COUNT):
-            try:
-                self._execute("BEGIN IMMEDIATE")
-            except apsw.BusyError:
-                continue
-            return
-        raise StorageError("another connection does not release the write lock of the SQLite database")
+    def begin_transaction(self) -> None:
+        """Take the write lock, or raise `apsw.BusyError`."""
+        attempt_count = 0
+        while self._checkpointer and not self._checkpointer.prepare_write():
+            if not self._wait_while_busy(attempt_count):
+                raise apsw.BusyError("another process runs a checkpoint")
+            attempt_count += 1
+        self._execute("BEGIN IMMEDIATE")
+        self.is_locked = False
+
+    def _wait_while_busy(self, attempt_count: int) -> bool:
+        self.is_locked = self.is_locked or not wait_while_busy(attempt_count)
+        return not self.is_locked
+
+    @contextmanager
+    def _open_transaction(self) -> Iterator[None]:
+        self.begin_transaction()
+        try:
+            yield
+            self._execute("COMMIT")
+            self.commit_count += 1
+        finally:
+            if self._connection.in_transaction:
+                self._execute("ROLLBACK")
+
+    def advance_checkpoint(self) -> None:
+        try:
+            if self._checkpointer:
+                self._checkpointer.advance_checkpoint()
+        except (apsw.BusyError, apsw.FullError):
+            return  # The write-ahead log keeps its pages for the next checkpoint.
+        except apsw.Error as error:
+            raise StorageError(f"a checkpoint of the SQLite database failed: {error}") from error
+
+    def _build_error(self, action: str, error: apsw.Error) -> StorageError:
+        if is_corruption(error):
+            return mark_corrupt(self._connection.filename, error)
+        error_type = BlockedWriteError if isinstance(error, _CORRECTABLE_ERRORS) else StorageError
+        return error_type(f"{action} failed: {error}")
 
     def _index_results(self, new_results: list[tuple[str, bytes]], now: float) -> None:
         """Also examine twice as many old results, so that expiry keeps up in bounded steps."""
@@ -202,8 +242,9 @@ class SqliteStore:
         self._execute(_EXPIRE_RESULTS_SQL, (row_count, now - self._result_retention_seconds))
 
     def sync_commits(self) -> None:
-        if self._connection.pragma("journal_mode") == "wal":
-            self._syncer.sync_log()
+        """Uses no connection, so it may overlap any other call."""
+        if self._syncer:
+            waiting.run_in_thread(self._syncer.sync_log)
 
     def get_applied_position(self) -> int:
         return int(self._read_last_batch("position"))
@@ -227,9 +268,10 @@ class SqliteStore:
 
     def set_metadata(self, name: str, value: bytes) -> None:
         try:
-            self._execute(_SET_METADATA_SQL, (name, value))
+            with self._open_transaction():
+                self._execute(_SET_METADATA_SQL, (name, value))
         except apsw.Error as error:
-            raise StorageError(f"storing the metadata {name=} failed: {error}") from error
+            raise self._build_error(f"storing the metadata {name=}", error) from error
 
     def list_tables(self) -> list[Table]:
         return [table.definition for table in self.tables.values()]
@@ -238,12 +280,17 @@ class SqliteStore:
         try:
             return self._execute(sql, parameters).fetchall()
         except apsw.Error as error:
-            raise StorageError(f"reading the SQLite database failed: {error}") from error
+            raise self._build_error("reading the SQLite database", error) from error
 
     def reserve_keys(self, operations: Operations) -> None:
         self.replayer.reserve_keys(operations)
 
     def close(self) -> None:
-        self._checkpointer.close()
-        self._syncer.close()
+        if self._syncer:
+            self._syncer.close()
+            # A checkpoint would copy the lost frames of a failed sync. Only recovery verifies checksums.
+            self._connection.config(apsw.SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, self._syncer.error is not None)
+        if self._checkpointer:
+            self._checkpointer.close()
+        self._syncer = self._checkpointer = None
         self._connection.close()

@@ -1,18 +1,16 @@
-"""Guard triggers, switchable copies of the member's triggers, and the triggers of shared tables.
+"""Switchable copies of the member's triggers, and the triggers of shared tables.
 
-The peer's connection runs with stored triggers disabled, which leaves TEMP triggers working. Guards are
-stored, so they stop every other connection and cost the peer nothing. They roll back the refused
-transaction, which would otherwise keep the write lock and block the peer.
+The peer's connection runs with stored triggers disabled (see `guards`), which leaves TEMP triggers working.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 
 import apsw
 
 from dejima.database.sqlite.rowids import rewrite_inserts
-from dejima.database.sqlite.schema import GUARD_PREFIX, StoredTable
+from dejima.database.sqlite.schema import StoredTable
 from dejima.sql.catalog import Catalog, Trigger
-from dejima.sql.text import quote_name, quote_names, quote_text
+from dejima.sql.text import quote_name, quote_names
 from dejima.sql.tokens import Tokens, fold_name
 
 SharedViews = dict[str, tuple[list[str], str]]
@@ -21,30 +19,6 @@ SharedViews = dict[str, tuple[list[str], str]]
 IS_CAPTURING_FUNCTION = "dejima_internal_is_capturing"
 VIEW_WRITE_FUNCTION = "dejima_internal_write_view"
 _EVENT_ROWS = {"insert": ("new",), "update": ("old", "new"), "delete": ("old",)}
-
-
-def install_guards(connection: apsw.Connection, tables: Iterable[str], peer: str) -> None:
-    """Make exactly `tables` refuse the writes of other connections. Nothing is written if they already do."""
-    expected = {}
-    for table in tables:
-        message = (
-            f"table {table} is managed by the dejima peer {peer}: "
-            "send writes to that peer's HTTP API (POST /v1/transactions) or its PostgreSQL port"
-        )
-        for event in _EVENT_ROWS:
-            name = f"{GUARD_PREFIX}{event}_{table}"
-            expected[name] = (
-                f"CREATE TRIGGER {quote_name(name)} BEFORE {event.upper()} ON {quote_name(table)} "
-                f"BEGIN SELECT RAISE(ROLLBACK, {quote_text(message)}); END"
-            )
-    query = "SELECT name, sql FROM main.sqlite_schema WHERE type = 'trigger' AND name GLOB ?"
-    installed = {str(name): sql for name, sql in connection.execute(query, (GUARD_PREFIX + "*",))}
-    if installed != expected:
-        with connection:
-            for name in installed:
-                connection.execute(f"DROP TRIGGER main.{quote_name(name)}", can_cache=False)
-            for sql in expected.values():
-                connection.execute(sql, can_cache=False)
 
 
 def create_trigger_copies(

@@ -1,48 +1,31 @@
-"""Syncs the write-ahead log on another thread, which bounds the commits that a power loss can undo.
+"""Syncs the write-ahead log without its connection, so that trials and later commits need not wait.
 
-The peer's own log restores those commits, so the bound matters only to direct readers before its restart.
 SQLite syncs the database file before it reuses the write-ahead log, so only that log needs a sync.
 """
 
 import os
-from concurrent.futures import ThreadPoolExecutor
-from threading import Event, Lock
+from threading import Lock
 
 from dejima.errors import StorageError
-
-SYNC_DELAY_SECONDS = 1.0
 
 
 class WalSyncer:
     def __init__(self, filename: str) -> None:
-        self.is_scheduled = False
-        """Whether a sync will begin later, and so will include every commit so far."""
-        self._filename = filename
-        self._executor = ThreadPoolExecutor(1, "wal-sync")
-        self._closing = Event()
+        self.error: OSError | None = None
+        self._descriptor = os.open(filename, os.O_RDONLY)
+        """The kernel reports a lost write only to descriptors that were open at the time, once to each."""
         self._lock = Lock()
-        self._error: OSError | None = None
-
-    def schedule_sync(self) -> None:
-        self.is_scheduled = True
-        self._executor.submit(self._sync_after_delay)
-
-    def _sync_after_delay(self) -> None:
-        self._closing.wait(SYNC_DELAY_SECONDS)
-        self.is_scheduled = False
-        self.sync_log()
 
     def sync_log(self) -> None:
-        """Raise `StorageError` if any sync has failed: the kernel reports a lost write only once."""
+        """Make all earlier commits durable, from any thread. Raise `StorageError` if any sync has failed."""
         with self._lock:
             try:
-                with open(self._filename, "rb", buffering=0) as write_ahead_log:
-                    os.fdatasync(write_ahead_log)
+                os.fdatasync(self._descriptor)
             except OSError as error:
-                self._error = error
-        if self._error:
-            raise StorageError(f"syncing the SQLite database failed: {self._error}") from self._error
+                self.error = error
+        if self.error:
+            raise StorageError(f"syncing the SQLite database failed: {self.error}") from self.error
 
     def close(self) -> None:
-        self._closing.set()
-        self._executor.shutdown()
+        with self._lock:
+            os.close(self._descriptor)

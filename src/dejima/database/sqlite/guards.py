@@ -1,0 +1,41 @@
+"""Stored objects that keep other connections from changing managed tables.
+
+The peer's connection runs with stored triggers disabled, so guard triggers cost it nothing. They roll back
+the refused transaction, which would otherwise keep the write lock and block the peer.
+
+A guard index has no entries. SQLite refuses incremental blob writes, which fire no trigger, on a table with
+an index on an expression, and VACUUM keeps the hidden rowids of a table with any index.
+"""
+
+from collections.abc import Iterable, Iterator
+
+import apsw
+
+from dejima.database.sqlite.schema import GUARD_PREFIX
+from dejima.sql.text import quote_name, quote_text
+
+
+def _list_guards(table: str, peer: str) -> Iterator[tuple[str, str, str]]:
+    """Yield the type, name and SQL of each object, as `sqlite_schema` stores them."""
+    message = quote_text(
+        f"table {table} is managed by the dejima peer {peer}: "
+        "send writes to that peer's HTTP API (POST /v1/transactions) or its PostgreSQL port"
+    )
+    for event in ("insert", "update", "delete"):
+        name = f"{GUARD_PREFIX}{event}_{table}"
+        header = f"CREATE TRIGGER {quote_name(name)} BEFORE {event.upper()} ON {quote_name(table)}"
+        yield "trigger", name, f"{header} BEGIN SELECT RAISE(ROLLBACK, {message}); END"
+    name = f"{GUARD_PREFIX}index_{table}"
+    yield "index", name, f"CREATE INDEX {quote_name(name)} ON {quote_name(table)} (0) WHERE 0"
+
+
+def install_guards(connection: apsw.Connection, tables: Iterable[str], peer: str) -> None:
+    """Make exactly `tables` refuse the writes of other connections. Nothing is written if they already do."""
+    expected = {guard for table in tables for guard in _list_guards(table, peer)}
+    query = "SELECT type, name, sql FROM main.sqlite_schema WHERE name GLOB ?"
+    installed = {tuple(map(str, row)) for row in connection.execute(query, (GUARD_PREFIX + "*",))}
+    with connection:
+        for object_type, name, _ in sorted(installed - expected):
+            connection.execute(f"DROP {object_type} main.{quote_name(name)}", can_cache=False)
+        for *_, sql in sorted(expected - installed):
+            connection.execute(sql, can_cache=False)
