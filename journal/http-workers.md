@@ -49,6 +49,21 @@ one in seven attempts of 32 steps meets a lock.
 **`RETURNING` called `brk` twice per statement** while mimalloc held Python's objects and left the top of glibc's heap free. The Python profile blamed the SQL;
 `perf` showed 14% of the origin in `brk` and page faults.
 
+## Reads of PostgreSQL members, and the default
+
+A worker used to relay the queries of a PostgreSQL member, which saved its peer almost nothing. It now has its own connections. CPU time in
+microseconds per request, from four connections in lockstep, without TLS, on CPython 3.11; one run each on a busy machine:
+
+| | Read: peer | Read: worker | Shared write: peer | Shared write: worker |
+|---|---|---|---|---|
+| No worker | 75 | | 1,288 | |
+| The worker relays queries | 62 | 50 | 1,209 | 163 |
+| The worker runs them | 0 | 84 | 1,246 | 179 |
+
+A worker raises the total, so it is the default only for a peer that has a second core to itself. Starting one when the peer gets busy was
+considered: it would suit 73 peers on 32 cores, but every open connection would have to move. In a profile of these reads, the two socket
+writes were again the largest items, and no Python function stood out.
+
 ## What did not help
 
 - **Tuning the HTTP code.** Parser callbacks, routing and JSON are about 6% of a `gimlet` app's CPU time, and the generator 6% of the whole machine's.

@@ -31,10 +31,24 @@ INSERT INTO item VALUES (1, 5, NULL);"""
     ],
 )
 def test_migration_is_checked_without_changing_the_database(tmp_path, script, expected_refusal):
-    config, url = (
-        PeerConfig("a", "peer.toml", (Share("g", "item", VIEW),), SCHEMA),
-        f"sqlite:///{tmp_path}/a.db",
-    )
+    assert_verdict(f"sqlite:///{tmp_path}/a.db", SCHEMA, script, expected_refusal)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "ALTER TABLE item ADD COLUMN x int, DROP value CASCADE, ADD value int DEFAULT 6",
+        "CREATE TABLE old_item AS WITH gone AS (DELETE FROM item RETURNING id) TABLE gone",
+        "ALTER TABLE zone ADD COLUMN x int DEFAULT delete_items()",
+    ],
+)
+def test_statement_that_begins_like_an_addition_is_checked(postgresql_url, script):
+    function = "CREATE FUNCTION delete_items() RETURNS int LANGUAGE sql AS 'DELETE FROM item RETURNING 1'"
+    assert_verdict(postgresql_url, SCHEMA + function, script, "it would change shared rows")
+
+
+def assert_verdict(url, schema, script, expected_refusal):
+    config = PeerConfig("a", "peer.toml", (Share("g", "item", VIEW),), schema)
     with closing(open_database(ALLIANCE, config, url, durable=False)) as database:
         view = MigrationView("g", "item", TABLE, database.describe_shared_table("g", "item")[0], VIEW)
         [verdict] = check_migration(url, ALLIANCE, replace(config, migration_sql=script), [view])

@@ -255,9 +255,10 @@ def test_no_query_uses_the_old_view_on_a_migrated_table(start_alliance):
     assert cluster.reload_node("a") == "reload_failed"
 
 
-def test_worker_relays_the_queries_of_a_postgresql_member(start_alliance, postgresql_url):
+def test_worker_runs_the_queries_of_a_postgresql_member(start_alliance, postgresql_url):
     cluster = start_alliance(create_note_alliance("ab", http_workers=1, database=postgresql_url))
 
-    cluster.commit_transaction("a", INCREMENT)
-
-    assert cluster.query_rows("a", SELECT_VALUE) == [(1,)]
+    for expected_value, origin in enumerate("ab" * 3, 1):
+        cluster.commit_when_available(origin, INCREMENT)
+        with pause_peer(cluster):
+            assert cluster.query_rows("a", SELECT_VALUE) == [(expected_value,)]

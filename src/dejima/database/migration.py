@@ -17,11 +17,15 @@ from dejima.database.scans import MigrationVerdict, MigrationView
 from dejima.database.sqlite.schema import DEFINITIONS_SQL
 from dejima.errors import DejimaError
 from dejima.sql.text import quote_names
-from dejima.sql.tokens import is_blank, split_tokens
+from dejima.sql.tokens import Tokens, is_blank, split_statements, split_tokens, split_words
 
-_ADDITION = re.compile(
-    r"create (?:unique )?index .*|(?:create table|alter table \w+ add column)(?: if not exists)? (\w+) .*"
-)
+_STORED_CODE_SQL = {
+    "sqlite": "SELECT sql FROM sqlite_schema WHERE type = 'view'",
+    "postgres": "SELECT prosrc FROM pg_proc WHERE oid >= 16384 AND prorettype <> 'trigger'::regtype "
+    "AND pronamespace <> 'dejima_internal'::regnamespace",
+}
+"""The code that a view can call and whose names are resolved at each use."""
+_WRITTEN_TABLES_SQL = "SELECT relid FROM pg_stat_xact_user_tables WHERE n_tup_ins + n_tup_upd + n_tup_del > 0"
 _VOLATILE = re.compile(
     r"\b(?:\w*random\w* \(|(?:now|clock_timestamp|unixepoch|date|time|datetime) \( \)"
     r"|current_(?:date|time))|'now'"
@@ -48,7 +52,8 @@ def check_migration(
 class _Check:
     def __init__(self, database_url: str, script: str) -> None:
         self._database_url, self._script = database_url, script
-        tokens = split_tokens(script.lower(), get_dialect(database_url))
+        self._dialect = get_dialect(database_url)
+        tokens = split_tokens(script.lower(), self._dialect)
         self._text = " ".join(token.strip('"') for token in tokens if not is_blank(token))
 
     def list_edited_views(
@@ -57,9 +62,9 @@ class _Check:
         if match := _VOLATILE.search(_DEFERRED_EXPRESSIONS.sub("", self._text)):
             raise DejimaError(f"{match[0].strip('( )')} would give another result when the log is replayed")
         with closing(ReadSnapshot(self._database_url, {}, self._script)) as snapshot:
-            if get_dialect(self._database_url) == "sqlite":
+            if self._dialect == "sqlite":
                 _check_sqlite_schema(snapshot, alliance, config)
-        views = [view for view in views if not self._is_additive(view)]
+            views = self._list_affected_views(snapshot, views)
         queries = [self._select_query(view) for view in views]
         before = self._summarize_views("", views, [view.sql for view in views])
         after = self._summarize_views(self._script, views, queries)
@@ -73,13 +78,17 @@ class _Check:
                 raise DejimaError("\n  ".join(["it would change shared rows", *report.differences]))
         return [(view.group, view.table) for view, sql in zip(views, queries, strict=True) if sql != view.sql]
 
-    def _is_additive(self, view: MigrationView) -> bool:
-        """Return whether the script only adds indexes, and tables and columns that `view` cannot name."""
-        matches = [_ADDITION.fullmatch(part.strip()) for part in self._text.split(";") if part.strip()]
-        words = set(re.findall(r"\w+|\*", view.sql.lower()))
-        return words.isdisjoint({"natural", "*"}) and all(
-            match and match[1] not in words for match in matches
-        )
+    def _list_affected_views(self, migrated: ReadSnapshot, views: list[MigrationView]) -> list[MigrationView]:
+        """Omit a view if the script writes no row, and adds only names that the view does not use."""
+        dialect = self._dialect
+        names = {_find_added_name(Tokens(sql, dialect)) for sql in split_statements(self._script, dialect)}
+        if None in names or (dialect == "postgres" and list(migrated.stream_rows(_WRITTEN_TABLES_SQL))):
+            return views
+        names |= {"natural", "*"}
+        stored_code = [sql for (sql,) in migrated.stream_rows(_STORED_CODE_SQL[dialect])]
+        if not all(names.isdisjoint(split_words(sql, dialect)) for sql in stored_code):
+            return views
+        return [view for view in views if not names.isdisjoint(split_words(view.sql, dialect))]
 
     def _select_query(self, view: MigrationView) -> str:
         """Prefer the agreed view. An edit that changes its rows on purpose then goes through a switch."""
@@ -104,6 +113,21 @@ class _Check:
     def _read_rows(self, script: str, sql: str, table: SharedTable) -> Iterator[Row]:
         with closing(ReadSnapshot(self._database_url, {}, script)) as snapshot:
             yield from snapshot.read_rows(sql, table)
+
+
+def _find_added_name(tokens: Tokens) -> str | None:
+    """Return the one table or column that a statement adds, "" for an index, or None if it may do more."""
+    words = [token.text for token in tokens.items]
+    if words[:2] == ["create", "index"] or words[:3] == ["create", "unique", "index"]:
+        return ""
+    if words[:2] == ["create", "table"] and tokens[opening := tokens.find_token(0, "(", "as", "of")] == "(":
+        is_plain = tokens[tokens.find_token(opening, "as", "inherits")] == ";"
+        return tokens.get_name(opening - 1) if is_plain else None
+    if words[:2] == ["alter", "table"] and tokens[tokens.find_token(0, ",")] == ";":
+        index = tokens.find_token(0, "add") + 2
+        if words[index - 2 : index] == ["add", "column"]:
+            return tokens.get_name(index + 3 * (words[index : index + 3] == ["if", "not", "exists"]))
+    return None
 
 
 def _check_sqlite_schema(snapshot: ReadSnapshot, alliance: Alliance, config: PeerConfig) -> None:

@@ -55,8 +55,7 @@ def prepare_cluster(directory: Path, host: str | None = None) -> Manifest:
             if host not in (None, LOCAL_HOST):
                 raise ClusterError(f"--host {host} needs a placement; run `dejima cluster place` first")
             peers = {name: load_peer(directory, alliance, name) for name in alliance.peers}
-            previous, plan, host = plan, create_local_plan(directory, alliance, peers), LOCAL_HOST
-            stop_processes(map(RunDirectory(directory).get_pid_file, previous.nodes.keys() - plan.nodes))
+            plan, host = create_local_plan(directory, alliance, peers), LOCAL_HOST
             write_plan(directory, alliance, plan)
         elif host not in plan.hosts:
             fix = suggest_name(host or "", plan.hosts)
@@ -67,7 +66,9 @@ def prepare_cluster(directory: Path, host: str | None = None) -> Manifest:
 
 def start_nodes(directory: Path, host: str | None = None) -> list[str]:
     """Start the nodes of `host` that are not running, and return their names without waiting."""
-    return start_prepared_nodes(directory, _list_host_nodes(prepare_cluster(directory, host), host))
+    manifest = prepare_cluster(directory, host)
+    _stop_removed_nodes(directory, manifest, signal.SIGTERM)
+    return start_prepared_nodes(directory, _list_host_nodes(manifest, host))
 
 
 def start_prepared_nodes(directory: Path, names: list[str]) -> list[str]:
@@ -123,6 +124,7 @@ def stop_cluster(directory: Path, signal_number: int = signal.SIGTERM) -> None:
     if not RunDirectory(directory).manifest_file.exists():
         return
     manifest = read_manifest(directory)
+    _stop_removed_nodes(directory, manifest, signal_number)
     _stop_nodes(directory, manifest.peers, signal_number)
     _stop_nodes(directory, manifest.nodes, signal_number)
     stop_unused_postgresql(directory)
@@ -183,6 +185,13 @@ def _stop_nodes(directory: Path, names: Collection[str], signal_number: int) -> 
     stop_processes(map(run_directory.get_pid_file, names), signal_number)
     with lock_file(run_directory.lock_file):
         _write_manifest(run_directory, read_manifest(directory))
+
+
+def _stop_removed_nodes(directory: Path, manifest: Manifest, signal_number: int) -> None:
+    pattern, nodes = RunDirectory(directory).get_pid_file("*"), manifest.nodes
+    stop_processes(
+        (file for file in pattern.parent.glob(pattern.name) if file.stem not in nodes), signal_number
+    )
 
 
 def get_postgresql_directory(entry: PeerEntry) -> Path:

@@ -24,7 +24,7 @@ SOCKET_DIRECTORY = "@dejima"
 """An abstract socket leaves no file behind."""
 CLUSTER_SETTINGS = {
     "max_prepared_transactions": 1000,
-    "max_connections": 1000,
+    "max_connections": 3000,
     "shared_buffers": "1GB",
     "max_wal_size": "4GB",
 }

@@ -4,20 +4,27 @@ import os
 import signal
 import time
 from collections.abc import Callable, Collection, Iterator
+from contextlib import suppress
 from pathlib import Path
 
+import msgspec
+
 from dejima.config.alliance import list_nodes, load_alliance
+from dejima.config.launch import PeerLaunch
 from dejima.protocol.interface import PeerStatus
 from dejima.tools import cluster
 from dejima.tools.credentials import NodeDirectory, is_deployment
 from dejima.tools.endpoints import find_endpoints
-from dejima.tools.manifest import ClusterError, RunDirectory
+from dejima.tools.files import write_private_file
+from dejima.tools.manifest import ClusterError, Manifest, RunDirectory
 from dejima.tools.processes import get_running_pid
 from dejima.tools.readiness import POLL_INTERVAL_SECONDS, check_running
 from dejima.tools.status import fetch_statuses
 
 RELOAD_TIMEOUT_SECONDS = 60.0
 PROGRESS_INTERVAL_SECONDS = 1.0
+FILES_SUBJECT = "peer.toml"
+"""The key in `PeerStatus.changes` for the installation of a member's own files."""
 
 
 def reload_nodes(directory: Path, host: str | None = None, data_directory: Path | None = None) -> list[str]:
@@ -28,12 +35,68 @@ def reload_nodes(directory: Path, host: str | None = None, data_directory: Path 
         nodes = {name: data_directory or path / "data" for name, path in paths.items() if path.is_dir()}
         if not nodes:
             raise ClusterError(f"{directory} has the directory of no node that its alliance.toml lists")
-        _signal_nodes(nodes)
-        return [name for name in nodes if name in alliance.peers]
-    manifest = cluster.prepare_cluster(directory, host)
-    _signal_nodes({name: Path(entry.data_directory) for name, entry in manifest.nodes.items() if entry.pid})
+        peers = [name for name in nodes if name in alliance.peers]
+        mirrors = {f"{name}.mirror": paths[name] / "mirror" for name in peers}
+        mirrors = {name: path for name, path in mirrors.items() if _find_ready_pid(path)}
+        # The host of a mirror process has the peer's files without its data.
+        peers = [name for name in peers if f"{name}.mirror" not in mirrors or nodes[name].exists()]
+        others = {name: path for name, path in nodes.items() if name not in alliance.peers} | mirrors
+        _signal_nodes({name: nodes[name] for name in peers})
+        _wait_for_installation(directory, peers if others else ())
+        _signal_nodes(others)
+        return peers
+    manifest = _reload_cluster(directory, host)
     cluster.start_nodes(directory, host)
     return [name for name, entry in manifest.peers.items() if entry.data_directory]
+
+
+def _reload_cluster(directory: Path, host: str | None) -> Manifest:
+    """Reload the peers with edited files first. If one refuses, all return to their previous launches."""
+    run_directory = RunDirectory(directory)
+    patterns = ("*.json", "launch/*", "certificates/*")
+    previous = {file: file.read_bytes() for pattern in patterns for file in run_directory.path.glob(pattern)}
+    manifest = cluster.prepare_cluster(directory, host)
+    running = {name: Path(entry.data_directory) for name, entry in manifest.nodes.items() if entry.pid}
+    edited = {
+        name: path
+        for name, path in running.items()
+        if name in manifest.peers and _is_edited(run_directory.get_launch_file(name), previous)
+    }
+    try:
+        _signal_nodes(edited)
+        _wait_for_installation(directory, edited)
+    except ClusterError:
+        for file, content in previous.items():
+            write_private_file(file, content)
+        with suppress(ClusterError):
+            _signal_nodes(edited)
+            _wait_for_installation(directory, edited)
+        raise
+    _signal_nodes({name: path for name, path in running.items() if name not in edited})
+    return manifest
+
+
+def _is_edited(launch_file: Path, previous: dict[Path, bytes]) -> bool:
+    old, new = (
+        msgspec.json.decode(text, type=PeerLaunch)
+        for text in (previous[launch_file], launch_file.read_bytes())
+    )
+    return old.peer != new.peer
+
+
+def _wait_for_installation(directory: Path, peers: Collection[str]) -> None:
+    """Give `peers` up to `RELOAD_TIMEOUT_SECONDS` to refuse their own files, with `ClusterError`."""
+    endpoints, deadline = (
+        find_endpoints(directory) if peers else {},
+        time.monotonic() + RELOAD_TIMEOUT_SECONDS,
+    )
+    for name in peers:
+        while time.monotonic() < deadline:
+            status = fetch_statuses({name: endpoints[name]})[name]
+            if isinstance(status, str) or status.state != "ready" or FILES_SUBJECT not in status.changes:
+                break
+            _check_refusals(name, status)
+            time.sleep(POLL_INTERVAL_SECONDS)
 
 
 def _signal_nodes(data_directories: dict[str, Path]) -> None:
@@ -51,8 +114,12 @@ def _signal_nodes(data_directories: dict[str, Path]) -> None:
             raise ClusterError(f"{name} keeps its configuration: {cause}")
 
 
+def _find_ready_pid(data_directory: Path) -> int | None:
+    return get_running_pid(data_directory / "ready", data_directory / "lock")
+
+
 def _require_ready_pid(name: str, data_directory: Path) -> int:
-    if pid := get_running_pid(data_directory / "ready", data_directory / "lock"):
+    if pid := _find_ready_pid(data_directory):
         return pid
     raise ClusterError(
         f"{name} is not running and ready in {data_directory}; start it, or pass --data-directory"
@@ -90,7 +157,13 @@ def _describe_changes(name: str, status: PeerStatus | str) -> Iterator[str]:
     if isinstance(status, str):
         yield f"{name} gives no status: {status}"
         return
-    for subject in status.refused_changes:
-        raise ClusterError(f"{name}: the change of {subject} is refused: {status.changes[subject]}")
+    _check_refusals(name, status)
     for subject, progress in status.changes.items():
         yield f"{name}: {subject}: {progress}"
+
+
+def _check_refusals(name: str, status: PeerStatus) -> None:
+    """While a peer installs new files, the refusals of its groups concern the previous ones."""
+    for subject in status.refused_changes:
+        if subject == FILES_SUBJECT or FILES_SUBJECT not in status.changes:
+            raise ClusterError(f"{name}: the change of {subject} is refused: {status.changes[subject]}")

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import lru_cache
 from itertools import islice, takewhile
-from typing import Any
+from typing import Any, NamedTuple
 
 from dejima.changes import Row
 from dejima.database.feed import decode_batches
@@ -31,6 +31,7 @@ from dejima.database.postgresql.store import PostgresqlStore
 from dejima.database.postgresql.values import encode_parameters
 from dejima.database.refusals import StepError, collect_result_rows
 from dejima.errors import DatabaseUnavailableError
+from dejima.sql.catalog import Catalog
 from dejima.sql.errors import StatementError
 from dejima.sql.literals import LiteralLifter
 from dejima.transactions import RefusalError, Statement, StatementResult, Status
@@ -42,11 +43,26 @@ CACHE_SIZE = 256
 _BATCHES_SQL = f"SELECT position, commits FROM {OWN_SCHEMA}.commits WHERE position > $1 ORDER BY 1 LIMIT 32"
 
 
+class _SchemaCopy(NamedTuple):
+    catalog: Catalog
+    system_functions: frozenset[str]
+
+
+class _StoreCopy(NamedTuple):
+    session_key: int
+    running_position: None = None
+
+
 class PostgresqlReader:
     """Implements `Reader`. It connects on first use. Queries may name exempt tables."""
 
     def __init__(
-        self, url: str, peer: str, schema: MemberSchema, shared_views: SharedViews, store: PostgresqlStore
+        self,
+        url: str,
+        peer: str,
+        schema: MemberSchema | _SchemaCopy,
+        shared_views: SharedViews,
+        store: PostgresqlStore | _StoreCopy,
     ) -> None:
         self._url = url
         self._peer = peer
@@ -60,6 +76,12 @@ class PostgresqlReader:
         self._cancellation: StepError | None = None
         self._lifter = LiteralLifter(schema.catalog)
         self.get_query = lru_cache(CACHE_SIZE)(self._build_query)
+
+    @property
+    def arguments(self) -> tuple[object, ...]:
+        """With these, another process can open a reader for queries, though not for the change feed."""
+        schema = _SchemaCopy(self._schema.catalog, self._schema.system_functions)
+        return self._url, self._peer, schema, self._shared_views, _StoreCopy(self._store.session_key)
 
     def _connect(self) -> Connection:
         """Only the server that the peer writes to is known to have all of its commits."""

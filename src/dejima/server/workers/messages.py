@@ -5,7 +5,6 @@ from msgspec import Struct
 from dejima.api.http.exchange import Request
 from dejima.api.queries import QueryCounts
 from dejima.config.launch import PeerLaunch
-from dejima.database.sqlite.reader import ReaderArguments
 from dejima.transactions import Outcome, TransactionRequest
 
 
@@ -68,7 +67,7 @@ class PeerReady(_Message, tag=9):
     """The peer is ready, with these rules and the last `Credentials`, until the shared version changes."""
 
     version: int
-    reader_arguments: ReaderArguments | None
+    pickled_reader_factory: bytes | None
     """None if only the peer can run queries."""
 
 

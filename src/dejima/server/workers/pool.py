@@ -3,15 +3,17 @@
 import asyncio
 import logging
 import os
+import pickle
 import socket
 import subprocess
 import sys
 from contextlib import closing
+from functools import partial
+from typing import Protocol, cast
 
 from dejima.api import limits
 from dejima.api.server import ClientApis
 from dejima.config.launch import PeerLaunch
-from dejima.database.sqlite.reader import ReaderArguments, SqliteReader
 from dejima.errors import DejimaError
 from dejima.runtime.driver import Driver
 from dejima.server.workers.channel import create_shared_version, map_shared_version
@@ -21,6 +23,11 @@ from dejima.server.workers.peer_side import ChannelToWorker
 MAX_FAILED_START_COUNT = 3
 
 logger = logging.getLogger(__name__)
+
+
+class _PortableReader(Protocol):
+    arguments: tuple[object, ...]
+    """Picklable constructor arguments, with which another process can run the same queries."""
 
 
 class WorkerPool:
@@ -74,14 +81,14 @@ class WorkerPool:
         elif self._readiness is None or self._rules_version != self._service.rules_version:
             self.revoke_readiness()
             self._rules_version = self._service.rules_version
-            self._readiness = PeerReady(self._shared_version[0], self._get_reader_arguments())
+            self._readiness = PeerReady(self._shared_version[0], self._pickle_reader_factory())
             self._broadcast_message(self._readiness)
         for channel in self._channels:
             channel.flush_messages()
 
-    def _get_reader_arguments(self) -> ReaderArguments | None:
+    def _pickle_reader_factory(self) -> bytes | None:
         with closing(self._service.open_reader()) as reader:
-            return reader.arguments if isinstance(reader, SqliteReader) else None
+            return pickle.dumps(partial(type(reader), *cast(_PortableReader, reader).arguments))
 
     def _broadcast_message(self, message: MessageToWorker) -> None:
         for channel in self._channels:

@@ -2,8 +2,10 @@
 
 import asyncio
 import logging
+import pickle
 import socket
 import sys
+from collections.abc import Callable
 from copy import copy
 from functools import partial
 from itertools import count
@@ -19,7 +21,6 @@ from dejima.api.listener import Listener
 from dejima.api.queries import QueryCounts
 from dejima.config.launch import PeerLaunch
 from dejima.database.interface import Reader
-from dejima.database.sqlite.reader import ReaderArguments, SqliteReader
 from dejima.errors import ConfigurationError
 from dejima.protocol.interface import ReplyCallback
 from dejima.server.logs import configure_logging
@@ -53,7 +54,7 @@ class Worker(Channel):
     def __init__(self, shared_version: memoryview) -> None:
         super().__init__(msgpack.Decoder(list[MessageToWorker]))
         self.rules_version = -1
-        self.reader_arguments: ReaderArguments | None = None
+        self.create_reader: Callable[[], Reader] | None = None
         self._shared_version = shared_version
         self._request_ids = count()
         self._replies: dict[int, ReplyCallback] = {}
@@ -78,8 +79,8 @@ class Worker(Channel):
         self.send_message(Write(request_id, request))
 
     def open_reader(self) -> Reader:
-        assert self.reader_arguments is not None
-        return SqliteReader(*self.reader_arguments)
+        assert self.create_reader is not None
+        return self.create_reader()
 
     def is_ready(self) -> bool:
         return self._shared_version[0] == self.rules_version
@@ -119,8 +120,9 @@ class Worker(Channel):
                     self.send_message(messages.StreamResume(request_id))
             case messages.Credentials(launch):
                 self._load_credentials(launch)
-            case messages.PeerReady(version, reader_arguments):
-                self.reader_arguments = reader_arguments  # A query thread reads the version first.
+            case messages.PeerReady(version, factory):
+                # A query thread reads the version first.
+                self.create_reader = None if factory is None else pickle.loads(factory)
                 self.rules_version = version
             case messages.Drain():
                 self._draining.set()
@@ -166,7 +168,7 @@ class _WorkerRouter(Router):
         self._service.relay_request(connection, request)
 
     def _execute_query(self, connection: Responder, request: Request) -> None:
-        if self._service.reader_arguments is None:
+        if self._service.create_reader is None:
             return self._service.relay_request(connection, request)
         super()._execute_query(connection, request)
 
