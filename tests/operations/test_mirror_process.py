@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from dejima.runtime.mirror_protocol import CHUNK_BYTES
 from dejima.tools.readiness import wait_until_ready
 from tests.support.alliances import create_note_alliance
 from tests.support.clusters import run_command, wait_until
@@ -103,3 +104,17 @@ def test_hazard_33_local_write_is_invisible_until_the_mirror_has_it(cluster):
     cluster.kill_node("a.mirror")
     cluster.start_all_nodes()
     assert cluster.query_rows("a", SELECT_STATE) == [(0, 0)]
+
+
+def test_frame_of_many_chunks_reaches_the_mirror_and_returns_from_it(cluster):
+    insert = "INSERT INTO note (body) SELECT randomblob(:size) FROM item"
+    cluster.commit_transaction("a", {"sql": insert, "parameters": {"size": CHUNK_BYTES // 3}})
+    replace_disk(cluster, "a.mirror")
+    wait_until(lambda: cluster.get_status("a")["state"] == "mirror_unavailable")
+    cluster.start_node("a.mirror")
+    wait_until(lambda: cluster.get_status("a")["state"] == "ready")
+
+    replace_disk(cluster, "a")
+    cluster.start_node("a")
+
+    assert cluster.query_rows("a", "SELECT sum(length(body)) FROM note") == [(10 * (CHUNK_BYTES // 3),)]

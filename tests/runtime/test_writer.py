@@ -1,4 +1,5 @@
 import asyncio
+import errno
 import itertools
 import os
 import threading
@@ -116,3 +117,24 @@ def test_slow_preallocation_delays_a_checkpoint_but_not_the_event_loop(tmp_path,
             assert gate_results == [True, True]
 
     uvloop.run(run_test())
+
+
+def refuse_context(_):
+    raise SystemError(errno.ENOSYS, os.strerror(errno.ENOSYS))
+
+
+@pytest.mark.parametrize("linux_aio", [None, SimpleNamespace(Context=refuse_context)])
+def test_threads_sync_the_log_without_linux_asynchronous_io(tmp_path, monkeypatch, linux_aio):
+    async def run_test(device):
+        async with open_writer(tmp_path) as writer:
+            writer.log.append_checkpoint(["checkpoint"])
+            writer.log.append_records(["record"])
+            assert await start_sync(writer) is None
+            writer.log.copies[1].append_frame = lambda frame: device.fileno()
+            writer.log.append_records(["failed"])
+            assert "Invalid argument" in str(await start_sync(writer))
+
+    monkeypatch.setattr("dejima.runtime.sync_queue.linux_aio", linux_aio)
+    with open(os.devnull, "wb") as device:
+        uvloop.run(run_test(device))
+    assert read_records(tmp_path / "mirror") == ["checkpoint", "record"]

@@ -4,8 +4,9 @@ import asyncio
 import select
 import socket
 import ssl
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 from msgspec import msgpack
@@ -18,6 +19,7 @@ from dejima.runtime.framing import MIRROR_GREETING, FrameDecoder, check_greeting
 from dejima.runtime.sockets import CONNECT_TIMEOUT_SECONDS, configure_socket, parse_address
 from dejima.runtime.tls import MAX_RECORD_BYTES, TlsIdentity, read_certificate
 from dejima.storage.interface import LogFrame, LogSummary, MirrorUnavailableError
+from dejima.storage.segments import decode_segment
 
 WRITE_TIMEOUT_SECONDS = 1.0
 MIN_WRITE_BYTES_PER_SECOND = 5_000_000
@@ -58,14 +60,18 @@ class RemoteMirror:
 
     def start_write(self, frame: LogFrame) -> asyncio.Future[bytes]:
         """Run `write_frame` on the event loop, without blocking."""
-        exchange = self._exchange_frames(msgpack.encode(requests.WriteFrame(frame)))
+        exchange = self._send_request(requests.WriteFrame(frame))
         return EventLoopExchange(exchange, _compute_write_timeout(frame)).reply
+
+    def start_ping(self) -> asyncio.Future[bytes]:
+        return EventLoopExchange(self._send_request(requests.Ping()), WRITE_TIMEOUT_SECONDS).reply
 
     def describe_log(self) -> LogSummary:
         return msgpack.decode(self._execute(requests.DescribeLog()), type=LogSummary)
 
     def read_segment(self, first_sequence: int) -> list[bytes]:
-        return msgpack.decode(self._execute(requests.ReadSegment(first_sequence)), type=list[bytes])
+        data = b"".join(self._read_chunks(partial(requests.ReadSegmentChunk, first_sequence)))
+        return decode_segment(data, f"segment {first_sequence} of the mirror at {self._address}")[0]
 
     def install_segment(self, first_sequence: int, payloads: list[bytes]) -> None:
         self._execute(requests.InstallSegment(first_sequence, payloads))
@@ -81,7 +87,7 @@ class RemoteMirror:
         try:
             copy_database(database_path, self._upload_path)
             with self._upload_path.open("rb") as file:
-                while chunk := file.read(requests.SNAPSHOT_CHUNK_BYTES):
+                while chunk := file.read(requests.CHUNK_BYTES):
                     self._execute(requests.StageSnapshotChunk(file.tell() == len(chunk), chunk))
             self._execute(requests.InstallStagedSnapshot())
         finally:
@@ -89,8 +95,7 @@ class RemoteMirror:
 
     def fetch_snapshot(self, destination: Path) -> None:
         with destination.open("wb") as file:
-            while chunk := msgpack.decode(self._execute(requests.ReadSnapshotChunk(file.tell())), type=bytes):
-                file.write(chunk)
+            file.writelines(self._read_chunks(requests.ReadSnapshotChunk))
 
     def close(self) -> None:
         """Also interrupts a request on another thread. The descriptor closes with its last reference."""
@@ -100,7 +105,18 @@ class RemoteMirror:
                 socket.socket.shutdown(connection, socket.SHUT_RDWR)
 
     def _execute(self, request: requests.MirrorRequest) -> bytes:
-        return wait_for_reply(self._exchange_frames(msgpack.encode(request)), RECOVERY_TIMEOUT_SECONDS)
+        return wait_for_reply(self._send_request(request), RECOVERY_TIMEOUT_SECONDS)
+
+    def _read_chunks(self, create_request: Callable[[int], requests.MirrorRequest]) -> Iterator[bytes]:
+        offset = 0
+        while chunk := msgpack.decode(self._execute(create_request(offset)), type=bytes):
+            offset += len(chunk)
+            yield chunk
+
+    def _send_request(self, request: requests.MirrorRequest) -> Exchange[bytes]:
+        for payload in requests.split_request(request):
+            reply = yield from self._exchange_frames(payload)
+        return reply
 
     def _exchange_frames(self, payload: bytes) -> Exchange[bytes]:
         with self._translate_errors():

@@ -1,11 +1,15 @@
 """Requests from a peer to its mirror process. Each gets one reply: the result of `execute`."""
 
-from msgspec import Struct
+from collections.abc import Iterator
+from pathlib import Path
+
+from msgspec import Struct, msgpack
 
 from dejima.storage.interface import LogFrame, LogSummary
 from dejima.storage.mirror import DirectoryMirror
 
-SNAPSHOT_CHUNK_BYTES = 1 << 20
+CHUNK_BYTES = 4 << 20
+"""Files and larger requests travel in chunks of this size, because a wire frame has a limit."""
 
 
 class _Request(Struct, array_like=True, gc=False):
@@ -24,11 +28,12 @@ class DescribeLog(_Request, tag=2):
         return mirror.describe_log()
 
 
-class ReadSegment(_Request, tag=3):
+class ReadSegmentChunk(_Request, tag=3):
     first_sequence: int
+    offset: int
 
-    def execute(self, mirror: DirectoryMirror) -> list[bytes]:
-        return mirror.read_segment(self.first_sequence)
+    def execute(self, mirror: DirectoryMirror) -> bytes:
+        return _read_chunk(mirror.get_segment_path(self.first_sequence), self.offset)
 
 
 class InstallSegment(_Request, tag=4):
@@ -55,9 +60,7 @@ class ReadSnapshotChunk(_Request, tag=7):
     offset: int
 
     def execute(self, mirror: DirectoryMirror) -> bytes:
-        with mirror.snapshot_path.open("rb") as file:
-            file.seek(self.offset)
-            return file.read(SNAPSHOT_CHUNK_BYTES)
+        return _read_chunk(mirror.snapshot_path, self.offset)
 
 
 class StageSnapshotChunk(_Request, tag=8):
@@ -74,14 +77,44 @@ class InstallStagedSnapshot(_Request, tag=9):
         mirror.install_staged_snapshot()
 
 
+class Ping(_Request, tag=10):
+    def execute(self, mirror: DirectoryMirror) -> None:
+        """The reply shows an idle peer that its mirror is available."""
+
+
 MirrorRequest = (
     WriteFrame
     | DescribeLog
-    | ReadSegment
+    | ReadSegmentChunk
     | InstallSegment
     | RetainSegments
     | DescribeSnapshot
     | ReadSnapshotChunk
     | StageSnapshotChunk
     | InstallStagedSnapshot
+    | Ping
 )
+
+
+class RequestChunk(_Request, tag=11):
+    """Part of an encoded request. The reply to the last chunk is that of the request."""
+
+    chunk: bytes
+    is_last: bool
+
+
+def split_request(request: MirrorRequest) -> Iterator[bytes]:
+    """Yield the payloads to send for `request`, each after the reply to the one before."""
+    payload = msgpack.encode(request)
+    if len(payload) <= 2 * CHUNK_BYTES:
+        yield payload
+        return
+    for start in range(0, len(payload), CHUNK_BYTES):
+        end = start + CHUNK_BYTES
+        yield msgpack.encode(RequestChunk(payload[start:end], end >= len(payload)))
+
+
+def _read_chunk(path: Path, offset: int) -> bytes:
+    with path.open("rb") as file:
+        file.seek(offset)
+        return file.read(CHUNK_BYTES)

@@ -8,7 +8,7 @@ from msgspec import msgpack
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.runtime.connection import Connection
 from dejima.runtime.framing import MIRROR_GREETING, decode_payload
-from dejima.runtime.mirror_protocol import MirrorRequest
+from dejima.runtime.mirror_protocol import MirrorRequest, RequestChunk
 from dejima.runtime.tls import TlsIdentity
 from dejima.storage.mirror import CompactionError, DirectoryMirror
 
@@ -28,7 +28,8 @@ class MirrorServer:
         self._mirror = mirror
         self._identity = identity
         self._connection: Connection | None = None
-        self._decoder: msgpack.Decoder[MirrorRequest] = msgpack.Decoder(MirrorRequest)
+        self._decoder = msgpack.Decoder(MirrorRequest | RequestChunk)
+        self._request_chunks: list[bytes] = []
 
     def create_connection(self) -> Connection:
         return Connection(self, self._identity, MIRROR_GREETING, self._identity.name)
@@ -40,12 +41,18 @@ class MirrorServer:
 
     def handle_established(self, connection: Connection) -> None:
         self.close_connection()
-        self._connection = connection
+        self._connection, self._request_chunks = connection, []
 
     def handle_frame(self, connection: Connection, payload: bytes) -> None:
         if connection is not self._connection or self._failure.done():
             raise ProtocolViolationError("the connection is no longer served")
         request = decode_payload(self._decoder.decode, payload)
+        if isinstance(request, RequestChunk):
+            self._request_chunks.append(request.chunk)
+            if not request.is_last:
+                return connection.send_frame(msgpack.encode(None))
+            payload, self._request_chunks = b"".join(self._request_chunks), []
+            request = decode_payload(self._decoder.decode, payload)
         try:
             connection.send_frame(msgpack.encode(request.execute(self._mirror)))
         except CompactionError as error:

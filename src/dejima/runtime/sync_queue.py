@@ -1,14 +1,19 @@
-"""Concurrent `fdatasync` calls through Linux asynchronous I/O, which needs no interpreter thread."""
+"""Concurrent `fdatasync` calls that do not block the event loop. A queue runs one batch at a time."""
 
+import logging
 import os
+import weakref
+from concurrent.futures import Future, ThreadPoolExecutor
 
 from caio import AbstractOperation, linux_aio
 
 from dejima.errors import StorageError
 
+logger = logging.getLogger(__name__)
 
-class SyncQueue:
-    """Runs one batch of syncs at a time."""
+
+class KernelSyncQueue:
+    """Uses Linux asynchronous I/O, which needs no interpreter thread."""
 
     def __init__(self, max_descriptor_count: int) -> None:
         self._context = linux_aio.Context(max_descriptor_count)
@@ -38,3 +43,40 @@ class SyncQueue:
         if any(results):
             raise OSError(-min(results), os.strerror(-min(results)))
         return len(results) == len(self._operations)
+
+
+class ThreadSyncQueue:
+    """Like `KernelSyncQueue`, but each sync waits for the interpreter lock (journal/log-syncs.md)."""
+
+    def __init__(self, max_descriptor_count: int) -> None:
+        self._executor = ThreadPoolExecutor(max_descriptor_count, "log-sync")
+        self._syncs: list[Future[None]] = []
+        self.event_descriptor = os.eventfd(0, os.EFD_CLOEXEC)
+        weakref.finalize(self, os.close, self.event_descriptor)
+
+    def clear_event(self) -> None:
+        os.eventfd_read(self.event_descriptor)
+
+    def submit_syncs(self, descriptors: list[int]) -> None:
+        self._syncs = [self._executor.submit(os.fdatasync, descriptor) for descriptor in descriptors]
+        for sync in self._syncs:
+            sync.add_done_callback(lambda _: os.eventfd_write(self.event_descriptor, 1))
+
+    def collect_results(self) -> bool:
+        if not all(sync.done() for sync in self._syncs):
+            return False
+        for sync in self._syncs:
+            sync.result()
+        return True
+
+
+def create_sync_queue(max_descriptor_count: int) -> KernelSyncQueue | ThreadSyncQueue:
+    """A kernel or a container may lack asynchronous I/O, and `fs.aio-max-nr` may be exhausted."""
+    cause = "the system does not support Linux asynchronous I/O"
+    if linux_aio is not None:
+        try:
+            return KernelSyncQueue(max_descriptor_count)
+        except (OSError, SystemError) as error:
+            cause = f"io_setup failed: {error}"
+    logger.warning("log_syncs_use_threads", extra={"cause": cause})
+    return ThreadSyncQueue(max_descriptor_count)

@@ -12,12 +12,13 @@ from itertools import zip_longest
 from typing import Any, Protocol, cast
 
 from dejima.errors import StorageError
-from dejima.runtime.sync_queue import SyncQueue
+from dejima.runtime.sync_queue import create_sync_queue
 from dejima.storage.directory import LogDirectory
 from dejima.storage.interface import LogFrame, MirrorUnavailableError
 from dejima.storage.log import Log
 
 MIRROR_RETRY_SECONDS = 0.2
+MIRROR_PING_SECONDS = 0.5
 
 SyncCallback = Callable[[BaseException | None], None]
 
@@ -26,6 +27,8 @@ logger = logging.getLogger(__name__)
 
 class _RemoteCopy(Protocol):
     def start_write(self, frame: LogFrame) -> asyncio.Future[Any]: ...
+
+    def start_ping(self) -> asyncio.Future[Any]: ...
 
 
 class LogWriter:
@@ -41,9 +44,13 @@ class LogWriter:
         self._resynchronization: asyncio.Task[None] | None = None
         self._running_sync: Iterator[None] | None = None
         """Yields while it has to wait, and may be resumed at any time."""
-        self._queue = SyncQueue(len(log.copies))
+        self._queue = create_sync_queue(len(log.copies))
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(self._queue.event_descriptor, self._handle_event)
+        self._ping: asyncio.Task[None] | None = None
+        self._ping_timer: asyncio.TimerHandle | None = None
+        if self._remote_copy is not None:
+            self._schedule_ping()
 
     def start_sync(self, on_finished: SyncCallback) -> None:
         """Make all appended records durable, and later call `on_finished` with None or the error.
@@ -74,9 +81,11 @@ class LogWriter:
 
     async def close(self) -> None:
         self._running_sync = None
-        if self._resynchronization is not None:
-            self._resynchronization.cancel()
-            await asyncio.wait([self._resynchronization])
+        if self._ping_timer is not None:
+            self._ping_timer.cancel()
+        for task in filter(None, (self._ping, self._resynchronization)):
+            task.cancel()
+            await asyncio.wait([task])
         self._executor.shutdown()
         self._loop.remove_reader(self._queue.event_descriptor)
 
@@ -86,6 +95,9 @@ class LogWriter:
 
     def _write_frames(self, frames: list[LogFrame]) -> Iterator[None]:
         try:
+            if self._ping is not None:
+                yield from self._wait_for_future(self._ping)
+                self._ping = None
             for frame in frames:
                 remote_write = None if self._remote_copy is None else self._remote_copy.start_write(frame)
                 if frame.is_checkpoint:
@@ -122,11 +134,28 @@ class LogWriter:
         try:
             yield from self._wait_for_future(remote_write)
         except MirrorUnavailableError as error:
-            logger.error("mirror_unavailable", extra={"cause": str(error)})
-            self._resynchronization = asyncio.create_task(self._wait_for_mirror())
+            self._resynchronization = asyncio.create_task(self._wait_for_mirror(error))
             yield from self._wait_for_future(self._resynchronization)
 
-    async def _wait_for_mirror(self) -> None:
+    def _schedule_ping(self) -> None:
+        self._ping_timer = self._loop.call_later(MIRROR_PING_SECONDS, self._ping_if_idle, self.sync_count)
+
+    def _ping_if_idle(self, last_sync_count: int) -> None:
+        """A ping that has failed otherwise than by an outage stays, so that the next sync reports it."""
+        self._schedule_ping()
+        is_idle = self._running_sync is None and self.sync_count == last_sync_count
+        if is_idle and (self._ping is None or (self._ping.done() and not self._ping.exception())):
+            self._ping = asyncio.create_task(self._ping_mirror())
+
+    async def _ping_mirror(self) -> None:
+        assert self._remote_copy is not None
+        try:
+            await asyncio.shield(self._remote_copy.start_ping())
+        except MirrorUnavailableError as error:
+            await self._wait_for_mirror(error)
+
+    async def _wait_for_mirror(self, error: MirrorUnavailableError) -> None:
+        logger.error("mirror_unavailable", extra={"cause": str(error)})
         assert self._resynchronize_mirror is not None
         self.is_mirror_available = False
         while not self.is_mirror_available:

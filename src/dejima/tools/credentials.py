@@ -8,6 +8,7 @@ from pathlib import Path
 
 from dejima.config.alliance import list_nodes, load_alliance
 from dejima.config.document import read_text, suggest_name
+from dejima.config.idempotency_secret import get_secret_file, read_idempotency_secret
 from dejima.config.model import Alliance
 from dejima.config.peer import get_peer_directory
 from dejima.errors import ConfigurationError, DejimaError
@@ -126,6 +127,9 @@ def install_certificate(directory: Path, name: str, certificate_file: Path) -> P
     try:
         node.write_file(staged_file, node.request_key_file.read_bytes() + content)
         load_contexts(name, alliance, str(node.authority_file), str(staged_file), str(staged_file))
+        if name in alliance.peers and node.credentials_file.exists():
+            secret = read_idempotency_secret(node.credentials_file)
+            node.write_file(get_secret_file(node.credentials_file), secret)
         replace_file(staged_file, node.credentials_file)
     except ConfigurationError as error:
         fix = "have the request signed again, with the current alliance.toml and a correct clock"

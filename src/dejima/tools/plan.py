@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from dejima.config.alliance import list_nodes
 from dejima.config.document import split_address
+from dejima.config.idempotency_secret import get_secret_file, read_idempotency_secret
 from dejima.config.model import Alliance, PeerConfig
 from dejima.tools.credentials import create_token
 from dejima.tools.files import write_private_file
@@ -128,7 +129,10 @@ def write_plan(directory: Path, alliance: Alliance, plan: Plan) -> None:
         is_certified = certified.get(name) == address and certificate_file.exists()
         if not is_certified or certificates.get_generation(certificate_file.read_bytes()) < generation:
             credentials = certificates.issue_credentials(authority, name, [address], generation)
-            write_private_file(run_directory.get_private_key_file(name), credentials.private_key)
+            key_file = run_directory.get_private_key_file(name)
+            if name in alliance.peers and key_file.exists():
+                write_private_file(get_secret_file(key_file), read_idempotency_secret(key_file))
+            write_private_file(key_file, credentials.private_key)
             write_private_file(certificate_file, credentials.certificate)
     write_generated_file(run_directory.plan_file, plan)
 
