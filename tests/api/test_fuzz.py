@@ -37,7 +37,7 @@ def parse_copy(options, data):
 
 
 DECODERS = {
-    "json": (BODY, lambda data: decode_transaction(data, None)),
+    "json": (BODY, lambda data: decode_transaction(data, None, "sqlite")),
     "sqlite": (SCRIPT, lambda data: prepare_script(data, "sqlite")),
     "postgres": (SCRIPT, lambda data: prepare_script(data, "postgres")),
     "copy_options": (

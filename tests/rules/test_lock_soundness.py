@@ -5,7 +5,8 @@ from random import Random
 
 import pytest
 
-from dejima.rules.locks.planner import LockPlanner, StatementPlan
+from dejima.rules.locks.planner import LockPlanner
+from dejima.rules.locks.statements import StatementPlan
 from tests.rules.lock_support import LockedDatabase, has_conflict
 
 TABLES = [
@@ -60,6 +61,8 @@ GRAMMAR = {
         "SELECT k, x, <aggregate> AS y FROM <table> GROUP BY <column>",
         "SELECT k, x, <aggregate> AS y FROM <table>",
         "SELECT * FROM <table> ORDER BY k LIMIT 2",
+        "SELECT * FROM <table> NATURAL <join> (SELECT <column> FROM <table>)",
+        "SELECT k, x, y FROM (SELECT (t.<column>), s.* FROM <table> t, <table> s)",
         "SELECT * FROM (WITH w (x, k, y) AS (SELECT * FROM <table>) SELECT k, x, y FROM w)",
     ],
     "policy": ["", "", "OR IGNORE", "OR REPLACE"],
@@ -77,6 +80,7 @@ GRAMMAR = {
         "UPDATE <table> AS t SET y = (SELECT y FROM <relation> s WHERE s.k = t.x) WHERE <filter> RETURNING *",
         "UPDATE <table> AS t SET y = s.y FROM <table> s WHERE s.k = t.x AND <alias>.k = <value>",
         "DELETE FROM <table> AS t WHERE <filter>",
+        "UPDATE a SET y = <value> WHERE k IN (SELECT k FROM a t WHERE <filter> ORDER BY y, k LIMIT 1)",
     ],
 }
 VALUES = [1, 2, 3, 4, 5, 1, 2, 3, 4, 5, "1", "02", "3.0", 4.0, 2.5, "p", "P", "p ", b"1", True]

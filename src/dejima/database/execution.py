@@ -1,19 +1,37 @@
 """Runs SQL in a trial and collects the locks that it needs."""
 
-from collections.abc import Collection, Container, Iterable, Sequence
+from collections.abc import Callable, Collection, Container, Iterable, Sequence
 from contextvars import ContextVar
-from typing import Any
+from typing import Any, NamedTuple, Protocol, runtime_checkable
 
 from dejima.changes import EXCLUSIVE, READ, LockSet, Row
 from dejima.database.backend import Backend, ViewWrite
+from dejima.database.claims import ClaimRegistry, ClaimRunner
 from dejima.database.refusals import StepError
 from dejima.rules.locks.escalation import MAX_LOCK_COUNT
-from dejima.rules.locks.planner import LockPlanner, StatementPlan
+from dejima.rules.locks.planner import LockPlanner
+from dejima.rules.locks.statements import StatementPlan
 from dejima.sql.errors import StatementError
+from dejima.sql.locking import remove_locking_clauses
 from dejima.sql.templates import StatementCache
 from dejima.transactions import Statement, StatementResult, Status
 
+_MAX_RULE_COUNT = 4096
+
 _locks: ContextVar[LockSet] = ContextVar("locks")
+
+
+@runtime_checkable
+class ReportsReadTables(Protocol):
+    """A backend whose database tells, when it compiles a statement, which tables the statement reads."""
+
+    def list_read_tables(self, sql: str) -> Collection[str]: ...
+
+
+class CompiledStatement(NamedTuple):
+    prepared: Any
+    lock_plan: StatementPlan
+    claim_runner: ClaimRunner[Any] | None
 
 
 class SqlExecutor:
@@ -24,11 +42,12 @@ class SqlExecutor:
         self.locks = {}
         self.statement_cache = StatementCache(backend.catalog, shared_tables, exempt_tables)
         image_columns = {name: layout.columns for name, layout in backend.layouts.items()}
-        self._planner = LockPlanner(backend.catalog, backend.fetch_rows, image_columns)
-        self.add_operation_locks = self._planner.add_operation_locks
-        self.add_intention_locks = self._planner.escalator.add_intention_locks
-        self.coarsen_locks = self._planner.escalator.coarsen_locks
-        self._rules: dict[str, tuple[Any, StatementPlan]] = {}
+        self.planner = LockPlanner(backend.catalog, backend.fetch_rows, image_columns)
+        self.add_operation_locks = self.planner.add_operation_locks
+        self.add_intention_locks = self.planner.escalator.add_intention_locks
+        self.coarsen_locks = self.planner.escalator.coarsen_locks
+        self.claims = ClaimRegistry()
+        self._rules: dict[str, CompiledStatement] = {}
 
     @property
     def locks(self) -> LockSet:
@@ -39,42 +58,69 @@ class SqlExecutor:
     def locks(self, locks: LockSet) -> None:
         _locks.set(locks)
 
-    def compile_rule(self, sql: str) -> tuple[Any, StatementPlan]:
-        if sql not in self._rules:
-            try:
-                self._rules[sql] = self.backend.prepare_rule(sql), self._planner.compile_statement(sql)
-            except StatementError as error:
-                raise StepError("rule_failed", "a view or a rule cannot be analyzed", error.message) from None
-        return self._rules[sql]
+    def compile_rule(self, sql: str) -> CompiledStatement:
+        if compiled := self._rules.get(sql):
+            return compiled
+        try:
+            compiled = self._compile_statement(sql, self.backend.prepare_rule, self.backend.fetch_rows)
+        except StatementError as error:
+            raise StepError("rule_failed", "a view or a rule cannot be analyzed", error.message) from None
+        if len(self._rules) >= _MAX_RULE_COUNT:
+            del self._rules[next(iter(self._rules))]
+        self._rules[sql] = compiled
+        return compiled
+
+    def _compile_statement(
+        self, sql: str, prepare_sql: Callable[[str], Any], run_statement: Callable[[Any, Any], Any]
+    ) -> CompiledStatement:
+        backend = self.backend
+        text = remove_locking_clauses(sql, backend.catalog.dialect)
+        prepared = prepare_sql(text)
+        read_tables = backend.list_read_tables(text) if isinstance(backend, ReportsReadTables) else ()
+        plan = self.planner.compile_statement(sql, read_tables)
+        runner = ClaimRunner(plan, backend, self.claims, prepare_sql, run_statement) if plan.claim else None
+        return CompiledStatement(prepared, plan, runner)
 
     def execute_rule(self, sql: str, parameters: Any) -> list[Row]:
         """Run one statement of the member's configuration, or one generated from it."""
-        statement, lock_plan = self._rules.get(sql) or self.compile_rule(sql)
-        if len(self.locks) > MAX_LOCK_COUNT:
-            self._planner.escalator.escalate_locks(self.locks)
+        statement, lock_plan, claim_runner = self._rules.get(sql) or self.compile_rule(sql)
+        locks = self.locks
+        if len(locks) > MAX_LOCK_COUNT:
+            self.planner.escalator.escalate_locks(locks)
         try:
-            lock_plan.add_read_locks(parameters, self.locks)
+            if claim_runner:
+                rows: list[Row] | None = claim_runner.run_claim(parameters, locks, accepts_fewer=False)
+                if rows is not None:
+                    return rows
+            lock_plan.add_read_locks(parameters, locks)
             return self.backend.fetch_rows(statement, parameters)
         except StepError:
-            lock_plan.add_failure_locks(parameters, self.locks)
+            lock_plan.add_failure_locks(parameters, locks)
             raise
 
     def execute_statement(self, statement: Statement) -> tuple[StatementResult, str, list[ViewWrite]]:
         """Run client SQL. Return its result, its target and, for a shared table, the requested writes."""
+        backend, locks = self.backend, self.locks
         try:
             template, parameters = self.statement_cache.prepare_statement(statement.sql, statement.parameters)
             if template.plan is None:
-                prepared = self.backend.prepare_client_statement(template.sql)
-                template.plan = prepared, self._planner.compile_statement(template.sql)
+                template.plan = self._compile_statement(
+                    template.sql, backend.prepare_client_statement, backend.execute_client_statement
+                )
         except StatementError as error:
             raise StepError(error.code, error.message, status=Status.INVALID) from None
-        prepared, lock_plan = template.plan
+        prepared, lock_plan, claim_runner = template.plan
         try:
-            lock_plan.add_read_locks(parameters, self.locks)
-            result, view_writes = self.backend.execute_client_statement(prepared, parameters)
+            outcome = claim_runner and claim_runner.run_claim(
+                parameters, locks, accepts_fewer=lock_plan.is_query
+            )
+            if outcome is None:
+                lock_plan.add_read_locks(parameters, locks)
+                outcome = backend.execute_client_statement(prepared, parameters)
         except StepError:
-            lock_plan.add_failure_locks(parameters, self.locks)
+            lock_plan.add_failure_locks(parameters, locks)
             raise
+        result, view_writes = outcome
         return result, template.target or "", view_writes
 
     def estimate_locks(self, statements: Sequence[Statement], targets: Container[str | None]) -> LockSet:
@@ -88,7 +134,7 @@ class SqlExecutor:
             except StatementError:
                 return {}
             if template.plan and template.target in targets:
-                template.plan[1].target_plan.add_locks(parameters, locks)
+                template.plan.lock_plan.target_plan.add_locks(parameters, locks)
         return dict.fromkeys(locks, EXCLUSIVE)
 
     def lock_tables(self, names: Iterable[str]) -> None:
@@ -98,4 +144,4 @@ class SqlExecutor:
 
     def lock_operations(self, start: int) -> None:
         """Lock the trial's operations from index `start`. Call this before undoing them."""
-        self._planner.add_operation_locks(self.backend.operations[start:], self.locks)
+        self.planner.add_operation_locks(self.backend.operations[start:], self.locks)

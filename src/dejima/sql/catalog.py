@@ -40,6 +40,10 @@ class Trigger(Struct, frozen=True):
     sql: str
     tables: tuple[str, ...] | None = None
     """The tables that a procedural trigger may read or write. None when `sql` is a SQLite trigger."""
+    assigned_columns: tuple[str, ...] | None = None
+    """The columns that a procedural trigger may change in the row that fires it. None stands for all."""
+    events: tuple[str, ...] = ("insert", "update", "delete")
+    """The writes that can fire a procedural trigger."""
 
 
 class Table(Struct, frozen=True):
@@ -54,6 +58,8 @@ class Table(Struct, frozen=True):
     """The SQL condition of each CHECK constraint."""
     has_conflict_clause: bool = False
     """A constraint has SQLite's ON CONFLICT clause, so a plain statement may skip or replace rows."""
+    has_rowid: bool = True
+    """False for a SQLite table that is declared WITHOUT ROWID."""
 
 
 class Catalog(Struct, frozen=True):

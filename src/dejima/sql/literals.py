@@ -2,6 +2,8 @@
 
 A literal stays where it is more than a value: in a result column (it is part of the name), in ORDER BY or
 GROUP BY (an ordinal), in a type, in a conflict target, or where it may have to match an index expression.
+PostgreSQL gives a parameter one type, but a string a type for each use, so a string also stays unless it is
+certain to be used once and to get a type.
 """
 
 import re
@@ -13,6 +15,7 @@ from itertools import accumulate, pairwise
 from typing import Any
 
 from dejima.sql.catalog import Catalog
+from dejima.sql.functions import DETERMINISTIC_FUNCTIONS
 from dejima.sql.tokens import is_blank, split_tokens
 
 LITERAL_PREFIX = "_literal_"
@@ -48,7 +51,28 @@ _CLAUSES = {
 }
 _LIFTING_CONTEXTS = (_Context.VALUE, _Context.CONDITION)
 _OPERAND_PREFIXES = {*"=<>+-*/%|(,", "AND", "OR", "NOT", "BETWEEN", "WHEN", "THEN", "ELSE", "SELECT"}
-_GROUP_PREFIXES = {*_OPERAND_PREFIXES, "IN", "EXISTS", "WHERE", "ON"}
+_GROUP_PREFIXES = {*_OPERAND_PREFIXES, "IN", "ANY", "EXISTS", "WHERE", "ON"}
+_STRING_SUFFIXES = {
+    *",);+-*/%|",
+    "::",
+    "AND",
+    "OR",
+    "AS",
+    "WHEN",
+    "THEN",
+    "ELSE",
+    "END",
+    "LIMIT",
+    "FOR",
+    *_CLAUSES,
+}
+_TYPED_LISTS = {"IN", "VALUES", "ANY", "ALL", "COALESCE", "NULLIF", "LOWER", "UPPER"}
+"""PostgreSQL infers the type of a parameter that is a whole item in the parentheses after these words."""
+_OUTPUT_REFERENCES = {"DISTINCT", "GROUP", "ORDER", "OVER"}
+"""The clauses that these words start may repeat an expression of the select list, or name it by number."""
+_INTERVAL_CASTS = {("::", "INTERVAL"), ("AS", "INTERVAL")}
+_SIGN_DEPENDENT_INTEGER = "2147483648"
+"""With a minus sign this literal is an integer, but the negated parameter would be a bigint."""
 _LITERAL_PATTERN = re.compile(
     r"(?P<integer>[0-9]{1,18})|(?P<real>[0-9]{1,18}\.[0-9]{1,18})"
     r"|'(?P<text>(?:[^']++|'')*+)'|[xX]'(?P<blob>(?:[0-9a-fA-F]{2})*+)'"
@@ -63,6 +87,9 @@ class LiteralLifter:
         conditions = (index.where_sql or "" for table in catalog.tables.values() for index in table.indexes)
         # The query planner uses a partial index only for a statement that repeats its literals.
         self._kept_tokens = frozenset(token for sql in conditions for token in split_tokens(sql, dialect))
+        types = (column.declared_type for table in catalog.tables.values() for column in table.columns)
+        # In a column of type `interval day`, the literal '1' is a day, and the parameter is a second.
+        self._lifts_strings = dialect == "sqlite" or not any(name.startswith("interval ") for name in types)
         self._get_lifted_indexes = lru_cache(_SHAPE_CACHE_SIZE)(self._analyze_shape)
 
     def lift_literals(self, sql: str) -> tuple[str, dict[str, Any]]:
@@ -74,7 +101,7 @@ class LiteralLifter:
             indexes = self._get_lifted_indexes(*shape)
             if indexes is not None:
                 return _replace_literals(pieces, indexes, self._dialect, self._kept_tokens)
-        return lift_literals(sql, self._dialect, self._kept_tokens)
+        return lift_literals(sql, self._dialect, self._kept_tokens, self._lifts_strings)
 
     def _analyze_shape(self, *pieces: str) -> list[int] | None:
         """Return the indexes of the pieces to lift, or None unless the tokenizer finds the same literals."""
@@ -84,7 +111,7 @@ class LiteralLifter:
         literals = {span: index for index, span in spans if index % 2}
         lifted = [
             token_spans[n]
-            for n in _find_operands(tokens)
+            for n in _find_operands(tokens, self._dialect, self._lifts_strings)
             if _parse_literal(tokens[n], self._dialect) is not None
         ]
         return (
@@ -92,12 +119,16 @@ class LiteralLifter:
         )
 
 
-def lift_literals(sql: str, dialect: str, kept_tokens: Container[str] = ()) -> tuple[str, dict[str, Any]]:
+def lift_literals(
+    sql: str, dialect: str, kept_tokens: Container[str] = (), lifts_strings: bool = True
+) -> tuple[str, dict[str, Any]]:
     """Like `LiteralLifter.lift_literals`, without a cache."""
     if LITERAL_PREFIX in sql:
         return sql, {}
     tokens = split_tokens(sql, dialect)
-    text, values = _replace_literals(tokens, _find_operands(tokens), dialect, kept_tokens)
+    text, values = _replace_literals(
+        tokens, _find_operands(tokens, dialect, lifts_strings), dialect, kept_tokens
+    )
     return (text, values) if len(values) <= MAX_LIFTED_COUNT else (sql, {})
 
 
@@ -114,45 +145,56 @@ def _replace_literals(
     return "".join(pieces), values
 
 
-def _find_operands(tokens: list[str]) -> list[int]:
+def _find_operands(tokens: list[str], dialect: str, lifts_strings: bool) -> list[int]:
     """Return the indexes of the tokens that start an operand which may be a parameter."""
-    indexes: list[int] = []
-    context = _Context.SYNTAX
-    enclosing: list[_Context] = []
-    previous = first = ""
-    previous_index = -1
-    for index, token in enumerate(tokens):
-        if token == " " or is_blank(token):
-            continue
-        word = token.upper()
-        first = first or word
+    token_indexes = [index for index, token in enumerate(tokens) if token != " " and not is_blank(token)]
+    words = [tokens[index].upper() for index in token_indexes]
+    lifts_outputs = words[:1] == ["INSERT"] and _OUTPUT_REFERENCES.isdisjoint(words)
+    lifts_strings &= (
+        dialect == "sqlite" or "INTERVAL" not in words or _INTERVAL_CASTS.isdisjoint(pairwise(words))
+    )
+    indexes = []
+    context, opener = _Context.SYNTAX, ""
+    enclosing: list[tuple[_Context, str]] = []
+    for index, previous, word, following in zip(
+        token_indexes, ["", *words], words, [*words[1:], ";"], strict=False
+    ):
         if word == "(":
-            enclosing.append(context)
-            context = _get_nested_context(context, previous)
+            enclosing.append((context, opener))
+            is_next_row = previous == "," and opener == "VALUES" and len(enclosing) == 1
+            context, opener = (
+                _get_nested_context(context, previous, dialect),
+                opener if is_next_row else previous,
+            )
         elif word == ")" and enclosing:
-            context = enclosing.pop()
+            context, opener = enclosing.pop()
         elif word in _CLAUSES:
             if context is not _Context.VERBATIM and previous != "DISTINCT":
-                is_insert_source = word == "SELECT" and first == "INSERT" and not enclosing
-                context = _Context.VALUE if is_insert_source else _CLAUSES[word]
+                is_insert_source = word == "SELECT" and lifts_outputs and not enclosing
+                context, opener = _Context.VALUE if is_insert_source else _CLAUSES[word], word
         elif word == "UPDATE" and previous == "DO":
             context = _Context.SYNTAX
         elif context in _LIFTING_CONTEXTS:
             if word in ("AS", "::"):
                 context = _Context.CONDITION  # A type follows, and its modifiers look like arguments.
             elif previous in _OPERAND_PREFIXES:
-                indexes.append(index)
-            elif word[0] in ".'" and indexes and indexes[-1] == previous_index:
-                indexes.pop()  # A string that qualifies a column, or that the next string continues.
-        previous, previous_index = word, index
+                is_item = previous in ("(", ",") and following in (",", ")")
+                has_type = dialect == "sqlite" or not is_item or opener in _TYPED_LISTS
+                if word[0] != "'" or (lifts_strings and has_type and following in _STRING_SUFFIXES):
+                    indexes.append(index)
     return indexes
 
 
-def _get_nested_context(context: _Context, previous: str) -> _Context:
-    is_condition_call = context is _Context.CONDITION and previous not in _GROUP_PREFIXES
-    if context is _Context.RESULT or is_condition_call or previous == "LIKELIHOOD":
-        return _Context.VERBATIM
-    return context
+def _get_nested_context(context: _Context, previous: str, dialect: str) -> _Context:
+    if context is _Context.VALUE:
+        has_operands = previous in _TYPED_LISTS or previous.lower() in (
+            "cast",
+            *DETERMINISTIC_FUNCTIONS[dialect],
+        )
+    else:
+        has_operands = context is _Context.SYNTAX
+    is_group = previous in _GROUP_PREFIXES and context is not _Context.RESULT
+    return context if has_operands or is_group else _Context.VERBATIM
 
 
 def _parse_literal(token: str, dialect: str) -> Any:
@@ -161,7 +203,7 @@ def _parse_literal(token: str, dialect: str) -> Any:
     if match is None:
         return None
     if match.lastgroup == "integer":
-        return int(token)
+        return None if token == _SIGN_DEPENDENT_INTEGER else int(token)
     if match.lastgroup == "text":
         return match["text"].replace("''", "'")
     if match.lastgroup == "blob":

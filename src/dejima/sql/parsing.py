@@ -1,23 +1,21 @@
 """The parser entry. Trees serve analysis only: the database runs the original text."""
 
+from functools import lru_cache
 from itertools import accumulate
 
 from sqlglot import Dialect, TokenType, exp
 from sqlglot.errors import ParseError, SqlglotError
 
-from dejima.sql.catalog import Catalog
 from dejima.sql.errors import StatementError
 from dejima.sql.grammar import get_parser_class
 from dejima.sql.tokens import fold_name, is_blank, is_parameter, split_tokens
+from dejima.sql.tree import QUERY_TYPES, WRITE_TYPES
 
 MAX_TOKEN_COUNT = 100_000
 MAX_NESTING_DEPTH = 32
 
-WRITE_TYPES = (exp.Insert, exp.Update, exp.Delete)
-QUERY_TYPES = (exp.Select, exp.SetOperation, exp.Subquery, exp.Values)
-
-_FIRST_TOKENS = {"SELECT", "VALUES", "WITH", "INSERT", "REPLACE", "UPDATE", "DELETE", "("}
-_DEFAULT_SCHEMAS = {"sqlite": ("main", "temp"), "postgres": ("public",)}
+_FIRST_TOKENS = {"SELECT", "VALUES", "TABLE", "WITH", "INSERT", "REPLACE", "UPDATE", "DELETE", "MERGE", "("}
+_MAX_POSTGRES_NAME_BYTES = 63
 
 
 def parse_sql(sql: str, dialect: str) -> exp.Expr:
@@ -50,8 +48,10 @@ def parse_sql(sql: str, dialect: str) -> exp.Expr:
     if len(trees) > 1:
         raise StatementError("multiple_statements", "sql contains several statements: expected one")
     for identifier in trees[0].find_all(exp.Identifier):
-        if dialect == "sqlite" or not identifier.quoted:
-            identifier.set("this", fold_name(identifier.this))
+        name = fold_name(identifier.this) if dialect == "sqlite" or not identifier.quoted else identifier.this
+        if dialect == "postgres":
+            name = name.encode(errors="replace")[:_MAX_POSTGRES_NAME_BYTES].decode(errors="ignore")
+        identifier.set("this", name)
     return trees[0]
 
 
@@ -61,27 +61,13 @@ def parse_statement(sql: str, dialect: str) -> exp.Expr:
     tree = parse_sql(sql, dialect)
     if not isinstance(tree, WRITE_TYPES + QUERY_TYPES):
         raise StatementError("unsupported_statement", "the statement is neither a query nor a write")
-    for node in tree.walk():
-        if isinstance(node, exp.Into):
-            raise StatementError("unsupported_statement", "SELECT INTO is not supported")
-        if isinstance(node, (*WRITE_TYPES, exp.Merge)) and node is not tree:
-            raise StatementError("unsupported_statement", "a write in a WITH clause is not supported")
+    if tree.find(exp.Into):
+        raise StatementError("unsupported_statement", "SELECT INTO is not supported")
     return tree
 
 
-def get_table_name(table: exp.Table, catalog: Catalog) -> str:
-    """Return the catalog name of `table`, which includes its schema unless that is the default one."""
-    if not table.db:
-        return catalog.qualified_names.get(table.name, table.name)
-    return table.name if table.db in _DEFAULT_SCHEMAS[catalog.dialect] else f"{table.db}.{table.name}"
-
-
-def get_target(write: exp.Expr) -> exp.Table:
-    """Return the table or view that an INSERT, UPDATE or DELETE changes."""
-    target = write.this.this if isinstance(write.this, exp.Schema) else write.this
-    if not isinstance(target, exp.Table):
-        raise StatementError("syntax_error", f"{write.key.upper()} has no target table")
-    return target
+parse_view = lru_cache(1024)(parse_statement)
+"""Like `parse_statement`, with a cache. The tree must not be modified."""
 
 
 def _check_tokens(tokens: list[str], dialect: str) -> None:

@@ -8,9 +8,10 @@ from typing import Any
 from dejima.sql.catalog import Catalog
 from dejima.sql.errors import StatementError
 from dejima.sql.literals import LiteralLifter
-from dejima.sql.parsing import WRITE_TYPES, get_table_name, get_target, parse_statement
+from dejima.sql.names import NameResolver, get_table_name
+from dejima.sql.parsing import parse_statement
 from dejima.sql.tokens import is_parameter, split_tokens
-from dejima.sql.tree import exp
+from dejima.sql.tree import exp, get_target, list_writes
 
 MAX_SQL_LENGTH = 1 << 20
 CACHE_SIZE = 512
@@ -27,12 +28,8 @@ class Template:
     expression: exp.Expr
     parameter_names: tuple[str, ...]
     """In order of first occurrence."""
-    kind: str
-    """One of "select", "insert", "update" and "delete"."""
-    is_query: bool
-    tables: frozenset[str]
-    """The catalog's tables and views that the text names."""
     target: str | None
+    """The table or view that the last write in the text changes. None for a query."""
     is_target_shared: bool
     plan: Any = None
     """Whatever the database adapter compiled from this template."""
@@ -87,24 +84,30 @@ class StatementCache:
         tree = parse_statement(sql, self._dialect)
         if any(node.name.startswith("?") for node in tree.find_all(exp.Placeholder)):
             raise StatementError("syntax_error", "parameters must be written as :name")
-        tables = {get_table_name(table, self._catalog) for table in tree.find_all(exp.Table)}
-        tables.update(node.args["field"].name for node in tree.find_all(exp.In) if node.args.get("field"))
+        resolver = NameResolver(self._catalog)
+        references: list[Any] = [
+            node for node in tree.find_all(exp.Table) if not isinstance(node.parent, exp.Lock)
+        ]
+        references += [node for node in tree.find_all(exp.Column) if node.arg_key == "field"]
+        tables = {name for name in map(resolver.resolve_table, references) if isinstance(name, str)}
         if exempt_tables := tables & self._exempt_tables:
             raise StatementError(
                 "exempt_table",
                 f"table {min(exempt_tables)} is in exempt_tables: access it directly in the database",
             )
-        target = get_table_name(get_target(tree), self._catalog) if isinstance(tree, WRITE_TYPES) else None
-        if target is not None and target not in self._known_tables:
-            raise StatementError("unknown_table", f"no such table: {target}")
+        targets = [get_table_name(get_target(write), self._catalog) for write in list_writes(tree)]
+        for name in targets:
+            if name not in self._known_tables:
+                raise StatementError("unknown_table", f"no such table: {name}")
+            if name in self._shared_tables and len(set(targets)) > 1:
+                message = f"a statement that writes the shared table {name} cannot write another table"
+                raise StatementError("unsupported_statement", message)
+        target = targets[-1] if targets else None
         names = (token[1:] for token in split_tokens(sql, self._dialect) if is_parameter(token))
         return Template(
             sql=sql,
             expression=tree,
             parameter_names=tuple(dict.fromkeys(names)),
-            kind="select" if target is None else tree.key,
-            is_query=target is None,
-            tables=self._known_tables & tables,
             target=target,
             is_target_shared=target in self._shared_tables,
         )

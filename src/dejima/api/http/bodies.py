@@ -2,7 +2,7 @@
 
 A value that JSON lacks is an object with one key: {"$bytes": base64}, or {"$float": "Infinity"},
 "-Infinity" or "NaN". A parameter may also be {"$integer": digits}, for clients whose numbers have 53 bits.
-Any other array or object parameter is bound as its JSON text.
+An array in `IN (:name)` is a list of values. Any other array or object parameter is bound as its JSON text.
 """
 
 import base64
@@ -19,6 +19,8 @@ from dejima.api import limits
 from dejima.api.context import InvalidRequestError
 from dejima.api.http.responses import ErrorBody, describe_refusal
 from dejima.database.comparison import TableReport
+from dejima.sql.errors import StatementError
+from dejima.sql.lists import expand_list_parameters
 from dejima.transactions import Outcome, Statement, StatementResult, Status, TransactionRequest
 
 T = TypeVar("T")
@@ -85,21 +87,22 @@ _query_decoder = msgspec.json.Decoder(QueryBody)
 encode_json = msgspec.json.Encoder().encode
 
 
-def decode_transaction(body: bytes, idempotency_key: str | None) -> TransactionRequest:
+def decode_transaction(body: bytes, idempotency_key: str | None, dialect: str) -> TransactionRequest:
     transaction = _decode_body(_transaction_decoder, body)
     for statement in transaction.statements:
-        _decode_parameters(statement.parameters)
+        _decode_parameters(statement, dialect)
         if not 0 <= (statement.expected_row_count or 0) < 2**63:
             message = f"expected_row_count={statement.expected_row_count} is negative or exceeds 64 bits"
             raise InvalidRequestError("malformed_request", message)
     return TransactionRequest(transaction.statements, idempotency_key, transaction.timeout_ms / 1000)
 
 
-def decode_query(body: bytes) -> tuple[Statement, float]:
+def decode_query(body: bytes, dialect: str) -> tuple[Statement, float]:
     """Return the statement and its timeout in seconds."""
     query = _decode_body(_query_decoder, body)
-    _decode_parameters(query.parameters)
-    return Statement(query.sql, query.parameters), query.timeout_ms / 1000
+    statement = Statement(query.sql, query.parameters)
+    _decode_parameters(statement, dialect)
+    return statement, query.timeout_ms / 1000
 
 
 def encode_outcome(outcome: Outcome) -> bytes:
@@ -142,8 +145,14 @@ def _decode_body(decoder: msgspec.json.Decoder[T], body: bytes) -> T:
         raise InvalidRequestError("malformed_request", f"invalid request body: {error}") from None
 
 
-def _decode_parameters(parameters: dict[str, Any]) -> None:
-    """Replace each array and object in `parameters` with the value to bind."""
+def _decode_parameters(statement: Statement, dialect: str) -> None:
+    """Replace each array and object among the parameters of `statement` with the values to bind."""
+    parameters = statement.parameters
+    if list in map(type, parameters.values()):
+        try:
+            statement.sql = expand_list_parameters(statement.sql, parameters, dialect)
+        except StatementError as error:
+            raise InvalidRequestError(error.code, error.message) from None
     for name, value in parameters.items():
         if type(value) is str:
             continue

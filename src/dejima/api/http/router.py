@@ -35,6 +35,7 @@ class Router:
     def __init__(self, context: DataContext, monitor: TransactionMonitor | None) -> None:
         self._service = context.service
         self._queries = context.queries
+        self._dialect = context.dialect
         self._monitor = monitor
         self._routes: dict[bytes, Route] = {
             b"/v1/transactions": (b"POST", WRITE_ACCESS, self._submit_transaction),
@@ -80,7 +81,7 @@ class Router:
         header = request.headers.get(b"idempotency-key")
         idempotency_key = None if header is None else _parse_key_header(header.strip())
         self._service.submit(
-            bodies.decode_transaction(request.body, idempotency_key),
+            bodies.decode_transaction(request.body, idempotency_key, self._dialect),
             partial(self._send_outcome, connection, monotonic()),
         )
 
@@ -90,7 +91,7 @@ class Router:
             self._monitor.record_outcome(outcome, start_time)
 
     def _execute_query(self, connection: Responder, request: Request) -> None:
-        statement, timeout_seconds = bodies.decode_query(request.body)
+        statement, timeout_seconds = bodies.decode_query(request.body, self._dialect)
         self._queries.execute_query(statement, timeout_seconds, partial(self._send_rows, connection, request))
 
     def _send_rows(self, connection: Responder, request: Request, result: StatementResult | Refusal) -> None:

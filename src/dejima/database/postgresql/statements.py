@@ -15,7 +15,7 @@ from dejima.sql.text import quote_name, quote_names
 from dejima.sql.tokens import replace_parameters, split_words
 from dejima.transactions import StatementResult, Status
 
-_FIRST_WORDS = ("select", "values", "table", "with", "insert", "update", "delete", "(")
+_FIRST_WORDS = ("select", "values", "table", "with", "insert", "update", "delete", "merge", "(")
 _PRIVATE_NAMES = (
     OWN_SCHEMA,
     "pg_authid",

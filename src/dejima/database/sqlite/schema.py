@@ -126,6 +126,7 @@ def _read_table(connection: apsw.Connection, name: str, triggers: tuple[Trigger,
             if pair == ("check", "(")
         ),
         has_conflict_clause=("on", "conflict") in pairs,
+        has_rowid=not is_without_rowid,
     )
     return StoredTable(
         definition,

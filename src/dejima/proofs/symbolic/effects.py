@@ -5,8 +5,8 @@ from collections.abc import Collection, Iterator
 from dejima.proofs.obligations import PASSIVE_ACTIONS, has_action
 from dejima.rules.locks.triggers import parse_trigger
 from dejima.sql.catalog import Catalog, ForeignKey, Trigger
-from dejima.sql.parsing import WRITE_TYPES, get_table_name, get_target
-from dejima.sql.tree import exp
+from dejima.sql.names import get_table_name
+from dejima.sql.tree import WRITE_TYPES, exp, get_target
 
 _EVENTS = ("insert", "update", "delete")
 

@@ -9,7 +9,7 @@ from dejima.proofs.symbolic.relations import Branch, Multiplicity, Relation, com
 from dejima.proofs.symbolic.scopes import QualifiedName, Scope, State, qualify_names
 from dejima.proofs.symbolic.syntax import check_clauses, parse_sql, refuse_node
 from dejima.proofs.symbolic.values import NULL, Value, select_value
-from dejima.sql.parsing import get_table_name
+from dejima.sql.names import get_table_name
 from dejima.sql.tree import exp
 
 

@@ -20,8 +20,8 @@ from dejima.proofs.symbolic.scopes import Scope, State, qualify_names
 from dejima.proofs.symbolic.syntax import check_clauses, parse_sql, refuse_node
 from dejima.proofs.symbolic.values import NULL, Value, select_value
 from dejima.sql.catalog import Column, Index
-from dejima.sql.parsing import WRITE_TYPES, get_table_name, get_target
-from dejima.sql.tree import exp
+from dejima.sql.names import get_table_name
+from dejima.sql.tree import WRITE_TYPES, exp, get_target
 
 
 def execute_statement(sql: str, scope: Scope) -> State:

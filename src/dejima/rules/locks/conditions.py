@@ -5,9 +5,10 @@ from typing import NamedTuple
 
 from dejima.rules.locks.constraints import NULL, Bound, Constant, ConstraintGraph, Parameter, Term, Variable
 from dejima.rules.locks.keys import get_domain
-from dejima.rules.locks.scopes import Relation, Scope
+from dejima.rules.locks.scopes import Relation, Scope, get_referenced_term
 from dejima.sql.catalog import Column
-from dejima.sql.tree import exp
+from dejima.sql.names import NameResolver
+from dejima.sql.tree import FromItem, exp
 
 
 class _Membership(NamedTuple):
@@ -18,21 +19,34 @@ class _Membership(NamedTuple):
     matches_null: bool = False
 
 
+def get_parameter_key(placeholder: exp.Expr) -> str | int:
+    """Return the name of a `:name` parameter, or the index of a positional one."""
+    return int(placeholder.name[1:]) - 1 if placeholder.name[0] == "?" else placeholder.name
+
+
+def _cast_term(term: Term, data_type: exp.DataType) -> Term:
+    domain = get_domain(Column("", data_type.sql("postgres")), "postgres")
+    return term._replace(domains=term.domains | {domain.name}) if isinstance(term, Bound) and domain else None
+
+
 class ConditionAnalyzer:
-    def __init__(self, graph: ConstraintGraph, dialect: str) -> None:
+    def __init__(self, graph: ConstraintGraph, names: NameResolver, dialect: str) -> None:
         self.subqueries: dict[int, Relation] = {}
         """The latest analysis of each subquery, by the `id` of its node."""
         self._graph = graph
+        self._names = names
         self._dialect = dialect
 
-    def resolve_term(self, node: exp.Expr, scope: Scope | None) -> Term:
+    def resolve_term(self, node: exp.Expr, scope: Scope) -> Term:
         match node:
             case exp.Paren():
                 return self.resolve_term(node.this, scope)
-            case exp.Column() if scope and not node.db:
-                return scope.resolve_column(node.table, node.name)
+            case exp.Column() if scope and (reference := self._names.resolve_column(node)):
+                if reference.source is None:
+                    return scope.get(node.table, Relation()).get_term(node.name)
+                return get_referenced_term(reference, scope)
             case exp.Placeholder():
-                return Bound((Parameter(int(node.name[1:]) - 1 if node.name[0] == "?" else node.name),))
+                return Bound((Parameter(get_parameter_key(node)),))
             case exp.Null():
                 return NULL
             case exp.Literal() if node.is_string:
@@ -44,11 +58,21 @@ class ConditionAnalyzer:
                 columns = self.subqueries[id(node)].columns
                 return self._graph.create_union([columns[0][1]]) if len(columns) == 1 else None
             case exp.Cast() if self._dialect == "postgres" and not node.to.expressions:
-                term = self.resolve_term(node.this, scope)
-                domain = get_domain(Column("", node.to.sql("postgres")), "postgres")
-                if isinstance(term, Bound) and domain:
-                    return term._replace(domains=term.domains | {domain.name})
+                return _cast_term(self.resolve_term(node.this, scope), node.to)
         return None
+
+    def _resolve_elements(self, array: exp.Expr, scope: Scope) -> list[Term]:
+        """Return the terms of the elements of a PostgreSQL array."""
+        match array:
+            case exp.Paren():
+                return self._resolve_elements(array.this, scope)
+            case exp.Placeholder():
+                return [Bound((Parameter(get_parameter_key(array), is_list=True),))]
+            case exp.Array() if array.expressions:
+                return [self.resolve_term(element, scope) for element in array.expressions]
+            case exp.Cast(to=exp.DataType(expressions=[exp.DataType(expressions=[]) as element_type])):
+                return [_cast_term(term, element_type) for term in self._resolve_elements(array.this, scope)]
+        return [None]
 
     def constrain_relations(self, condition: exp.Expr, scope: Scope, relations: Sequence[Relation]) -> None:
         """Record that rows of `relations` matter only where `condition` is true."""
@@ -57,21 +81,20 @@ class ConditionAnalyzer:
             if id(membership.variable) in variables:
                 self._graph.add_constraint(*membership)
 
-    def constrain_join(self, join: exp.Join, index: int, scope: Scope) -> None:
-        """Record the condition of the join whose right operand is `scope.relations[index]`."""
-        if scope.has_complex_join:
+    def constrain_join(self, items: list[FromItem], index: int, scope: Scope) -> None:
+        """Record the condition of the join whose right operand is `items[index]`."""
+        _, join, left_start = items[index]
+        if join is None or any(item.join and item.join.side in ("RIGHT", "FULL") for item in items):
             return
-        *left_relations, right = (relation for _, relation in scope.relations[: index + 1])
         if condition := join.args.get("on"):
-            self.constrain_relations(condition, scope, [right] if join.side else [*left_relations, right])
-        for column in join.args.get("using") or ():
-            left_terms = [term for relation in left_relations for term in relation.find_column(column.name)]
-            right_term = right.get_term(column.name)
-            if left_terms and not any(relation.has_unknown_names() for relation in left_relations):
-                if isinstance(right_term, Variable):
-                    self._graph.add_constraint(right_term, left_terms[:1])
-                if isinstance(left_terms[0], Variable) and not join.side:
-                    self._graph.add_constraint(left_terms[0], [right_term])
+            operands = items[index if join.side else left_start : index + 1]
+            self.constrain_relations(condition, scope, [scope[id(item.source)] for item in operands])
+        for pair in self._names.list_join_pairs(items, index) or ():
+            left, right = (get_referenced_term(reference, scope) for reference in pair)
+            if isinstance(right, Variable):
+                self._graph.add_constraint(right, [left])
+            if isinstance(left, Variable) and not join.side:
+                self._graph.add_constraint(left, [right])
 
     def _find_memberships(self, node: exp.Expr, scope: Scope) -> Iterator[_Membership]:
         match node:
@@ -82,6 +105,9 @@ class ConditionAnalyzer:
                     yield from self._find_memberships(operand, scope)
             case exp.Or():
                 yield from self._merge_alternatives(list(node.flatten(unnest=False)), scope)
+            case exp.EQ(expression=exp.Any(this=array)):
+                if isinstance(variable := self.resolve_term(node.this, scope), Variable):
+                    yield _Membership(variable, self._resolve_elements(array, scope))
             case exp.EQ():
                 yield from self._match_operands(node.this, [node.expression], scope)
                 yield from self._match_operands(node.expression, [node.this], scope)

@@ -10,6 +10,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
+from dejima.changes import READ
 from dejima.rules.locks.schema import Prefix, TableSchema
 from dejima.sql.errors import StatementError
 
@@ -19,6 +20,8 @@ UNKNOWN_DOMAIN = "unknown"
 
 class Parameter(NamedTuple):
     key: str | int
+    is_list: bool = False
+    """It stands for the elements of a list or of a PostgreSQL array."""
 
 
 class Constant(NamedTuple):
@@ -67,8 +70,15 @@ class Access:
 
     table: TableSchema
     variables: dict[str, Variable]
+    source: object = None
+    """The node of the table reference."""
+    mode: int = READ
+    has_locking_clause: bool = False
     prefix: Prefix | None = None
     bounds: list[Bound] = field(default_factory=list)
+
+    def needs_lookup(self) -> bool:
+        return any(isinstance(value, Lookup) for bound in self.bounds for value in bound.values)
 
 
 def create_row_variables(table: TableSchema) -> dict[str, Variable]:
@@ -83,6 +93,7 @@ class ConstraintGraph:
         self.accesses: list[Access] = []
         self._dialect = dialect
         self._constraints: list[tuple[Variable, Sequence[Term], bool]] = []
+        self._equal_variables: dict[Variable, list[Variable]] = {}
         self._relation_count = 0
 
     def count_relation(self) -> None:
@@ -93,13 +104,15 @@ class ConstraintGraph:
                 "statement_too_complex", f"the statement exceeds max_relation_count={MAX_RELATION_COUNT}"
             )
 
-    def add_access(self, table: TableSchema) -> Access:
-        self.accesses.append(Access(table, create_row_variables(table)))
+    def add_access(self, table: TableSchema, source: object = None) -> Access:
+        self.accesses.append(Access(table, create_row_variables(table), source))
         return self.accesses[-1]
 
     def add_constraint(self, variable: Variable, terms: Sequence[Term], matches_null: bool = False) -> None:
         if None not in terms:
             self._constraints.append((variable, terms, matches_null))
+        if len(terms) == 1 and isinstance(terms[0], Variable):
+            self._equal_variables.setdefault(variable, []).append(terms[0])
 
     def create_union(self, terms: Sequence[Term]) -> Variable:
         """Return a variable whose value is always NULL or that of one of `terms`."""
@@ -109,7 +122,10 @@ class ConstraintGraph:
         return variable
 
     def solve_accesses(self, allows_lookup: Callable[[Access], bool]) -> list[Access]:
-        """Choose the prefix of each access, narrowest first, so that its rows can bound the next ones."""
+        """Choose the prefix of each access, and return those whose rows no other access covers.
+
+        The narrowest come first, so that their rows can bound the next ones.
+        """
         pending = list(self.accesses)
         while pending:
             self._propagate_bounds()
@@ -120,7 +136,27 @@ class ConstraintGraph:
                     for name, variable in access.variables.items():
                         _tighten_bound(variable, Bound((Lookup(access, name),), variable.domains))
             pending = [access for access, rank in zip(pending, ranks, strict=True) if rank != best_rank]
-        return self.accesses
+        remaining = dict.fromkeys(self.accesses)
+        for access in self.accesses:
+            if (access.prefix is None or access.needs_lookup()) and not access.has_locking_clause:
+                sources = self.find_row_sources(access)
+                if any(source in remaining and not source.needs_lookup() for source in sources):
+                    del remaining[access]
+        return list(remaining)
+
+    def find_row_sources(self, access: Access) -> list[Access]:
+        """Return the other accesses that supply a unique key of `access`, which reads only their rows."""
+        table = access.table
+        others = [other for other in self.accesses if other.table is table and other is not access]
+        sources = []
+        for name in table.list_identifying_columns() if others else ():
+            variables = [access.variables[name]]
+            for variable in variables:
+                for term in self._equal_variables.get(variable, ()):
+                    if term.domains == variable.domains and term not in variables:
+                        variables.append(term)
+            sources += [other for other in others if other.variables[name] in variables]
+        return sources
 
     def _propagate_bounds(self) -> None:
         has_changed = True

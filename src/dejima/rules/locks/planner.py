@@ -5,74 +5,23 @@ locks of every statement, the failure locks of every failed statement, the locks
 the intention locks.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import cached_property
-from typing import Any
 
 from dejima.changes import LockSet
-from dejima.rules.locks.constraints import Bound, Lookup, Parameter, Term
+from dejima.rules.locks.constraints import Bound, Parameter, Term
 from dejima.rules.locks.escalation import MAX_LOCK_COUNT, LockEscalator
-from dejima.rules.locks.reads import ReadPlan, RunLookup
+from dejima.rules.locks.reads import ReadPlan, RowSource, RunLookup
 from dejima.rules.locks.rows import Image, RowPlan
 from dejima.rules.locks.schema import Schema, TableSchema
 from dejima.rules.locks.scopes import Relation
+from dejima.rules.locks.sessions import SessionPlanner
+from dejima.rules.locks.statements import StatementPlan
 from dejima.rules.locks.writes import StatementAnalyzer
 from dejima.sql.catalog import Catalog
-from dejima.sql.errors import StatementError
-from dejima.sql.parsing import get_target, parse_statement
 
 RowOperation = tuple[str, Image | None, Image | None]
 """(table, old image, new image)."""
-
-
-class StatementPlan:
-    """The READ locks of one statement. Parameters are a mapping for `:name` and a sequence for `?N`."""
-
-    def __init__(self, sql: str, schema: Schema, run_lookup: RunLookup) -> None:
-        self._sql = sql
-        self._schema = schema
-        self._run_lookup = run_lookup
-        self.read_plan = self._compile_reads(covers_failure=False)
-        self.add_read_locks = self.read_plan.add_locks
-        """Call with (parameters, locks) directly before the statement runs."""
-
-    def add_failure_locks(self, parameters: Any, locks: LockSet) -> None:
-        """Lock whatever can have made the statement fail. This does not access the database."""
-        self._failure_plan.add_locks(parameters, locks)
-
-    @property
-    def tables(self) -> frozenset[str]:
-        """The base tables that the statement, its constraint checks and its triggers can access."""
-        return self._failure_plan.tables
-
-    @cached_property
-    def target_plan(self) -> ReadPlan:
-        """The reads of a write's target, or of a target view's tables, by a unique key that the SQL names."""
-        target = get_target(parse_statement(self._sql, self._schema.dialect)).name
-        accesses = [
-            access
-            for access in self.read_plan.accesses
-            if (access.table.name == target or target not in self._schema.tables)
-            and access.prefix
-            and access.prefix.is_unique
-            and not any(isinstance(value, Lookup) for bound in access.bounds for value in bound.values)
-        ]
-        return ReadPlan(accesses, self._schema.dialect, self._run_lookup)
-
-    @cached_property
-    def _failure_plan(self) -> ReadPlan:
-        return self._compile_reads(covers_failure=True)
-
-    def _compile_reads(self, *, covers_failure: bool) -> ReadPlan:
-        analyzer = StatementAnalyzer(self._schema, covers_failure=covers_failure)
-        try:
-            analyzer.analyze_statement(parse_statement(self._sql, self._schema.dialect))
-        except RecursionError:
-            raise StatementError("statement_too_complex", "the statement is nested too deeply") from None
-        accesses = analyzer.graph.solve_accesses(lambda each: not covers_failure and analyzer.is_stable(each))
-        plan = ReadPlan(accesses, self._schema.dialect, self._run_lookup)
-        plan.tables |= analyzer.written_tables & self._schema.tables.keys()
-        return plan
 
 
 class LockPlanner:
@@ -89,11 +38,20 @@ class LockPlanner:
         self.escalator = LockEscalator(
             {name: table for table, plan in self._row_plans.items() for name in (table, *plan.key_names)}
         )
-        self._trigger_tables = {name for name, table in catalog.tables.items() if table.triggers}
+        self._trigger_tables = {
+            name
+            for name, table in catalog.tables.items()
+            if any(each.tables is None for each in table.triggers)
+        }
         self._trigger_plans: dict[tuple[str, str], ReadPlan] = {}
 
-    def compile_statement(self, sql: str) -> StatementPlan:
-        return StatementPlan(sql, self._schema, self._run_lookup)
+    def compile_statement(self, sql: str, reported_tables: Collection[str] = ()) -> StatementPlan:
+        """`reported_tables` are read by `sql` according to the database. A missed one gets a table lock."""
+        return StatementPlan(sql, self._schema, self._run_lookup, reported_tables)
+
+    @cached_property
+    def sessions(self) -> SessionPlanner:
+        return SessionPlanner(self._schema, self._run_lookup)
 
     def add_operation_locks(self, operations: Sequence[RowOperation], locks: LockSet) -> None:
         """Lock the rows of `operations`, their constraints and what their triggers read.
@@ -115,6 +73,7 @@ class LockPlanner:
         for table, old, _ in operations:
             if old is not None:
                 old_images.setdefault(table, []).append(old)
+        source = RowSource(self._run_lookup, old_images)
         for table, old, new in operations:
             if table in self._trigger_tables:
                 event = "insert" if old is None else "delete" if new is None else "update"
@@ -122,7 +81,7 @@ class LockPlanner:
                     self._trigger_plans[table, event] = self._compile_triggers(
                         self._schema.tables[table], event
                     )
-                self._trigger_plans[table, event].add_locks((*(old or ()), *(new or ())), locks, old_images)
+                self._trigger_plans[table, event].add_locks((*(old or ()), *(new or ())), locks, source)
                 if len(locks) > MAX_LOCK_COUNT:
                     self.escalator.escalate_locks(locks)
 

@@ -1,11 +1,14 @@
-"""Computes the READ locks of solved table accesses at run time."""
+"""Computes the locks of solved table accesses at run time."""
 
+import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import replace
 from itertools import product
 from math import prod
-from typing import Any
+from types import MappingProxyType
+from typing import Any, NamedTuple
 
-from dejima.changes import READ, LockKey, LockSet
+from dejima.changes import READ, WRITE, LockKey, LockSet
 from dejima.rules.locks.constraints import Access, Bound, Constant, Lookup, Parameter
 from dejima.rules.locks.keys import UnboundedReadError
 from dejima.sql.text import quote_name, quote_table
@@ -18,10 +21,15 @@ MAX_KEY_COUNT = 1024
 RunLookup = Callable[[str, tuple[Any, ...]], Iterable[Sequence[Any]]]
 """Runs a query in the trial's transaction. Placeholders are `?N` for SQLite and `$N` for PostgreSQL."""
 
-OldImages = Mapping[str, Sequence[Sequence[Any]]]
-"""By table, the rows that have been updated or deleted since the reads took place."""
+_SIMPLE_ARRAY_PATTERN = re.compile(r'\{(?:"?[\w-]++"?(?:,|(?=\})))*+\}', re.ASCII)
 
-_NO_IMAGES: OldImages = {}
+
+class RowSource(NamedTuple):
+    """Where lookups find their rows."""
+
+    run_lookup: RunLookup
+    old_images: Mapping[str, Sequence[Sequence[Any]]] = MappingProxyType({})
+    """By table, the rows that have been updated or deleted since the reads took place."""
 
 
 class ReadPlan:
@@ -29,88 +37,117 @@ class ReadPlan:
         self.accesses = accesses
         self.tables = frozenset(access.table.name for access in accesses)
         self._dialect = dialect
-        self._run_lookup = run_lookup
+        self._source = RowSource(run_lookup)
         self._lookup_queries: dict[Lookup, str] = {}
-        self._table_keys = list(dict.fromkeys((each.table.name,) for each in accesses if not each.prefix))
-        self._general_accesses: list[Access] = []
-        point_reads = []
+        constant_locks: LockSet = {}
         for access in accesses:
-            if access.prefix is None or (access.table.name,) in self._table_keys:
+            for key, mode in _list_constant_locks(access):
+                constant_locks[key] = constant_locks.get(key, 0) | mode
+        self._constant_locks = tuple(constant_locks.items())
+        self._point_reads: list[tuple[str, str | int, int, Access]] = []
+        self._general_accesses: list[Access] = []
+        for access in accesses:
+            if access.prefix is None or ((access.table.name,) in constant_locks and access.mode == READ):
                 continue
+            is_integer = (
+                dialect == "sqlite" or access.table.domains[access.prefix.columns[0]].name == "integer"
+            )
             match access.bounds:
-                case [Bound(values=(Parameter(key),))] if dialect == "sqlite":
-                    point_reads.append((access.prefix.name, key, access))
+                case [Bound(values=(Parameter(parameter, False),))] if is_integer:
+                    self._point_reads.append((access.prefix.name, parameter, access.mode, access))
                 case _:
                     self._general_accesses.append(access)
-        self._point_reads = tuple(point_reads)
-        self._has_only_point_reads = not (self._general_accesses or self._table_keys)
 
-    def add_locks(self, parameters: Any, locks: LockSet, old_images: OldImages = _NO_IMAGES) -> None:
+    def add_locks(self, parameters: Any, locks: LockSet, source: RowSource | None = None) -> None:
         key: LockKey
-        for name, parameter, access in self._point_reads:
+        for name, parameter, mode, access in self._point_reads:
             value = parameters[parameter]
             if type(value) is int and value.bit_length() < 64:
                 key = (name, value)
-                locks[key] = locks.get(key, 0) | READ
+                locks[key] = locks.get(key, 0) | mode
             else:
-                self._add_access_locks(access, parameters, locks, old_images)
-        if self._has_only_point_reads:
-            return
+                self._add_access_locks(access, parameters, locks, self._source)
         for access in self._general_accesses:
-            self._add_access_locks(access, parameters, locks, old_images)
-        for key in self._table_keys:
-            locks[key] = locks.get(key, 0) | READ
+            self._add_access_locks(access, parameters, locks, source or self._source)
+        for key, mode in self._constant_locks:
+            locks[key] = locks.get(key, 0) | mode
 
-    def _add_access_locks(
-        self, access: Access, parameters: Any, locks: LockSet, old_images: OldImages
-    ) -> None:
+    def _add_access_locks(self, access: Access, parameters: Any, locks: LockSet, source: RowSource) -> None:
         assert access.prefix
-        keys: Iterable[LockKey]
         components = [[access.prefix.name]]
         try:
             for name, bound in zip(access.prefix.columns, access.bounds, strict=True):
-                values = self._evaluate_bound(bound, parameters, old_images)
+                values = self._evaluate_bound(bound, parameters, source)
                 components.append(list(map(access.table.domains[name].encode_operand, values)))
-            keys = _combine_values(components, MAX_KEY_COUNT)
+            added = [(key, access.mode) for key in _combine_values(components, MAX_KEY_COUNT)]
         except UnboundedReadError:
-            keys = [(access.table.name,)]
-        for key in keys:
-            locks[key] = locks.get(key, 0) | READ
+            added = _list_constant_locks(replace(access, prefix=None))
+        for key, mode in added:
+            locks[key] = locks.get(key, 0) | mode
 
-    def _evaluate_bound(self, bound: Bound, parameters: Any, old_images: OldImages) -> list[Any]:
+    def _evaluate_bound(self, bound: Bound, parameters: Any, source: RowSource) -> list[Any]:
         """Return the values of `bound` except NULL, which equals nothing and is in no lock key."""
         values = []
-        for source in bound.values:
-            if isinstance(source, Parameter):
-                values.append(parameters[source.key])
-            elif isinstance(source, Constant):
-                values.append(source.value)
+        for item in bound.values:
+            if isinstance(item, Parameter):
+                values += _list_elements(parameters[item.key]) if item.is_list else [parameters[item.key]]
+            elif isinstance(item, Constant):
+                values.append(item.value)
             else:
-                values += self._evaluate_lookup(source, parameters, old_images)
+                values += self._evaluate_lookup(item, parameters, source)
         if None not in values:
             return values
         if bound.matches_null:
             raise UnboundedReadError
         return [value for value in values if value is not None]
 
-    def _evaluate_lookup(self, lookup: Lookup, parameters: Any, old_images: OldImages) -> list[Any]:
+    def _evaluate_lookup(self, lookup: Lookup, parameters: Any, source: RowSource) -> list[Any]:
         """The rows of `lookup.access` are locked too, so the result holds for as long as the locks do."""
         table = lookup.access.table
-        images = old_images.get(table.name, ())
+        images = source.old_images.get(table.name, ())
         if len(images) > MAX_LOOKUP_COUNT:
             raise UnboundedReadError
         if lookup not in self._lookup_queries:
             self._lookup_queries[lookup] = _build_lookup_query(lookup, self._dialect)
         values = [image[table.image_indexes[lookup.column]] for image in images]
-        components = [self._evaluate_bound(bound, parameters, old_images) for bound in lookup.access.bounds]
+        components = [self._evaluate_bound(bound, parameters, source) for bound in lookup.access.bounds]
         assert lookup.access.prefix
         for key in _combine_values(components, MAX_LOOKUP_COUNT):
             for name, value in zip(lookup.access.prefix.columns, key, strict=True):
                 table.domains[name].encode_operand(value)  # Raises for a value that the query may refuse.
-            values += [row[0] for row in self._run_lookup(self._lookup_queries[lookup], key)]
+            values += [row[0] for row in source.run_lookup(self._lookup_queries[lookup], key)]
             if len(values) > MAX_LOOKUP_COUNT:
                 raise UnboundedReadError
         return values
+
+
+def _list_constant_locks(access: Access) -> list[tuple[LockKey, int]]:
+    """Return the locks of `access` that no parameter affects.
+
+    Two locking clauses can reach one row through the keys of different prefixes. So each also locks the names
+    of the prefixes, in a way that conflicts only if the prefixes differ.
+    """
+    table, mode = access.table, access.mode
+    locks: list[tuple[LockKey, int]] = [] if access.prefix else [((table.name,), mode)]
+    if mode != READ:
+        locks.append(((table.name, None), READ))  # The intention lock, which only READ keys get later.
+    if access.has_locking_clause:
+        for prefix in (None, *table.prefixes):
+            if prefix_mode := mode & WRITE if prefix == access.prefix else READ:
+                locks.append(((table.name, "for update", prefix and prefix.name), prefix_mode))
+    return locks
+
+
+def _list_elements(value: Any) -> list[Any]:
+    """Return the elements of a list, or of the text of a PostgreSQL array of simple words."""
+    if type(value) is list:
+        return value
+    if type(value) is not str or not _SIMPLE_ARRAY_PATTERN.fullmatch(value):
+        raise UnboundedReadError
+    elements = value[1:-1].split(",") if value != "{}" else []
+    if any(element.count('"') == 1 for element in elements):
+        raise UnboundedReadError
+    return [element.strip('"') for element in elements]
 
 
 def _combine_values(components: list[list[Any]], max_count: int) -> Iterable[tuple[Any, ...]]:

@@ -104,10 +104,8 @@ def _list_inputs(table: TableSchema, columns: Sequence[str]) -> tuple[int, ...] 
 
 def _build_identity_rules(table: TableSchema) -> list[_KeyRule]:
     """Identify a row by its values if no unique prefix is certain to identify it."""
-    for prefix in table.prefixes:
-        nullable = [name for name in prefix.columns if table.columns[name].is_nullable]
-        if prefix.is_unique and nullable in ([], [table.rowid_column]):
-            return []
+    if table.find_identity():
+        return []
     components = _list_components(table, table.definition.primary_key or table.columns)
     return [_KeyRule(f"{table.name} row", components, EXCLUSIVE, includes_null=True)]
 

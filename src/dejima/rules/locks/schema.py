@@ -1,14 +1,14 @@
 """The lockable structure of a catalog: index prefixes, foreign keys in both directions and triggers."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from dejima.rules.locks.keys import Domain, get_domain
 from dejima.rules.locks.triggers import ParsedTrigger, parse_trigger
 from dejima.sql.catalog import Catalog, Column, ForeignKey, Index, Table, Trigger
-from dejima.sql.parsing import WRITE_TYPES, get_table_name, get_target
+from dejima.sql.names import ROWID_NAMES, get_table_name
+from dejima.sql.tree import WRITE_TYPES, get_target
 
-ROWID_NAMES = ("rowid", "_rowid_", "oid")
 PASSIVE_ACTIONS = ("NO ACTION", "RESTRICT")
 
 
@@ -50,6 +50,19 @@ class TableSchema:
         """Return `name`, or the column that it stands for if it is an alias of the rowid."""
         is_alias = name in ROWID_NAMES and name not in self.columns
         return self.rowid_column if is_alias and self.rowid_column else name
+
+    def list_identifying_columns(self) -> list[str]:
+        """Return the columns in which no two rows compare equal."""
+        keys = (prefix.columns for prefix in self.prefixes if prefix.is_unique)
+        return [key[0] for key in keys if len(key) == 1 and self.columns[key[0]].collation is None]
+
+    def find_identity(self) -> Prefix | None:
+        """Return the first unique prefix that has a lock key for every row."""
+        for prefix in self.prefixes:
+            nullable = [name for name in prefix.columns if self.columns[name].is_nullable]
+            if prefix.is_unique and nullable in ([], [self.rowid_column]):
+                return prefix
+        return None
 
     def list_index_inputs(self, index: Index) -> list[str]:
         """Return a superset of the columns on which a row's entry in `index` depends."""
@@ -113,9 +126,16 @@ class Schema:
             self._parsed_triggers[name] = [parse_trigger(each) for each in triggers if each.tables is None]
         return self._parsed_triggers[name]
 
-    def list_procedural_tables(self, name: str) -> list[str]:
+    def list_procedural_tables(self, name: str, event: str | None = None) -> list[str]:
         """Return the tables that the procedural triggers of a table or view may read or write."""
-        return [table for trigger in self._get_trigger_definitions(name) for table in trigger.tables or ()]
+        triggers = [each for each in self._get_trigger_definitions(name) if event in (None, *each.events)]
+        return [table for trigger in triggers for table in trigger.tables or ()]
+
+    def list_named_relations(self, words: Iterable[str]) -> list[str]:
+        """Return the tables and views, in any schema, whose names are among `words`."""
+        word_set = set(words)
+        names = (*self.tables, *self.catalog.views)
+        return [name for name in names if name in word_set or name.rpartition(".")[2] in word_set]
 
     def list_trigger_targets(self, trigger: ParsedTrigger) -> list[str]:
         writes = (statement for statement in trigger.statements if isinstance(statement, WRITE_TYPES))

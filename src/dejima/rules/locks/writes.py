@@ -1,4 +1,4 @@
-"""Translates INSERT, UPDATE and DELETE into table accesses, including those that change no row.
+"""Translates writes into table accesses, including those that change no row.
 
 Captured row operations determine the locks of constraint checks and triggers. A row that is skipped or that
 fails leaves no operation, so its checks and triggers are executed symbolically here.
@@ -8,17 +8,19 @@ from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 from dejima.rules.locks.constraints import NULL, Access, Bound, Constant, Term, create_row_variables
-from dejima.rules.locks.queries import CommonTables, QueryAnalyzer, list_children
+from dejima.rules.locks.queries import QueryAnalyzer
 from dejima.rules.locks.schema import PASSIVE_ACTIONS, Schema, TableSchema, has_action
-from dejima.rules.locks.scopes import Relation, Scope, TriggerScope
+from dejima.rules.locks.scopes import Relation, Scope
 from dejima.rules.locks.triggers import ParsedTrigger
 from dejima.sql.catalog import Column, Index
-from dejima.sql.parsing import WRITE_TYPES, get_table_name, get_target, parse_statement
-from dejima.sql.tree import exp
+from dejima.sql.names import get_table_name
+from dejima.sql.parsing import parse_view
+from dejima.sql.tree import WRITE_TYPES, exp, get_target, list_children, list_writes
 
 _MAX_EXPANSION_COUNT = 4
 """After this many symbolic writes of one kind to one table, one write of unknown rows covers the rest."""
 
+_EVENTS = ("insert", "update", "delete")
 _UNASSIGNED_ROWID = Bound((Constant(-1),))
 
 
@@ -37,36 +39,46 @@ class _Write(NamedTuple):
 
 
 class StatementAnalyzer:
-    def __init__(self, schema: Schema, *, covers_failure: bool) -> None:
+    def __init__(self, schema: Schema, *, covers_failure: bool, ignores_unknown_tables: bool = False) -> None:
         """With `covers_failure`, the accesses include everything that can make a statement fail."""
         self._schema = schema
         self._covers_failure = covers_failure
-        self._queries = QueryAnalyzer(schema)
+        self._queries = QueryAnalyzer(schema, ignores_unknown_tables=ignores_unknown_tables)
         self._expansion_counts: dict[tuple[str, str], int] = {}
-        self._procedural_tables: set[str] = set()
+        self.procedural_tables: set[str] = set()
+        """The tables that code which is not analyzed may read or write."""
         self.written_tables: set[str] = set()
-        self._stable_target: Access | None = None
+        self._stable_target: exp.Table | None = None
         self.graph = self._queries.graph
 
     def is_stable(self, access: Access) -> bool:
         """Return whether the statement reads the rows of `access` as they were before it started."""
-        is_unwritten = access is self._stable_target or access.table.name not in self.written_tables
-        return is_unwritten and not self._procedural_tables
+        is_target = access.source is not None and access.source is self._stable_target
+        return (is_target or access.table.name not in self.written_tables) and not self.procedural_tables
 
     def analyze_statement(
         self, statement: exp.Expr, outer: Scope | None = None, policies: frozenset[str] = frozenset()
     ) -> None:
-        if isinstance(statement, WRITE_TYPES):
-            name = get_table_name(get_target(statement), self._schema.catalog)
+        """`outer` has the OLD and NEW rows for a statement of a trigger."""
+        writes = list_writes(statement)
+        for node in writes:
+            name = get_table_name(get_target(node), self._schema.catalog)
             self.written_tables |= {name, *self._schema.find_side_effect_tables(name)}
-            policies |= {str(statement.args.get("alternative") or "ABORT").upper()}
-            common = self._queries.declare_common_tables(statement, {})
-            analyze = self._analyze_insert if isinstance(statement, exp.Insert) else self._analyze_change
-            analyze(
-                statement, _Write(name, statement.key, Relation(), Relation(), None, policies), outer, common
-            )
-        else:
-            self._queries.analyze_query(statement, outer, {})
+            policies |= {str(node.args.get("alternative") or "ABORT").upper()}
+            write = _Write(name, node.key, Relation(), Relation(), None, policies)
+            if isinstance(node, exp.Insert):
+                self._analyze_insert(node, write, outer or {})
+            elif isinstance(node, exp.Merge):
+                self._analyze_merge(node, write)
+            elif self._analyze_change(node, write, outer or {}) and outer is None and len(writes) == 1:
+                self._stable_target = get_target(node)
+        if not isinstance(statement, WRITE_TYPES):
+            self._queries.analyze_query(statement, outer or {})
+        self.analyze_opaque_accesses(())
+
+    def analyze_opaque_accesses(self, relations: Iterable[str]) -> None:
+        """Cover any reads and writes of `relations`, and of the tables of the functions called so far."""
+        self._queries.function_tables += relations
         while self._queries.function_tables:
             self._add_procedural_access(self._queries.function_tables.pop())
 
@@ -82,49 +94,50 @@ class StatementAnalyzer:
                 for name, term in new.columns
             ]
             new = Relation(columns, new.table)
-        scope = TriggerScope(relations=[("old", old), ("new", new)])
+        scope: Scope = {"old": old, "new": new}
         for statement in trigger.statements:
             self.analyze_statement(statement, scope, policies)
 
-    def _analyze_change(
-        self, statement: exp.Expr, write: _Write, outer: Scope | None, common: CommonTables
-    ) -> None:
-        """Analyze an UPDATE or a DELETE."""
-        old = self._queries.open_relation(write.target, {})
-        target_access = self.graph.accesses[-1] if old.table else None
-        scope = Scope(outer, [(get_target(statement).alias_or_name, old)])
-        sources = [child for child in statement.iter_expressions() if child.arg_key in ("from_", "using")]
-        joins = self._queries.add_sources(sources, scope, common)
-        scope.has_complex_join |= any(
-            join.args.get("using") for join, _ in joins
-        )  # The target is no operand.
-        self._queries.analyze_filters(statement, joins, scope, common)
+    def _analyze_change(self, statement: exp.Expr, write: _Write, outer: Scope) -> bool:
+        """Analyze an UPDATE or a DELETE. Return whether it writes each row as it was when it was selected."""
+        target = get_target(statement)
+        old = self._queries.open_relation(write.target, target)
+        scope = outer | {id(target): old}
+        self._queries.analyze_sources(statement, scope)
         assignments = _list_assignments(statement, old.table)
         # A row can change between its selection and its update: by a side effect, or by being replaced.
-        is_stable = write.target not in self._schema.find_side_effect_tables(write.target) and not (
+        is_stable = not self._has_feedback(write.target) and not (
             old.table and old.table.rowid_column in assignments
         )
-        if not is_stable:
-            scope = Scope(outer, [(alias, Relation()) for alias, _ in scope.relations])
-        elif outer is None:
-            self._stable_target = target_access
-        self._queries.analyze_expressions(statement.expressions, scope, common)
+        scope = scope if is_stable else outer
+        self._queries.analyze_expressions(statement.expressions, scope)
         other_clauses = list_children(statement, "this", "expressions", "from_", "using", "where", "with_")
-        self._queries.analyze_expressions(other_clauses, None, common)
+        self._queries.analyze_expressions(other_clauses, {})
         if write.event == "update":
             self._expand_update(write._replace(old=old), assignments, scope)
         else:
             self._expand_write(write._replace(old=old))
+        return is_stable
 
-    def _analyze_insert(
-        self, statement: exp.Expr, write: _Write, outer: Scope | None, common: CommonTables
-    ) -> None:
+    def _analyze_merge(self, statement: exp.Merge, write: _Write) -> None:
+        """MERGE is a left join of its source with its target, unless it handles unmatched target rows."""
+        target = get_target(statement)
+        old = self._queries.open_relation(write.target, target)
+        scope: Scope = {id(target): old}
+        self._queries.analyze_sources(statement, scope)
+        self._queries.analyze_expressions(list_children(statement, "this", "using", "on", "with_"), {})
+        if condition := statement.args.get("on"):
+            self._queries.analyze_expressions([condition], scope)
+            if not any(action.args.get("source") for action in statement.find_all(exp.When)):
+                self._queries.conditions.constrain_relations(condition, scope, [old])
+        for event in _EVENTS:
+            self._expand_write(write._replace(event=event))
+
+    def _analyze_insert(self, statement: exp.Expr, write: _Write, outer: Scope) -> None:
         table = self._schema.tables.get(write.target)
         source = statement.expression
-        row = self._queries.analyze_query(source, outer, common) if source else Relation()
-        self._queries.analyze_expressions(
-            list_children(statement, "this", "expression", "with_"), None, common
-        )
+        row = self._queries.analyze_query(source, outer) if source else Relation()
+        self._queries.analyze_expressions(list_children(statement, "this", "expression", "with_"), {})
         names = [column.name for column in statement.this.expressions] or statement.this.alias_column_names
         if source and table and not names:
             names = [column.name for column in table.definition.columns]
@@ -142,7 +155,7 @@ class StatementAnalyzer:
         conflict = statement.args.get("conflict")
         self._expand_write(write, can_skip_row=bool(conflict))
         if conflict:
-            self._analyze_upsert(conflict, write, table)
+            self._analyze_upsert(conflict, _forget_assigned_columns(write), table)
 
     def _analyze_upsert(self, conflict: exp.Expr, write: _Write, table: TableSchema) -> None:
         keys = [
@@ -153,7 +166,7 @@ class StatementAnalyzer:
         indexes = [index for index in table.unique_indexes if set(index.columns) == names]
         self._add_unique_checks(table, indexes or table.unique_indexes, write.new)
         if conflict.expressions:
-            scope = TriggerScope(relations=[("excluded", write.new)])
+            scope: Scope = {id(conflict): write.new}
             self._expand_update(write._replace(event="update"), _list_assignments(conflict, table), scope)
 
     def _expand_update(self, write: _Write, assignments: dict[str, exp.Expr | None], scope: Scope) -> None:
@@ -172,9 +185,9 @@ class StatementAnalyzer:
     def _get_default(self, column: Column) -> Term:
         if column.default_sql is None:
             return NULL
-        select = parse_statement(f"SELECT {column.default_sql}", self._schema.dialect)
-        self._queries.analyze_expressions(select.expressions, None, {})
-        return self._queries.conditions.resolve_term(select.expressions[0], None)
+        select = parse_view(f"SELECT {column.default_sql}", self._schema.dialect)
+        self._queries.analyze_expressions(select.expressions, {})
+        return self._queries.conditions.resolve_term(select.expressions[0], {})
 
     def _build_row(self, table: TableSchema, values: dict[str, Term]) -> Relation:
         variables = create_row_variables(table)
@@ -198,8 +211,7 @@ class StatementAnalyzer:
             write = write._replace(policies=frozenset(["IGNORE", "REPLACE"]))
         if self._has_feedback(write.target):
             write = write._replace(old=Relation())
-        if table and any(trigger.tables is not None for trigger in table.definition.triggers):
-            write = write._replace(new=Relation())  # A procedural trigger may assign any column.
+        write = _forget_assigned_columns(write)
         if table and write.event != "delete" and (self._covers_failure or "IGNORE" in write.policies):
             indexes = [
                 each for each in table.unique_indexes if write.assigns_any(table.list_index_inputs(each))
@@ -234,15 +246,15 @@ class StatementAnalyzer:
         for trigger in triggers:
             if self._covers_failure or (can_skip_row and not trigger.is_after):
                 self.analyze_trigger(trigger, write.old, new, write.policies)
-        for name in self._schema.list_procedural_tables(write.target):
+        for name in self._schema.list_procedural_tables(write.target, write.event):
             self._add_procedural_access(name)
 
     def _add_procedural_access(self, name: str) -> None:
         """Cover arbitrary reads and writes of table `name` by code that is not analyzed."""
-        if name not in self._procedural_tables:
-            self._procedural_tables.add(name)
-            self._queries.open_relation(name, {})
-            for event in ("insert", "update", "delete"):
+        if name not in self.procedural_tables:
+            self.procedural_tables.add(name)
+            self._queries.open_relation(name)
+            for event in _EVENTS:
                 self._expand_write(_Write(name, event, Relation(), Relation()))
 
     def _add_unique_checks(self, table: TableSchema, indexes: list[Index], new: Relation) -> None:
@@ -263,7 +275,7 @@ class StatementAnalyzer:
                 elif action not in PASSIVE_ACTIONS:
                     value = exp.Null() if action == "SET NULL" else None
                     update = _Write(child.name, "update", rows, Relation())
-                    self._expand_update(update, dict.fromkeys(key.columns, value), Scope())
+                    self._expand_update(update, dict.fromkeys(key.columns, value), {})
 
     def _add_matching_rows(
         self, table: TableSchema, columns: Iterable[str], row: Relation, row_columns: Iterable[str]
@@ -273,6 +285,18 @@ class StatementAnalyzer:
         for name, row_column in zip(columns, row_columns, strict=True):
             self.graph.add_constraint(variables[name], [row.get_term(row_column)])
         return Relation(list(variables.items()), table)
+
+
+def _forget_assigned_columns(write: _Write) -> _Write:
+    """Return `write` without the values of its new row that a procedural trigger may replace."""
+    table, columns = write.new.table, write.new.columns
+    for trigger in table.definition.triggers if table else ():
+        if trigger.tables is not None and write.event in trigger.events:
+            assigned = trigger.assigned_columns
+            columns = [
+                (name, None if assigned is None or name in assigned else term) for name, term in columns
+            ]
+    return write._replace(new=Relation(columns, table))
 
 
 def _list_assignments(clause: exp.Expr, table: TableSchema | None) -> dict[str, exp.Expr | None]:

@@ -2,7 +2,7 @@
 
 from dejima.rules.views.syntax import split_conjuncts
 from dejima.sql.catalog import Catalog
-from dejima.sql.parsing import get_table_name
+from dejima.sql.names import get_table_name
 from dejima.sql.tree import exp
 
 

@@ -11,7 +11,7 @@ from msgspec import Struct
 
 from dejima.rules.views.syntax import UnsupportedViewError, is_aggregate, parse_select, split_conjuncts
 from dejima.sql.catalog import Catalog
-from dejima.sql.parsing import get_table_name
+from dejima.sql.names import get_table_name
 from dejima.sql.tree import exp
 
 

@@ -1,0 +1,202 @@
+"""Runs statements with SKIP LOCKED, so that concurrent trials claim different rows.
+
+A rolled-back trial holds no row lock in the database. A claim therefore filters out the keys that other
+transactions hold at the peer, and those that other trials have claimed but not yet locked.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
+from functools import cache
+from typing import Any, Generic, TypeVar
+
+from msgspec import json
+
+from dejima.changes import LockKey, LockSet, Row
+from dejima.database.backend import Backend
+from dejima.database.interface import TrialRequest
+from dejima.rules.locks.claims import IS_INCLUDED_PARAMETER, KEYS_PARAMETER
+from dejima.rules.locks.statements import StatementPlan, format_key_parameter
+from dejima.sql.tree import exp
+
+T = TypeVar("T")
+
+_MAX_OFFSET = 16
+
+current_request: ContextVar[TrialRequest | None] = ContextVar("current_request", default=None)
+"""The request of the trial that runs in this greenlet."""
+
+
+class ClaimRegistry:
+    """What the trials of the running `run_trials` calls have claimed. The protocol locks it afterwards."""
+
+    def __init__(self) -> None:
+        self.claimants: dict[LockKey, TrialRequest] = {}
+        self._excluded_keys: dict[str, list[LockKey]] = {}
+
+    @contextmanager
+    def open_batch(self, requests: Collection[TrialRequest]) -> Iterator[None]:
+        """Enclose the trials of `requests`, each of which sets `current_request`."""
+        self._excluded_keys.clear()
+        token = current_request.set(None)
+        try:
+            yield
+        finally:
+            current_request.reset(token)
+            if self.claimants:
+                finished = set(map(id, requests))
+                self.claimants = {
+                    key: each for key, each in self.claimants.items() if id(each) not in finished
+                }
+
+    def list_excluded_keys(self, request: TrialRequest, name: str) -> list[LockKey]:
+        """Return the keys of the prefix `name` that `is_excluded` probably holds for."""
+        if name not in self._excluded_keys:
+            self._excluded_keys[name] = [key for key in request.excluded_keys if key[0] == name]
+        keys = self._excluded_keys[name]
+        return keys + [key for key, each in self.claimants.items() if key[0] == name and each is not request]
+
+    def is_excluded(self, request: TrialRequest, key: LockKey) -> bool:
+        return self.claimants.get(key, request) is not request or key in request.excluded_keys
+
+
+class ClaimRunner(Generic[T]):
+    """Runs one statement. `prepare_sql` and `run_statement` are the backend's methods for its kind of SQL."""
+
+    def __init__(
+        self,
+        plan: StatementPlan,
+        backend: Backend,
+        registry: ClaimRegistry,
+        prepare_sql: Callable[[str], Any],
+        run_statement: Callable[[Any, Any], T],
+    ) -> None:
+        assert plan.claim
+        self._claim = claim = plan.claim
+        self._plan = plan
+        self._backend = backend
+        self._registry = registry
+        self._run_statement = run_statement
+        dialect = backend.catalog.dialect
+        self._get_statement = cache(
+            lambda offset: prepare_sql(claim.build_statement(plan.sql, dialect, offset))
+        )
+        self._get_key_query = cache(
+            lambda offset: backend.prepare_rule(claim.build_key_query(plan.sql, dialect, offset))
+        )
+        table_lock_counts = {
+            sum(access.prefix is None for access in reads.accesses)
+            for reads in (plan.claimed_plan, plan.unclaimed_plan)
+        }
+        self._needs_key_query = not claim.is_written or len(table_lock_counts) > 1
+        """Otherwise the statement's row operations reveal the claimed keys."""
+        self._range_parameters = [node.name for node in claim.select.find_all(exp.Placeholder)]
+        self._running_counts: dict[Row, Counter[int]] = {}
+        """By the values of `_range_parameters` and the `id` of a request, the rows that are being claimed."""
+
+    def run_claim(self, parameters: dict[str, Any], locks: LockSet, *, accepts_fewer: bool) -> T | None:
+        """Run and lock the statement. Return None, with no effect, if it must lock its range instead.
+
+        That is so if it finds fewer rows than its LIMIT, unless `accepts_fewer`.
+        """
+        request, limit = current_request.get(), self._evaluate_limit(parameters)
+        if request is None or limit is None or (limit == math.inf and not accepts_fewer):
+            return None
+        name = self._claim.identity.name
+        scope = tuple(parameters[name] for name in self._range_parameters)
+        rejected_keys: list[LockKey] = []
+        uses_offset = limit < math.inf
+        while True:
+            keys = self._registry.list_excluded_keys(request, name) + rejected_keys
+            with self._reserve_rows(scope, request, int(limit) if uses_offset else 0) as offset:
+                result, claimed_keys = self._try_claim(
+                    request,
+                    parameters | _bind_filter(keys, False),
+                    locks,
+                    offset,
+                    limit if offset or not accepts_fewer else 0,
+                )
+            if result is not None:
+                return result
+            new_keys = {key for key in claimed_keys if self._registry.is_excluded(request, key)}.difference(
+                keys
+            )
+            if not (new_keys or offset):
+                return None
+            rejected_keys += new_keys
+            uses_offset &= bool(new_keys)
+
+    @contextmanager
+    def _reserve_rows(self, scope: Row, request: TrialRequest, row_count: int) -> Iterator[int]:
+        """Yield how many rows to leave to the unfinished claims of other trials in the same range."""
+        counts = self._running_counts.setdefault(scope, Counter())
+        offset = counts.total() - counts[id(request)]
+        counts[id(request)] += row_count
+        try:
+            yield min(offset, _MAX_OFFSET) if row_count else 0
+        finally:
+            counts[id(request)] -= row_count
+            if not counts.total():
+                self._running_counts.pop(scope, None)
+
+    def _evaluate_limit(self, parameters: dict[str, Any]) -> float | None:
+        node = self._claim.limit
+        if node is None:
+            return math.inf
+        value = parameters[node.name] if isinstance(node, exp.Placeholder) else node.to_py()
+        return value if type(value) is int and value >= 0 else None
+
+    def _try_claim(
+        self, request: TrialRequest, parameters: dict[str, Any], locks: LockSet, offset: int, min_count: float
+    ) -> tuple[T | None, list[LockKey]]:
+        """Return the result and the claimed keys. The result is None for too few keys or an excluded one."""
+        backend, table, columns = self._backend, self._claim.table, self._claim.identity.columns
+        if self._needs_key_query:
+            rows = [
+                row[-len(columns) :] for row in backend.fetch_rows(self._get_key_query(offset), parameters)
+            ]
+            keys = list(map(self._encode_key, rows))
+            has_blob = any(type(value) is bytes for row in rows for value in row)  # JSON cannot hold it.
+            if has_blob or len(keys) < min_count or not self._register_keys(request, keys):
+                return None, keys
+            values = {
+                format_key_parameter(name): [row[index] for row in rows] for index, name in enumerate(columns)
+            }
+            self._plan.claimed_plan.add_locks(parameters | values, locks)
+            parameters |= _bind_filter([("", *row) for row in rows], True)
+            return self._run_statement(self._get_statement(0), parameters), keys
+        start = len(backend.operations)
+        self._plan.unclaimed_plan.add_locks(parameters, locks)
+        backend.push_savepoint()
+        try:
+            result = self._run_statement(self._get_statement(offset), parameters)
+            images = (old for name, old, _ in backend.operations[start:] if old and name == table.name)
+            keys = [
+                self._encode_key(tuple(old[table.image_indexes[name]] for name in columns)) for old in images
+            ]
+            if len(keys) >= min_count and self._register_keys(request, keys):
+                return result, keys
+            backend.rollback_to_savepoint()
+            return None, keys
+        finally:
+            backend.pop_savepoint()
+
+    def _encode_key(self, row: Row) -> LockKey:
+        name, columns, _ = self._claim.identity
+        domains = self._claim.table.domains
+        return name, *(
+            domains[column].encode_stored(value) for column, value in zip(columns, row, strict=True)
+        )
+
+    def _register_keys(self, request: TrialRequest, keys: list[LockKey]) -> bool:
+        if any(self._registry.is_excluded(request, key) for key in keys):
+            return False
+        self._registry.claimants.update(dict.fromkeys(keys, request))
+        return True
+
+
+def _bind_filter(keys: list[LockKey], is_included: bool) -> dict[str, Any]:
+    values = [key[1] if len(key) == 2 else key[1:] for key in keys]
+    return {KEYS_PARAMETER: json.encode(values).decode(), IS_INCLUDED_PARAMETER: is_included}

@@ -1,0 +1,168 @@
+"""Recognizes a claim: a SELECT with SKIP LOCKED, which may return any of the rows that match it.
+
+A claim depends only on the rows that it returns, so it needs no lock on the range that it searches.
+"""
+
+from dataclasses import dataclass
+
+from dejima.rules.locks.schema import Prefix, Schema, TableSchema
+from dejima.sql.functions import may_be_aggregate
+from dejima.sql.locking import list_locking_clauses, remove_locking_clauses
+from dejima.sql.names import NameResolver, Reference
+from dejima.sql.text import quote_name
+from dejima.sql.tokens import Tokens
+from dejima.sql.tree import exp, get_target, list_children
+
+KEYS_PARAMETER = "_claim_keys"
+"""A JSON array of keys. A key of several columns is an array."""
+IS_INCLUDED_PARAMETER = "_claim_is_included"
+"""Whether the claim returns only the rows that have those keys, or only the other rows."""
+
+_CLAUSES_AFTER_WHERE = ("order", "limit", "fetch", "for")
+
+
+@dataclass(frozen=True, eq=False)
+class Claim:
+    select: exp.Select
+    source: exp.Table
+    table: TableSchema
+    identity: Prefix
+    limit: exp.Expr | None
+    """An integer literal or a placeholder."""
+    is_written: bool
+    """The statement updates or deletes exactly the claimed rows, and no other row of their table."""
+
+    def build_statement(self, sql: str, dialect: str, offset: int = 0) -> str:
+        """Return the statement `sql` with a filter by key, and with the first `offset` rows skipped."""
+        return "".join(self._split_statement(sql, dialect, offset, selects_keys=False))
+
+    def build_key_query(self, sql: str, dialect: str, offset: int = 0) -> str:
+        """Like `build_statement` for the claim alone. Its rows end with their keys."""
+        return self._split_statement(sql, dialect, offset, selects_keys=True)[1]
+
+    def _split_statement(self, sql: str, dialect: str, offset: int, *, selects_keys: bool) -> list[str]:
+        """Return the text before the claim, the edited claim and the text after it."""
+        tokens = Tokens(sql, dialect)
+        clause = next(clause for clause in list_locking_clauses(tokens) if clause.skips_locked)
+        start, depth = clause.start, 0
+        while depth or tokens[start] != "select":
+            start -= 1
+            depth += (tokens[start] == ")") - (tokens[start] == "(")
+        sources = tokens.find_token(start, "from")
+        while tokens[sources - 1] == "distinct":
+            sources = tokens.find_token(sources + 1, "from")
+        tail, end = tokens.find_token(sources, *_CLAUSES_AFTER_WHERE), tokens.find_token(start)
+        where = min(tokens.find_token(sources, "where"), tail)
+        columns = [
+            f"{quote_name(self.source.alias_or_name)}.{quote_name(name)}" for name in self.identity.columns
+        ]
+        key = ", ".join(columns)
+        # In SQLite, a lock key has its text in lower case.
+        folded_key = (
+            ", ".join(f"{column} COLLATE NOCASE" for column in columns) if dialect == "sqlite" else key
+        )
+        outputs = tokens.get_text(start, sources)
+        if selects_keys:
+            outputs = f"{outputs}, {key}" if self.select.args.get("order") else f"SELECT {key}"
+        pieces = [
+            outputs,
+            tokens.get_text(sources, where),
+            f"WHERE ({tokens.get_text(where + 1, tail)}) AND" if where < tail else "WHERE",
+            f"(({folded_key}) IN ({self._build_key_list(dialect)})) = :{IS_INCLUDED_PARAMETER}",
+            tokens.get_text(tail, end),
+            f"OFFSET {offset}" if offset else "",
+        ]
+        texts = [sql[: tokens.items[start].start], " ".join(pieces), sql[tokens.items[end].start :]]
+        return [remove_locking_clauses(text, dialect) for text in texts] if dialect == "sqlite" else texts
+
+    def _build_key_list(self, dialect: str) -> str:
+        columns = [self.table.columns[name] for name in self.identity.columns]
+        values = [f"value ->> {index}" for index in range(len(columns))] if len(columns) > 1 else ["value"]
+        if dialect == "sqlite":  # Without an affinity of its own, a value gets that of the key column.
+            return f"SELECT {', '.join(f'+({value})' for value in values)} FROM json_each(:{KEYS_PARAMETER})"
+        casts = (
+            f"CAST({value} AS {column.declared_type})" for value, column in zip(values, columns, strict=True)
+        )
+        function = "json_array_elements" if len(columns) > 1 else "json_array_elements_text"
+        return f"SELECT {', '.join(casts)} FROM {function}(:{KEYS_PARAMETER})"
+
+
+def list_skipping_clauses(statement: exp.Expr) -> list[exp.Lock]:
+    return [clause for clause in statement.find_all(exp.Lock) if clause.args.get("wait") is False]
+
+
+def find_claim(statement: exp.Expr, schema: Schema) -> Claim | None:
+    """Return the only claim of `statement`, unless it must lock its range like any other query."""
+    clauses = list_skipping_clauses(statement)
+    if len(clauses) != 1 or not isinstance(select := clauses[0].parent, exp.Select):
+        return None
+    if list_children(select, "expressions", "from_", "joins", "where", "order", "limit", "locks"):
+        return None
+    outputs = [node for output in select.expressions for node in output.walk()]
+    if any(isinstance(node, exp.Window) or may_be_aggregate(node, schema.dialect) for node in outputs):
+        return None
+    names = NameResolver(schema.catalog)
+    locked_names = [table.name for table in clauses[0].expressions]
+    sources = [item.source for item in names.list_items(select)]
+    source = next((each for each in sources if not locked_names or each.alias_or_name in locked_names), None)
+    if not isinstance(source, exp.Table) or not _is_self_contained(select, names):
+        return None
+    table = schema.tables.get(name) if isinstance(name := names.resolve_table(source), str) else None
+    limit = _find_limit(select)
+    is_limit_known = limit is None or limit.is_int or isinstance(limit, exp.Placeholder)
+    if table is None or not (identity := table.find_identity()) or not is_limit_known:
+        return None
+    has_feedback = table.name in schema.find_side_effect_tables(table.name)
+    is_written = not has_feedback and _writes_exactly(statement, select, source, table, names)
+    return Claim(select, source, table, identity, limit, is_written)
+
+
+def _find_limit(select: exp.Select) -> exp.Expr | None:
+    clause: exp.Expr | None = select.args.get("limit")
+    if clause is None or any(options.args.get("with_ties") for options in clause.find_all(exp.LimitOptions)):
+        return clause
+    count: exp.Expr = clause.expression or clause.args.get("count") or exp.Literal.number(1)
+    while isinstance(count, exp.Cast | exp.Paren):
+        count = count.this
+    return count
+
+
+def _is_self_contained(select: exp.Select, names: NameResolver) -> bool:
+    """Return whether `select` refers to no column and no definition of an enclosing query."""
+    nodes = {id(node) for node in select.walk()}
+    for column in select.find_all(exp.Column):
+        reference = names.resolve_column(column)
+        if reference is None and (column.is_star or column.name in select.named_selects):
+            continue
+        if reference is None or id(reference.source) not in nodes:
+            return select.parent is None
+    tables = (table for table in select.find_all(exp.Table) if not isinstance(table.parent, exp.Lock))
+    return all(isinstance(each, str) or id(each) in nodes for each in map(names.resolve_table, tables))
+
+
+def _writes_exactly(
+    statement: exp.Expr, select: exp.Select, source: exp.Table, table: TableSchema, names: NameResolver
+) -> bool:
+    """Return whether the whole condition of an UPDATE or a DELETE is `key = (claim)` or `key IN (claim)`."""
+    if not isinstance(statement, exp.Update | exp.Delete) or not (where := statement.args.get("where")):
+        return False
+    if list_children(statement, "this", "expressions", "where", "returning") or statement.args.get(
+        "alternative"
+    ):
+        return False
+    condition = where.this.unnest()
+    if not isinstance(condition, exp.EQ | exp.In) or names.resolve_table(get_target(statement)) != table.name:
+        return False
+    query = condition.expression or condition.args.get("query")
+    if query is None or query.unnest() is not select or len(select.expressions) != 1:
+        return False
+    match [
+        names.resolve_column(node) if isinstance(node, exp.Column) else None
+        for node in (condition.this, select.expressions[0].unalias())
+    ]:
+        case [Reference() as outer, Reference() as inner] if (
+            outer.source is not None and inner.source is source
+        ):
+            name = table.resolve_column(inner.name)
+            return name == table.resolve_column(outer.name) and name in table.list_identifying_columns()
+    return False

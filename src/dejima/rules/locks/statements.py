@@ -1,0 +1,116 @@
+"""The lock plan of one statement that runs in a trial."""
+
+from collections.abc import Collection
+from functools import cached_property
+from typing import Any
+
+from dejima.changes import LockSet
+from dejima.rules.locks.claims import KEYS_PARAMETER, Claim, find_claim
+from dejima.rules.locks.constraints import Access, Bound, Parameter
+from dejima.rules.locks.reads import ReadPlan, RunLookup
+from dejima.rules.locks.schema import Schema
+from dejima.rules.locks.writes import StatementAnalyzer
+from dejima.sql.errors import StatementError
+from dejima.sql.names import get_table_name
+from dejima.sql.parsing import parse_statement
+from dejima.sql.tree import exp, get_target, list_writes
+
+
+def solve_without_claim(analyzer: StatementAnalyzer, claim: Claim) -> list[Access]:
+    """Return the accesses of an analyzed statement, except those to the rows that `claim` returns."""
+    accesses = analyzer.graph.solve_accesses(
+        lambda access: access.source is not claim.source and analyzer.is_stable(access)
+    )
+    return [access for access in accesses if access.source is not claim.source]
+
+
+def format_key_parameter(column: str) -> str:
+    """Return the parameter of `StatementPlan.claimed_plan` that lists the values of a key column."""
+    return f"{KEYS_PARAMETER}.{column}"
+
+
+class StatementPlan:
+    """Parameters are a mapping for `:name` and a sequence for `?N`."""
+
+    def __init__(
+        self, sql: str, schema: Schema, run_lookup: RunLookup, reported_tables: Collection[str]
+    ) -> None:
+        self.sql = sql
+        self._schema = schema
+        self._run_lookup = run_lookup
+        self._missed_tables: Collection[str] = ()
+        tree = parse_statement(sql, schema.dialect)
+        self._targets = [get_table_name(get_target(write), schema.catalog) for write in list_writes(tree)]
+        self.is_query = not self._targets
+        self.claim = find_claim(tree, schema)
+        self.read_plan = self._solve_reads(self._analyze_tree(tree))
+        unplanned_tables = (schema.tables.keys() & reported_tables) - self.read_plan.tables
+        # Triggers and constraint checks are locked by row operation, so only the failure plan has them.
+        if unplanned_tables and (missed_tables := unplanned_tables - self.tables):
+            self._missed_tables = sorted(missed_tables)
+            self.read_plan = self._solve_reads(self._analyze_tree(tree))
+        self.add_read_locks = self.read_plan.add_locks
+        """Call with (parameters, locks) directly before the statement runs. A claim locks its range."""
+
+    def add_failure_locks(self, parameters: Any, locks: LockSet) -> None:
+        """Lock whatever can have made the statement fail. This does not access the database."""
+        self._failure_plan.add_locks(parameters, locks)
+
+    @property
+    def tables(self) -> frozenset[str]:
+        """The base tables that the statement, its constraint checks and its triggers can access."""
+        return self._failure_plan.tables
+
+    @cached_property
+    def target_plan(self) -> ReadPlan:
+        """The reads of a write's target, or of a target view's tables, by a unique key that the SQL names."""
+        writes_view = not self._schema.tables.keys() >= set(self._targets)
+        accesses = [
+            access
+            for access in self.read_plan.accesses
+            if (access.table.name in self._targets or writes_view)
+            and access.prefix
+            and access.prefix.is_unique
+            and not access.needs_lookup()
+        ]
+        return self._build_plan(accesses)
+
+    @cached_property
+    def claimed_plan(self) -> ReadPlan:
+        """Like `read_plan`, once the claim is restricted to the keys in `format_key_parameter` parameters."""
+        assert self.claim
+        analyzer = self._analyze_tree(self.claim.select.root())
+        for access in analyzer.graph.accesses:
+            for name in self.claim.identity.columns if access.source is self.claim.source else ():
+                keys = Bound((Parameter(format_key_parameter(name), is_list=True),))
+                analyzer.graph.add_constraint(access.variables[name], [keys])
+        return self._solve_reads(analyzer)
+
+    @cached_property
+    def unclaimed_plan(self) -> ReadPlan:
+        """Like `read_plan`, without the rows that the claim returns."""
+        assert self.claim
+        return self._build_plan(solve_without_claim(self._analyze_tree(self.claim.select.root()), self.claim))
+
+    @cached_property
+    def _failure_plan(self) -> ReadPlan:
+        analyzer = self._analyze_tree(parse_statement(self.sql, self._schema.dialect), covers_failure=True)
+        plan = self._build_plan(analyzer.graph.solve_accesses(lambda _: False))
+        plan.tables |= analyzer.written_tables & self._schema.tables.keys()
+        return plan
+
+    def _analyze_tree(self, tree: exp.Expr, *, covers_failure: bool = False) -> StatementAnalyzer:
+        analyzer = StatementAnalyzer(self._schema, covers_failure=covers_failure)
+        try:
+            analyzer.analyze_statement(tree)
+        except RecursionError:
+            raise StatementError("statement_too_complex", "the statement is nested too deeply") from None
+        for name in self._missed_tables:
+            analyzer.graph.add_access(self._schema.tables[name])
+        return analyzer
+
+    def _solve_reads(self, analyzer: StatementAnalyzer) -> ReadPlan:
+        return self._build_plan(analyzer.graph.solve_accesses(analyzer.is_stable))
+
+    def _build_plan(self, accesses: list[Access]) -> ReadPlan:
+        return ReadPlan(accesses, self._schema.dialect, self._run_lookup)
