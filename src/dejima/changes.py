@@ -8,7 +8,11 @@ Row = tuple[Any, ...]
 """Canonical values (see `dejima.values`) in declared column order. Equal rows compare equal with `==`."""
 
 RowChange = tuple[str, Row, Row | None, Row | None]
-"""(shared table, key, before, after), with before != after. A key update is a deletion and an insertion."""
+"""(shared table, key, before, after), with before != after. A key update is a deletion and an insertion.
+
+Each key update also has a marker, `(table, old key + new key, None, None)`, so that a receiver can keep the
+private data of the row. The keys are omitted if the sender does not know them.
+"""
 
 LockKey = tuple[Any, ...]
 """A flat tuple of None, int, float, str and bytes that names a set of rows, also after a restart."""
@@ -31,3 +35,11 @@ class RowUpdate(Struct, frozen=True, array_like=True, gc=False):
     key: Row
     expression: Any
     """Plain msgpack data that only `dejima.rules` interprets."""
+
+
+def create_key_update_marker(table: str, old_key: Row, new_key: Row) -> RowChange:
+    return table, old_key + new_key, None, None
+
+
+def is_key_update_marker(change: RowChange) -> bool:
+    return change[2] is change[3]

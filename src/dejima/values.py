@@ -8,8 +8,10 @@ import json
 import math
 import re
 from collections.abc import Callable
+from contextlib import suppress
 from datetime import UTC, date, datetime
 from decimal import Decimal
+from functools import lru_cache
 from typing import Any, NoReturn
 from uuid import UUID
 
@@ -21,6 +23,7 @@ MAX_DECIMAL_EXPONENT = 1000
 
 _DECIMAL_PATTERN = re.compile(r"[+-]?(\d+(\.\d*)?|\.\d+)([eE][+-]?\d+)?", re.ASCII)
 _SUBMICROSECOND_PATTERN = re.compile(r"[.,]\d{6}0*[1-9]")
+_OFFSET_SPACE_PATTERN = re.compile(r" +(?=[-+Z]|$)")
 
 
 class InvalidValueError(DejimaError):
@@ -74,6 +77,8 @@ def _convert_text(value: Any) -> str:
 
 
 def _convert_boolean(value: Any) -> bool:
+    if type(value) is str:
+        raise InvalidValueError("the value is text; write true or false without quotes")
     if value not in (0, 1):
         raise InvalidValueError("the value is not true, false, 1 or 0")
     return bool(value)
@@ -93,7 +98,7 @@ def _convert_timestamp(value: Any) -> str:
     if type(value) is str:
         if _SUBMICROSECOND_PATTERN.search(value):
             raise InvalidValueError("the precision exceeds one microsecond")
-        value = datetime.fromisoformat(value)
+        value = datetime.fromisoformat(_OFFSET_SPACE_PATTERN.sub("", value) if " " in value else value)
     if not isinstance(value, datetime):
         _reject_type(value)
     return (value.astimezone(UTC) if value.tzinfo else value.replace(tzinfo=UTC)).isoformat()
@@ -159,6 +164,32 @@ def canonicalize_value(value: Any, column_type: ColumnType) -> Any:
         return _CONVERTERS[column_type](value)
     except (ValueError, ArithmeticError, RecursionError):
         raise InvalidValueError("the value is malformed or out of range") from None
+
+
+def get_collation_name(column_type: ColumnType) -> str:
+    return f"dejima_{column_type}"
+
+
+def _define_collation(
+    column_type: ColumnType, get_sort_key: Callable[[str], Any]
+) -> Callable[[str, str], int]:
+    @lru_cache(64)  # One operand is usually the same in every comparison.
+    def parse_text(text: str) -> Any:
+        return get_sort_key(canonicalize_value(text, column_type))
+
+    def compare_texts(left: Any, right: Any) -> int:
+        with suppress(InvalidValueError):
+            left, right = parse_text(left), parse_text(right)
+        return int(left > right) - int(left < right)
+
+    return compare_texts
+
+
+COLLATIONS = {
+    get_collation_name(column_type): _define_collation(column_type, get_sort_key)
+    for column_type, get_sort_key in ((ColumnType.TIMESTAMP, str), (ColumnType.DECIMAL, Decimal))
+}
+"""By name, SQLite collations that order texts by value. Unless both texts are valid, they compare as text."""
 
 
 class RowCanonicalizer:

@@ -5,7 +5,7 @@ from contextlib import ExitStack, closing
 import psycopg
 import pytest
 
-from tests.database.members import Member
+from tests.database.members import AuditedMember
 
 BACKENDS = ["sqlite", "postgresql"]
 
@@ -25,7 +25,7 @@ def database_url(request):
 def open_member(database_url):
     with ExitStack() as stack:
         yield lambda *arguments, url=database_url, **options: stack.enter_context(
-            closing(Member(url, *arguments, **options))
+            closing(AuditedMember(url, *arguments, **options))
         )
 
 

@@ -5,7 +5,7 @@ from msgspec import msgpack
 from dejima.changes import READ, WRITE
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Settings, Share, SharedTable
 from dejima.database.connect import open_database
-from dejima.database.interface import Commit, Step
+from dejima.database.interface import Commit, Step, TrialRequest
 from dejima.transactions import Statement
 
 
@@ -27,6 +27,8 @@ def have_conflict(first, second):
 
 
 class Member:
+    audits_deltas = False
+
     def __init__(self, url, schema, *shares, exempt_tables=(), function_tables=(), **settings):
         groups = {}
         for share, table in shares:
@@ -58,11 +60,17 @@ class Member:
         self.close()
         self.open()
 
+    def run_steps(self, steps, base=()):
+        trial = self.database.run_trial(steps, base)
+        if self.audits_deltas:
+            self.database.audit_trial(TrialRequest(steps, base), trial)
+        return trial
+
     def run_statements(self, *statements):
-        return self.database.run_trial([build_step(*statements)])
+        return self.run_steps([build_step(*statements)])
 
     def run_incoming(self, *incoming):
-        return self.database.run_trial([Step(incoming=incoming)])
+        return self.run_steps([Step(incoming=incoming)])
 
     def get_refusal(self, *statements):
         return self.run_statements(*statements).steps[0].refusal
@@ -92,3 +100,9 @@ def submit_statements(origin, receiver, *statements):
         origin.apply_trial(first)
         receiver.apply_trial(second)
     return refusal
+
+
+class AuditedMember(Member):
+    """Every delta is compared with the whole views."""
+
+    audits_deltas = True

@@ -1,17 +1,14 @@
 """Generated views, data and updates against full recomputation, on every backend."""
 
 from contextlib import closing
-from itertools import product
 
 import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
-from dejima.config.model import ColumnType
 from dejima.transactions import Statement
-from dejima.values import canonicalize_value
 from tests.database.members import Member, build_step, define_share
-from tests.database.test_view_deltas import INSERT, REJECTING_PUTBACKS, SCHEMA, WRITES, check_step
+from tests.database.test_view_deltas import INSERT, REJECTING_PUTBACKS, SCHEMA, WRITES, run_checked_trial
 
 SETTINGS = settings(deadline=None, database=None, suppress_health_check=list(HealthCheck))
 GRAMMAR = {
@@ -100,41 +97,16 @@ def test_generated_view_deltas_equal_full_recomputation(database_url, view_class
     @given(st.randoms(use_true_random=True))
     def check_view(random):
         view = Expansion(random)[view_class]
-        recompute = f"SELECT id, v FROM ({view}) AS whole"
         share = define_share("g.t", "id, v", view, **REJECTING_PUTBACKS)
         with closing(Member(database_url, SCHEMA, share)) as member:
             deletion = build_step(*(f"DELETE FROM {table}" for table in "abc"), is_partial=True)
             undecided = [member.database.run_trial([deletion])]
             for _ in range(12):
                 transactions = [[generate_write(random) for _ in range(size)] for size in (1, 1, 3, 1, 2)]
-                steps = [build_step(recompute, *writes, recompute) for writes in transactions]
                 base = [operation for trial in undecided for operation in trial.operations]
-                trial = member.database.run_trial(steps, base)
-                for step in trial.steps:
-                    check_step(step)
+                trial = run_checked_trial(member.database, view, transactions, base)
                 undecided += [trial] if random.random() < 0.7 else []
                 while undecided and random.random() < 0.7:
                     member.apply_trial(undecided.pop(0))
 
     check_view()
-
-
-@pytest.mark.parametrize(
-    "expression",
-    ["x / 10", "x * y - 1", "x + y", "(x + 1) * (y + 1)", "-3 / 2 + x", "CASE WHEN x < y THEN x ELSE y END"],
-)
-def test_translated_expression_equals_sqlite_on_extreme_and_mistyped_values(sqlite_url, expression):
-    values = [None, 0, -19, 2**31 - 1, -(2**31), 2**63 - 1, -(2**63), 2.5, "text", b"7"]
-    view = f"SELECT id, {expression} AS v FROM a"
-    with closing(
-        Member(sqlite_url, SCHEMA, define_share("g.t", "id, v:decimal", view, **REJECTING_PUTBACKS))
-    ) as member:
-        for x, y in product(values, repeat=2):
-            [step] = member.run_statements(
-                Statement(INSERT.format("a"), {"id": 1, "x": x, "y": y}), view
-            ).steps
-            [(_, expected)] = step.results[1].rows
-            if isinstance(expected, str | bytes):
-                assert step.refusal.code == "invalid_value"
-            else:
-                assert step.changes["g"][0][3] == (1, canonicalize_value(expected, ColumnType.DECIMAL))

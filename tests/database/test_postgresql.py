@@ -236,6 +236,7 @@ def test_deferred_unique_constraint_is_checked_after_replay(open_member):
 
 def test_trial_and_apply_take_one_round_trip_each(open_member):
     member = open_member(f"{CAB_SCHEMA} ALTER TABLE cab ADD CHECK (fare >= 0)", CAB_SHARE)
+    member.audits_deltas = False
     connections = member.database.trial_connection, member.database.apply_connection
     for fare in range(10, 20):
         counts = [connection.round_trip_count for connection in connections]

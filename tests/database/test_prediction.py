@@ -54,7 +54,9 @@ def predict_statements(member, *statements):
         [HOT_WRITE],
         [HOT_WRITE, "INSERT INTO audit VALUES (1)", "SELECT secret FROM point"],
         ["UPDATE point SET waiting = (waiting * 3 + 1) % 6 WHERE point_no = 2 AND is_listed = 1"],
-        ["UPDATE point SET phase = 'C', mills = 990 WHERE 1 = point_no AND phase = 'O' AND waiting > 3"],
+        ["UPDATE point SET phase = 'C', mills = 990 WHERE 1 = point_no AND waiting > 3"],
+        [Statement("UPDATE point SET waiting = waiting - :n WHERE point_no = 1 AND waiting >= :n", {"n": 7})],
+        ["UPDATE near_queue SET length = 4242 WHERE id = 1 AND status = 'open'"],
         ["UPDATE point SET ticket = coalesce(ticket, 5), secret = 1, waiting = 1 WHERE point_no = 1"],
         ["UPDATE near_queue SET length = -length WHERE id = 2 AND version IS NULL AND status IS NOT NULL"],
     ],
@@ -90,6 +92,34 @@ def test_prediction_equals_real_change(origin, statements):
 )
 def test_write_that_is_no_function_of_one_shown_row_has_no_prediction(origin, sql):
     assert predict_statements(origin, sql) == []
+
+
+@pytest.mark.parametrize(
+    "clauses",
+    [
+        "length = length + 1 WHERE id = 1 AND status <> :text",
+        "length = length + 1 WHERE id = 1 AND status <> 'secret'",
+        "length = length + 1 WHERE id = 1 AND length < 987654",
+        "length = length + 1 WHERE id = 1 AND length > :number",
+        "length = length % :number WHERE id = 1",
+        "length = length + 987654 - 987653 WHERE id = 1",
+        "status = coalesce(status, :text) WHERE id = 1",
+        "status = CASE WHEN length > 0 THEN 'open' ELSE :text END WHERE id = 1",
+        "length = 987654 WHERE id = 1 AND length < 0",
+    ],
+)
+def test_update_with_an_argument_that_no_row_would_disclose_has_no_prediction(origin, clauses):
+    statement = Statement(f"UPDATE near_queue SET {clauses}", {"text": "secret", "number": 7})
+    assert run_step(origin, build_step(statement)).refusal is None
+    assert predict_statements(origin, statement) == []
+
+
+def test_refusal_of_a_delegated_write_has_no_private_result(origin):
+    statements = [HOT_WRITE, Statement("SELECT secret FROM point", expected_row_count=98765)]
+    [update] = predict_statements(origin, *statements)
+    refusal = run_step(origin, build_step(*statements, expected=update)).refusal
+    assert refusal.code == MISPREDICTED
+    assert "row_count" not in repr(refusal)
 
 
 def test_prediction_requires_delegate_share_and_one_write(open_member):

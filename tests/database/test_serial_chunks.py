@@ -1,15 +1,17 @@
 """A serial trial of chunks against the trial of the undivided step."""
 
+from itertools import filterfalse
 from random import Random
 
 import pytest
 
+from dejima.changes import is_key_update_marker
 from dejima.config.model import RejectRule
 from dejima.database.chunks import PackedEffects, unpack_changes, unpack_operations
 from dejima.database.interface import Step
 from tests.database.members import define_share, have_conflict
 from tests.database.test_generated_views import generate_write
-from tests.database.test_view_deltas import REJECTING_PUTBACKS, SCHEMA, VIEWS, check_step
+from tests.database.test_view_deltas import REJECTING_PUTBACKS, SCHEMA, VIEWS
 
 COUNTER_SCHEMA = """
     CREATE TABLE item (id INTEGER PRIMARY KEY, v INTEGER);
@@ -53,11 +55,9 @@ def list_operations(effects):
 )
 def test_replayed_chunks_have_the_net_changes_of_the_whole_step(open_member, view):
     member = open_member(SCHEMA, define_share("g.t", "id, v", view, **REJECTING_PUTBACKS))
-    recompute = f"SELECT id, v FROM ({view.rstrip(';')}) AS whole"
     random, serial_count = Random(0), 0
     for _ in range(100):
-        whole = member.run_statements(recompute, *(generate_write(random) for _ in range(5)), recompute)
-        check_step(whole.steps[0])
+        whole = member.run_statements(*(generate_write(random) for _ in range(5)))
         if whole.steps[0].refusal is not None:
             continue
         trial, effects = run_serially(member, [Step(replay=[operation]) for operation in whole.operations])
@@ -65,7 +65,11 @@ def test_replayed_chunks_have_the_net_changes_of_the_whole_step(open_member, vie
             serial_count += 1
             assert trial.steps[0].refusal is None
             assert list_operations(effects) == whole.operations
-            assert sorted(list_changes(effects, "g")) == sorted(whole.steps[0].changes.get("g", []))
+            actual, expected = (
+                sorted(filterfalse(is_key_update_marker, changes))
+                for changes in (list_changes(effects, "g"), whole.steps[0].changes.get("g", []))
+            )
+            assert actual == expected
         member.apply_trial(whole)
     assert serial_count >= 5
 

@@ -46,7 +46,10 @@ def test_trial_reports_changes_and_only_apply_stores_them(open_member):
         ("UPDATE cab SET plate = 'x' WHERE id = 1", []),
         ("UPDATE cab SET fleet = 2 WHERE id = 1", [("cab", (1,), (1, 10), None)]),
         ("UPDATE cab SET fleet = 1 WHERE id = 3", [("cab", (3,), None, (3, 30))]),
-        ("UPDATE cab SET id = 9 WHERE id = 1", [("cab", (1,), (1, 10), None), ("cab", (9,), None, (9, 10))]),
+        (
+            "UPDATE cab SET id = 9 WHERE id = 1",
+            [("cab", (1,), (1, 10), None), ("cab", (9,), None, (9, 10)), ("cab", (1, 9), None, None)],
+        ),
     ],
 )
 def test_view_change_follows_filter_and_key(open_member, sql, expected):

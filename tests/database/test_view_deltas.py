@@ -1,9 +1,12 @@
 """Incremental view maintenance against full recomputation, on every backend."""
 
+from itertools import filterfalse
+
 import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
+from dejima.changes import is_key_update_marker
 from dejima.errors import ConfigurationError
 from dejima.transactions import Statement
 from tests.database.members import build_step, define_share, have_conflict
@@ -32,6 +35,9 @@ VIEWS = {
     "self_join": "SELECT p.id, q.y AS v FROM a p, a q WHERE q.id = p.x",
     "three_way_join": "SELECT a.id, q.y AS v FROM a JOIN b ON b.id = a.x JOIN a q ON q.id = b.x",
     "left_join": "SELECT a.id, b.y AS v FROM a LEFT JOIN b ON b.id = a.x AND b.x = 1",
+    "left_key_join": "SELECT a.id, q.y AS v FROM a LEFT JOIN b ON b.id = a.x LEFT JOIN a q ON q.id = b.x",
+    "key_semijoin": "SELECT id, y AS v FROM a WHERE x IN (SELECT id FROM b WHERE y = 1 OR x = a.y)",
+    "key_join_nonunique_key": "SELECT b.y AS id, a.y AS v FROM b JOIN a ON b.id = a.x WHERE b.x = 1",
     "left_join_chain": """SELECT a.id, q.y AS v FROM a LEFT JOIN b ON b.id = a.x
                           LEFT JOIN a q ON q.id = coalesce(b.x, 0)""",
     "left_join_key": "SELECT a.id * 10 + coalesce(b.id, 9) AS id, b.y AS v FROM a LEFT JOIN b ON b.x = a.id",
@@ -73,33 +79,43 @@ SEED_STEPS = [
 REJECTING_PUTBACKS = dict.fromkeys(("on_insert", "on_update", "on_delete"), "reject")
 
 
-def check_step(step):
-    """Compare the changes of a step with its first and last results, which are the whole view."""
-    if not step.results:
-        assert step.refusal.code == "unique_violation"
+def run_checked_trial(database, view, transactions, base=()):
+    """Run `transactions`, each after a probe that selects the whole `view` before and after its writes."""
+    recompute = f"SELECT id, v FROM ({view.rstrip(';')}) AS whole"
+    steps = []
+    for writes in transactions:
+        steps += (
+            build_step(recompute, *writes, recompute, is_probe=True, is_partial=True),
+            build_step(*writes),
+        )
+    trial = database.run_trial(steps, base)
+    for probe, step in zip(trial.steps[::2], trial.steps[1::2], strict=True):
+        check_step(probe, step)
+    return trial
+
+
+def check_step(probe, step):
+    if probe.refusal:
+        assert step.refusal.code == probe.refusal.code == "unique_violation"
         return
-    before, after = ({row[:1]: row for row in step.results[index].rows} for index in (0, -1))
-    if (None,) in after or len(after) < step.results[-1].row_count:
+    before, after = ({row[:1]: row for row in probe.results[index].rows} for index in (0, -1))
+    if (None,) in after or len(after) < probe.results[-1].row_count:
         assert step.refusal.code in ("null_key", "duplicate_key")
         return
     changes = [("t", key, before.get(key), after.get(key)) for key in sorted(before | after)]
     assert step.refusal is None
-    assert sorted(step.changes.get("g", [])) == [change for change in changes if change[2] != change[3]]
+    actual = filterfalse(is_key_update_marker, step.changes.get("g", []))
+    assert sorted(actual) == [change for change in changes if change[2] != change[3]]
 
 
 @pytest.mark.parametrize("view", VIEWS.values(), ids=VIEWS)
 def test_incremental_deltas_equal_full_recomputation(open_member, view):
     database = open_member(SCHEMA, define_share("g.t", "id, v", view, **REJECTING_PUTBACKS)).database
-    recompute = f"SELECT id, v FROM ({view.rstrip(';')}) AS whole"
 
     @settings(max_examples=40, deadline=None, database=None, suppress_health_check=list(HealthCheck))
     @given(st.lists(st.lists(writes, min_size=1, max_size=4), min_size=6, max_size=12))
     def check_transactions(transactions):
-        trial = database.run_trial(
-            [build_step(recompute, *each, recompute) for each in SEED_STEPS + transactions]
-        )
-        for step in trial.steps:
-            check_step(step)
+        run_checked_trial(database, view, SEED_STEPS + transactions)
 
     check_transactions()
 

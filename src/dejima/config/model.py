@@ -90,6 +90,8 @@ class Alliance(Struct, frozen=True, dict=True):
 class RejectRule(Struct, frozen=True, forbid_unknown_fields=True):
     when: str
     message: str
+    timing: Literal["after", "before"] = "after"
+    """Whether `when` reads the tables after or before the transaction's putbacks at this member."""
 
 
 class Share(Struct, frozen=True, forbid_unknown_fields=True):

@@ -1,8 +1,8 @@
 """What the database-independent engine requires of one kind of database."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager
-from typing import TYPE_CHECKING, Any, Protocol, runtime_checkable
+from typing import Any, Protocol, runtime_checkable
 
 from msgspec import Struct
 
@@ -10,9 +10,6 @@ from dejima.changes import Row
 from dejima.database.interface import CommitStore, Reader
 from dejima.sql.catalog import Catalog
 from dejima.transactions import StatementResult
-
-if TYPE_CHECKING:
-    from dejima.rules.views.plan import RowExpression
 
 Operation = tuple[str, Row | None, Row | None]
 """(base table, old image, new image). An image holds the stored values of `RowLayout.columns`."""
@@ -48,9 +45,6 @@ class Backend(Protocol):
 
     def prepare_client_statement(self, sql: str) -> Any:
         """Like `prepare_rule`, for `execute_client_statement`. Refuse what a client may not do."""
-
-    def compile_expression(self, expression: "RowExpression") -> Callable[..., Any]:
-        """Return a function that takes the values of `expression.columns` as its arguments."""
 
     def begin_trial(self, base: Sequence[Any]) -> None:
         """Open a transaction and replay `base` in it."""

@@ -65,11 +65,11 @@ class PackedEffects:
             raise build_row_limit_error(self._settings.max_changed_rows)
         incoming = dict(step.incoming)
         for group, changes in group_changes.items():
-            if len(changes) > len(incoming.get(group, ())):
-                told = set(incoming.get(group, ()))
-                self.changes[group].add_rows(
-                    [each for each in changes if each not in told] if told else changes
-                )
+            if changes == incoming.get(group):
+                continue
+            told = set(incoming.get(group, ()))
+            if untold := [each for each in changes if each not in told] if told else changes:
+                self.changes[group].add_rows(untold)
 
     def exceeds_row_limit(self) -> bool:
         return self.operations.row_count > self._settings.max_changed_rows

@@ -87,13 +87,14 @@ class ColumnCopyRunner:
         }
 
     def _compile_plan(self, view: SharedView) -> CopyPlan | None:
-        copy = find_column_copy(view.putback, self._backend.catalog)
+        copy = find_column_copy(view.putback, view.shared_table, self._backend.catalog)
         if copy is None:
             return None
         table = copy.table.name
         projections = self._runner.maintainer.get_complete_projections(table)
         if not projections or any(
-            table in each.putback.constrained_tables for each in self._runner.views.values()
+            table in each.putback.constrained_tables or (each.preconditions and table in each.base_tables)
+            for each in self._runner.views.values()
         ):
             return None
         return CopyPlan(view, copy, self._backend.layouts[table].columns, projections)

@@ -2,12 +2,14 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from itertools import chain
 from operator import itemgetter
 
-from dejima.changes import Row, RowChange
+from dejima.changes import Row, RowChange, create_key_update_marker
 from dejima.database.backend import Operation
 from dejima.database.execution import SqlExecutor
+from dejima.database.joins import KeyJoin
 from dejima.database.projections import (
     ImageCompiler,
     Projection,
@@ -18,16 +20,14 @@ from dejima.database.projections import (
 from dejima.database.routing import Router
 from dejima.database.shares import SharedView
 from dejima.database.totals import GroupTotals
-from dejima.rules.rows import build_getter
+from dejima.database.waiting import yield_if_due
+from dejima.rules.rows import are_identical, build_getter
+from dejima.rules.views.images import Branch, JoinedTable
 from dejima.rules.views.plan import Dependency
 from dejima.sql.text import quote_name
 
 _Lookup = tuple[SharedView, tuple[str, ...], Row]
 """A view, some of its key columns and their values."""
-
-
-def _are_identical(old: Row, new: Row) -> bool:
-    return old == new and list(map(type, old)) == list(map(type, new))
 
 
 class KeyFinder:
@@ -47,6 +47,7 @@ class KeyFinder:
             layout.columns, (name for name in dependency.used_columns if name not in copied_columns.values())
         )
         self._get_key_values = build_getter(layout.columns, dependency.row_columns or ())
+        self._get_identifying_values = build_getter(layout.columns, dependency.identifying_columns)
         self._get_join_values = build_getter(layout.columns, dependency.join_columns)
         identity = layout.identity or dependency.used_columns
         operator = "=" if layout.identity else "IS NOT DISTINCT FROM"
@@ -56,11 +57,14 @@ class KeyFinder:
         )
 
     def is_affected(self, old: Row, new: Row) -> bool:
-        return not _are_identical(self._get_used_values(old), self._get_used_values(new))
+        return not are_identical(self._get_used_values(old), self._get_used_values(new))
+
+    def is_key_update(self, old: Row, new: Row) -> bool:
+        return self._get_identifying_values(old) != self._get_identifying_values(new)
 
     def compute_copied_changes(self, old: Row, new: Row) -> list[RowChange] | None:
         """If the update changes only copied columns, derive each old view row from the new one."""
-        if not self._copies or not _are_identical(
+        if not self._copies or not are_identical(
             self._get_uncopied_values(old), self._get_uncopied_values(new)
         ):
             return None
@@ -96,42 +100,63 @@ class ViewMaintainer:
     def __init__(self, views: Iterable[SharedView], executor: SqlExecutor) -> None:
         backend = self._backend = executor.backend
         compiler, layouts = ImageCompiler(backend), backend.layouts
-        projections: dict[str, list[Projection]] = {}
+        branches: dict[tuple[JoinedTable, ...], list[tuple[SharedView, Branch]]] = {}
         finders: dict[str, list[KeyFinder]] = {}
         self.totals: dict[SharedView, GroupTotals] = {}
         for view in views:
             if view.plan.aggregation:
                 self.totals[view] = GroupTotals(view, executor, compiler)
             for branch in view.plan.branches:
-                projections.setdefault(branch.table, []).append(Projection(view, branch, compiler))
+                branches.setdefault(branch.join, []).append((view, branch))
             for dependency in view.plan.dependencies:
                 finders.setdefault(dependency.table, []).append(KeyFinder(view, dependency, executor))
-        self._projections = {
-            name: TableProjections(found, layouts[name].columns) for name, found in projections.items()
+        self.joins = {
+            join: KeyJoin(found, executor, compiler) for join, found in branches.items() if len(join) > 1
         }
-        self._finders = {name: Router(found, layouts[name].columns) for name, found in finders.items()}
-        self._identity_getters = {
-            name: itemgetter(*map(layout.columns.index, layout.identity))
+        self._joined_tables = {joined.table for join in self.joins for joined in join}
+        self._projections: dict[str, TableProjections] = {}
+        for (root,), found in (item for item in branches.items() if item[0] not in self.joins):
+            columns = compiler.list_table_columns(root.table)
+            projections = [Projection(view, branch, columns, compiler) for view, branch in found]
+            self._projections[root.table] = TableProjections(projections, columns)
+        self._finders = {
+            name: Router(found, compiler.list_table_columns(name)) for name, found in finders.items()
+        }
+        self._identity_getters: dict[str, Callable[[Row], object]] = {
+            name: itemgetter(*map(layout.columns.index, layout.identity)) if layout.identity else tuple
             for name, layout in layouts.items()
-            if layout.identity and (name in projections or name in finders)
+            if name in (*self._projections, *self._joined_tables, *finders)
         }
+        """Of each table that a view reads."""
 
     def get_complete_projections(self, table: str) -> TableProjections | None:
         """Return the projections of `table`, unless the change of some view needs a query."""
-        return None if table in self._finders else self._projections.get(table)
+        return (
+            None if table in self._finders or table in self._joined_tables else self._projections.get(table)
+        )
 
     def compute_changes(self, operations: Sequence[Operation]) -> ViewChanges:
         """`operations` must be all those since the backend's innermost savepoint."""
         changes: ViewChanges = {}
         pending: _Pending = {}
         needs_merge = False
-        count = len(operations)
-        are_distinct_rows = count < 2 or (count == 2 and operations[0][0] != operations[1][0])
-        for table, old, new in operations if are_distinct_rows else self._merge_operations(operations):
+        joined_operations: dict[str, list[Operation]] = {}
+        visible = [operation for operation in operations if operation[0] in self._identity_getters]
+        count = len(visible)
+        are_distinct_rows = count < 2 or (count == 2 and visible[0][0] != visible[1][0])
+        for operation in visible if are_distinct_rows else self._merge_operations(visible):
+            table, old, new = operation
             if table in self._projections and self._projections[table].add_changes(old, new, changes):
                 needs_merge = True
+            if table in self._joined_tables:
+                joined_operations.setdefault(table, []).append(operation)
             if table in self._finders:
                 _add_pending(self._finders[table], old, new, pending)
+            if not are_distinct_rows:
+                yield_if_due()
+        if joined_operations:
+            for join in self.joins.values():
+                needs_merge |= join.add_changes(joined_operations, changes)
         if needs_merge:
             changes = {
                 view: merged for view, found in changes.items() if (merged := merge_changes(view, found))
@@ -149,7 +174,7 @@ class ViewMaintainer:
         duplicates: dict[int, int] = {}  # Links the indexes of equal rows in a table without an identity.
         for operation in operations:
             table, old, new = operation
-            get_identity, live_rows = self._identity_getters.get(table, tuple), indexes[table]
+            get_identity, live_rows = self._identity_getters[table], indexes[table]
             index = live_rows.pop(get_identity(old), None) if old else None
             if index is None:
                 index = len(merged)
@@ -167,7 +192,7 @@ class ViewMaintainer:
     def _are_ascending_updates(self, operations: Sequence[Operation]) -> bool:
         """Recognize the usual bulk update, whose rows are then known to be distinct without an index."""
         first_table, previous = operations[0][0], -math.inf
-        get_identity = self._identity_getters.get(first_table, tuple)
+        get_identity = self._identity_getters[first_table]
         for table, old, new in operations:
             if table != first_table or not (old and new):
                 return False
@@ -191,18 +216,40 @@ class ViewMaintainer:
                 changes[view] = found
         if not remaining:
             return
-        lookups = {lookup: None for finder, _, new in remaining if new for lookup in finder.find_lookups(new)}
+        new_lookups = [finder.find_lookups(new) if new else [] for finder, _, new in remaining]
+        new_rows = self._run_lookups(chain.from_iterable(new_lookups))
         self._backend.rollback_to_savepoint()
-        lookups |= {
-            lookup: None for finder, old, _ in remaining if old for lookup in finder.find_lookups(old)
-        }
-        old_rows = _run_lookups(lookups, self.totals)
+        old_lookups = [finder.find_lookups(old) if old else [] for finder, old, _ in remaining]
+        old_rows = self._run_lookups(chain(new_rows, chain.from_iterable(old_lookups)))
         self._backend.replay_operations(operations)
-        new_rows = _run_lookups(lookups, self.totals)
-        for view, key in old_rows | new_rows:
-            before, after = old_rows.get((view, key)), new_rows.get((view, key))
-            if before != after:
-                changes.setdefault(view, []).append((view.table, key, before, after))
+        new_rows |= self._run_lookups([lookup for lookup in old_rows if lookup not in new_rows])
+        found_changes: dict[tuple[SharedView, RowChange], None] = {}
+        for lookup, after in new_rows.items():
+            view, before = lookup[0], old_rows[lookup]
+            for key in before | after:
+                if before.get(key) != after.get(key):
+                    found_changes[view, (view.table, key, before.get(key), after.get(key))] = None
+        for (finder, old, new), *lookups in zip(remaining, old_lookups, new_lookups, strict=True):
+            if old and new and finder.is_key_update(old, new):
+                old_keys = {key for lookup in lookups[0] for key in old_rows[lookup]}
+                new_keys = {key for lookup in lookups[1] for key in new_rows[lookup]}
+                if old_keys and new_keys and old_keys != new_keys:
+                    keys = (*old_keys, *new_keys) if len(old_keys) == len(new_keys) == 1 else ((), ())
+                    found_changes[finder.view, create_key_update_marker(finder.view.table, *keys)] = None
+        for view, change in found_changes:
+            changes.setdefault(view, []).append(change)
+
+    def _run_lookups(self, lookups: Iterable[_Lookup]) -> dict[_Lookup, dict[Row, Row]]:
+        """Return the rows of each lookup by key. A lookup that returns a key returns all its rows."""
+        results: dict[_Lookup, dict[Row, Row]] = {lookup: {} for lookup in lookups}
+        for (view, columns, values), rows in results.items():
+            for raw_row in self.totals.get(view, view).fetch_raw_rows(columns, values):
+                key, row = view.convert_row(raw_row)
+                if key in rows:
+                    raise view.build_duplicate_error(key)
+                rows[key] = row
+                yield_if_due()
+        return results
 
 
 def _add_pending(router: Router[KeyFinder], old: Row | None, new: Row | None, pending: _Pending) -> None:
@@ -212,19 +259,3 @@ def _add_pending(router: Router[KeyFinder], old: Row | None, new: Row | None, pe
     for finder in finders:
         if old is None or new is None or finder.is_affected(old, new):
             pending.setdefault(finder.view, []).append((finder, old, new))
-
-
-def _run_lookups(
-    lookups: Iterable[_Lookup], totals: dict[SharedView, GroupTotals]
-) -> dict[tuple[SharedView, Row], Row]:
-    """Lookups may overlap, but each returns all rows of the keys that it returns."""
-    rows = {}
-    for view, columns, values in lookups:
-        keys = set()
-        for raw_row in totals.get(view, view).fetch_raw_rows(columns, values):
-            key, row = view.convert_row(raw_row)
-            if key in keys:
-                raise view.build_duplicate_error(key)
-            keys.add(key)
-            rows[view, key] = row
-    return rows

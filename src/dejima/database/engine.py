@@ -5,6 +5,7 @@ from typing import Any
 
 from dejima.changes import LockSet, Row, RowUpdate
 from dejima.config.model import Alliance, PeerConfig, SharedTable
+from dejima.database import audit
 from dejima.database.backend import Backend, SupportsSerialChunks
 from dejima.database.chunks import ChunkList, PackedEffects, iterate_operations
 from dejima.database.interface import Accepted, Commit, Operations, Reader, Refused, Step, Trial, TrialRequest
@@ -57,6 +58,10 @@ class Engine:
         trials = [self.run_trial(request.steps, request.base) for request in requests]
         self.prefetch_trials(())
         return trials
+
+    def audit_trial(self, request: TrialRequest, trial: Trial) -> None:
+        """Recompute the deltas of `trial` from whole views. Only tests and simulations can afford this."""
+        audit.audit_trial(self._backend, self.views.values(), request.steps, request.base, trial)
 
     def run_serial_trial(
         self, list_steps: Callable[[], Iterable[Step]], effects: PackedEffects

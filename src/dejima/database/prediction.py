@@ -1,7 +1,7 @@
 """Predicts the effect of a write on shared rows, and evaluates the predictions of other members."""
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from functools import cache, lru_cache, partial
+from functools import cache, lru_cache
 from typing import Any
 
 from dejima.changes import Row, RowChange, RowUpdate
@@ -10,24 +10,18 @@ from dejima.database.execution import SqlExecutor
 from dejima.database.interface import MISPREDICTED
 from dejima.database.refusals import StepError
 from dejima.database.shares import SharedView, get_sql_name
-from dejima.rules.prediction.conversion import convert_update
-from dejima.rules.prediction.operators import UnpredictableError
-from dejima.rules.prediction.terms import (
-    Program,
-    Term,
-    Update,
-    compile_term,
-    encode_program,
-    find_columns,
-)
+from dejima.rules.prediction.disclosure import DisclosureCheck
+from dejima.rules.prediction.programs import Program, Update, convert_update, encode_program
 from dejima.rules.prediction.translation import ViewTranslator, split_shared_update
 from dejima.sql.errors import StatementError
+from dejima.sql.expressions.operators import UndefinedResultError
+from dejima.sql.expressions.terms import Term, compile_term, find_columns
 from dejima.sql.templates import LONG_SQL_LENGTH, Template
 from dejima.transactions import Statement
 from dejima.values import InvalidValueError, RowCanonicalizer
 
 _CACHE_SIZE = 1024
-_ERRORS = (UnpredictableError, InvalidValueError, StatementError, StepError, LookupError, RecursionError)
+_ERRORS = (UndefinedResultError, InvalidValueError, StatementError, StepError, LookupError, RecursionError)
 """A `LookupError` comes from a received update that names a missing share or argument."""
 
 _Source = Template | tuple[SharedView, str]
@@ -38,9 +32,9 @@ def _check_values(values: Row) -> Row:
     for value in values:
         if type(value) is int:
             if not -(2**63) <= value < 2**63:
-                raise UnpredictableError
+                raise UndefinedResultError
         elif value is not None and type(value) not in (str, float, bool, bytes):
-            raise UnpredictableError
+            raise UndefinedResultError
     return values
 
 
@@ -50,21 +44,23 @@ def _split_expression(update: RowUpdate, view: SharedView) -> tuple[str, dict[in
         case (str(text), [*arguments]) if len(update.key) == len(view.shared_table.key):
             _check_values((*update.key, *arguments))
             return text, dict(enumerate(arguments))
-    raise UnpredictableError
+    raise UndefinedResultError
 
 
 class _UpdateBuilder:
     """Instantiates the update of one shared row from the parameters of its source."""
 
     def __init__(
-        self, view: SharedView, key: list[Term], update: Update, is_shown: Callable[[Row], bool] | None
+        self, view: SharedView, key: list[Term], update: Update, is_filtered: bool, executor: SqlExecutor
     ) -> None:
         table = view.shared_table
         conditions = [term for term in update.conditions if find_columns(term)]
         self._text, arguments = encode_program(Update(update.assignments, conditions))
-        Program(self._text, table)  # Raises unless the update reads only the shared row.
+        self._program = Program(self._text, table)  # Raises unless the update reads only the shared row.
+        self._are_disclosed = DisclosureCheck(self._program.update, arguments).are_disclosed
         self._view = view
-        self._is_shown = is_shown
+        self._executor = executor
+        self._needs_row = is_filtered or bool(conditions)
         self._preconditions = [
             compile_term(("boolean", term), {}) for term in update.conditions if not find_columns(term)
         ]
@@ -78,9 +74,19 @@ class _UpdateBuilder:
                 return None
         values = _check_values(tuple([evaluate((), parameters) for evaluate in self._evaluators]))
         key = self._key_canonicalizer.canonicalize_row(values[: self._key_length])
-        if None in key or (self._is_shown and not self._is_shown(key)):
+        arguments, row = values[self._key_length :], self._read_row(key) if self._needs_row else ()
+        if None in key or row is None or not self._are_disclosed(arguments, row):
             return None
-        return RowUpdate(self._view.group, self._view.table, key, (self._text, values[self._key_length :]))
+        if row and not self._program.is_applicable(row, dict(enumerate(arguments))):
+            return None
+        return RowUpdate(self._view.group, self._view.table, key, (self._text, arguments))
+
+    def _read_row(self, key: Row) -> Row | None:
+        """Read committed state without a lock: a stale answer causes only a misprediction."""
+        view, executor = self._view, self._executor
+        statement = executor.compile_rule(view.get_lookup_sql(view.shared_table.key))[0]
+        rows = executor.backend.fetch_rows(statement, {f"k{index}": value for index, value in enumerate(key)})
+        return view.convert_row(rows[0])[1] if rows else None
 
 
 class Predictor:
@@ -95,9 +101,7 @@ class Predictor:
         for share in shares:
             if share.delegate:
                 self._delegating_views.setdefault(share.group, []).append(views[get_sql_name(share)])
-        self.visible_tables = {
-            part.table for view in views.values() for part in view.plan.branches or view.plan.dependencies
-        }
+        self.visible_tables = {table for view in views.values() for table in view.base_tables}
         self.visible_tables.update(views, (name for name, t in self._catalog.tables.items() if t.triggers))
         self._get_program = lru_cache(_CACHE_SIZE)(lambda view, text: Program(text, view.shared_table))
         self._get_builders = lru_cache(_CACHE_SIZE)(self._compile_builders)
@@ -153,7 +157,7 @@ class Predictor:
             if prepared[0].target in self.visible_tables:
                 writes.append(prepared)
         if len(writes) != 1 or len(writes[0][0].sql) >= LONG_SQL_LENGTH:
-            raise UnpredictableError
+            raise UndefinedResultError
         return writes[0]
 
     def _compile_builders(self, source: _Source, group: str) -> list[_UpdateBuilder]:
@@ -162,8 +166,7 @@ class Predictor:
             try:
                 key, update, is_filtered = self._translate_source(source, view)
                 if update.assignments:
-                    is_shown = partial(self._is_row_shown, view) if is_filtered else None
-                    builders.append(_UpdateBuilder(view, key, update, is_shown))
+                    builders.append(_UpdateBuilder(view, key, update, is_filtered, self._executor))
             except _ERRORS:
                 continue
         return builders
@@ -184,7 +187,7 @@ class Predictor:
                 table, update = self._translate_putback(view, *row_update)
         definition = self._catalog.tables[table]
         if definition.triggers or definition.has_conflict_clause:
-            raise UnpredictableError
+            raise UndefinedResultError
         translator = self._get_translator(target, table)
         return *translator.translate_base_update(update), translator.is_filtered
 
@@ -195,10 +198,4 @@ class Predictor:
         match [template for template in templates if template.target in self.visible_tables]:
             case [Template(target=str(table), expression=tree)]:
                 return table, self._get_translator(view, table).translate_shared_update(key, update, tree)
-        raise UnpredictableError
-
-    def _is_row_shown(self, view: SharedView, key: Row) -> bool:
-        """Read committed state without a lock: a stale answer causes only a misprediction."""
-        statement = self._executor.compile_rule(view.get_lookup_sql(view.shared_table.key))[0]
-        parameters = {f"k{index}": value for index, value in enumerate(key)}
-        return bool(self._executor.backend.fetch_rows(statement, parameters))
+        raise UndefinedResultError

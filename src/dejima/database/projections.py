@@ -1,70 +1,66 @@
 """Computes the changes of selection and projection views from row images alone."""
 
 from collections.abc import Callable, Sequence
-from functools import lru_cache
+from functools import cache, lru_cache, partial
 from typing import Any
 
-from dejima.changes import Row, RowChange
+from dejima.changes import Row, RowChange, create_key_update_marker
 from dejima.database.backend import Backend
 from dejima.database.routing import Router
 from dejima.database.shares import SharedView
 from dejima.rules.codegen import build_function, format_tuple
-from dejima.rules.views.plan import Branch, RowExpression
+from dejima.rules.views.images import Branch, ImageColumn, RowExpression
+from dejima.sql.expressions.operators import UndefinedResultError
+from dejima.sql.expressions.terms import compile_term
 from dejima.values import ALWAYS_CANONICAL_TYPES
 
 ViewChanges = dict[SharedView, list[RowChange]]
 GroupChanges = dict[str, list[RowChange]]
 ProjectImage = Callable[[Row, SharedView], tuple[Row, Row]]
+_Columns = list[ImageColumn]
 
 _EXPRESSION_CACHE_SIZE = 512
 _MAX_CACHED_VALUE_LENGTH = 256
 
 
 class ImageCompiler:
-    """Builds functions of one row image. Equal requests return the same function."""
+    """Builds functions of one image with the given `columns`. Equal requests return the same function."""
 
     def __init__(self, backend: Backend) -> None:
         self._backend = backend
         self._functions: dict[object, Callable[..., Any]] = {}
 
-    def compile_condition(self, condition: RowExpression) -> Callable[[Row], Any]:
-        names: dict[str, Any] = {}
-        lines = [self._format_unpacking(condition.table), f"return {self._format_value(condition, names)}"]
-        return self._build_function("image", lines, names)
+    def list_table_columns(self, table: str) -> list[ImageColumn]:
+        return [(0, name) for name in self._backend.layouts[table].columns]
 
-    def compile_outputs(self, branch: Branch) -> Callable[[Row], Row]:
+    def compile_condition(self, branch: Branch, columns: _Columns) -> Callable[[Row], Any]:
         names: dict[str, Any] = {}
-        values = format_tuple(self._format_output(branch, output, names) for output in branch.outputs)
-        return self._build_function(
-            "image", [self._format_unpacking(branch.table), f"return {values}"], names
-        )
+        tests = [self._format_value(condition, columns, names) for condition in branch.conditions]
+        return self._build_function("image", [f"return {' and '.join(tests) or True}"], names)
 
-    def compile_projection(self, branch: Branch, view: SharedView) -> ProjectImage:
+    def compile_outputs(self, branch: Branch, columns: _Columns) -> Callable[[Row], Row]:
+        names: dict[str, Any] = {}
+        values = format_tuple(self._format_value(output, columns, names) for output in branch.outputs)
+        return self._build_function("image", [f"return {values}"], names)
+
+    def compile_projection(self, branch: Branch, columns: _Columns, view: SharedView) -> ProjectImage:
         """Return a function with the result of `view.convert_row`, which it calls only if it must."""
         names: dict[str, Any] = {}
-        columns = self._backend.layouts[branch.table].columns
-        lines, variables = [self._format_unpacking(branch.table)], {}
-        checks: list[str] = []
-        for (name, column_type), output in zip(
-            view.shared_table.columns.items(), branch.outputs, strict=True
-        ):
-            variable = variables[name] = self._format_output(branch, output, names)
-            if isinstance(output, RowExpression):
-                lines.append(f"v{len(checks)} = {variable}")
-                variable = variables[name] = f"v{len(checks)}"
-            kind = ALWAYS_CANONICAL_TYPES.get(column_type)
+        table = view.shared_table
+        variables = {name: f"v{index}" for index, name in enumerate(table.columns)}
+        lines, checks = [], []
+        for (name, variable), output in zip(variables.items(), branch.outputs, strict=True):
+            lines.append(f"{variable} = {self._format_value(output, columns, names)}")
+            kind = ALWAYS_CANONICAL_TYPES.get(table.columns[name])
             check = f"type({variable}) is {kind.__name__}" if kind else "False"
-            checks.append(check if name in view.shared_table.key else f"({check} or {variable} is None)")
-        is_identity = branch.outputs == list(columns)
+            checks.append(check if name in table.key else f"({check} or {variable} is None)")
         lines += [
-            f"row = {'image' if is_identity else format_tuple(variables.values())}",
+            f"row = {'image' if branch.outputs == columns else format_tuple(variables.values())}",
             f"if {' and '.join(checks)}:",
-            f"    return {format_tuple(variables[name] for name in view.shared_table.key)}, row",
+            f"    return {format_tuple(variables[name] for name in table.key)}, row",
             "return view.convert_row(row)",
         ]
-        return self._build_function(
-            "image, view", lines, names, view.table, *view.shared_table.columns.values()
-        )
+        return self._build_function("image, view", lines, names, view.table, *table.columns.values())
 
     def _build_function(
         self, parameters: str, lines: list[str], names: dict[str, Any], *qualifiers: object
@@ -74,37 +70,43 @@ class ImageCompiler:
             self._functions[key] = build_function(parameters, lines, names)
         return self._functions[key]
 
-    def _format_unpacking(self, table: str) -> str:
-        column_count = len(self._backend.layouts[table].columns)
-        return f"{format_tuple(f'c{index}' for index in range(column_count))} = image"
-
-    def _format_output(self, branch: Branch, output: str | RowExpression, names: dict[str, Any]) -> str:
-        if isinstance(output, RowExpression):
-            return self._format_value(output, names)
-        return f"c{self._backend.layouts[branch.table].columns.index(output)}"
-
-    def _format_value(self, expression: RowExpression, names: dict[str, Any]) -> str:
-        if expression not in self._functions:
-            self._functions[expression] = _memoize_expression(self._backend.compile_expression(expression))
+    def _format_value(
+        self, value: ImageColumn | RowExpression, columns: _Columns, names: dict[str, Any]
+    ) -> str:
+        if not isinstance(value, RowExpression):
+            return f"image[{columns.index(value)}]"
+        key = value.sql, repr(value.term)
+        if key not in self._functions:
+            self._functions[key] = _compile_expression(value, self._backend)
         name = f"evaluate_{len(names)}"
-        names[name] = self._functions[expression]
-        columns = self._backend.layouts[expression.table].columns
-        call = name + format_tuple(f"c{columns.index(column)}" for column in expression.columns)
-        translation = expression.translation
-        return f"{translation.source} if {translation.guard} else {call}" if translation else call
+        names[name] = self._functions[key]
+        return name + format_tuple(self._format_value(column, columns, names) for column in value.inputs)
 
 
-def _memoize_expression(evaluate: Callable[..., Any]) -> Callable[..., Any]:
-    """Each call of `evaluate` is a SQL statement, and most inputs, such as codes, repeat."""
+def _compile_expression(expression: RowExpression, backend: Backend) -> Callable[..., Any]:
+    """Return a function of the inputs, which asks the database whenever the term is undefined."""
+    prepare_statement = cache(partial(backend.prepare_rule, expression.sql))
+    indexes = {f"p{index}": index for index in range(len(expression.inputs))}
 
-    @lru_cache(_EXPRESSION_CACHE_SIZE, typed=True)
-    def evaluate_once(*arguments: Any) -> Any:
+    @lru_cache(_EXPRESSION_CACHE_SIZE, typed=True)  # Most inputs, such as codes, repeat.
+    def query_value(*arguments: Any) -> Any:
         for argument in arguments:
             if isinstance(argument, (str, bytes)) and len(argument) > _MAX_CACHED_VALUE_LENGTH:
-                evaluate_once.cache_clear()
-        return evaluate(*arguments)
+                query_value.cache_clear()
+        return backend.fetch_rows(prepare_statement(), dict(zip(indexes, arguments, strict=True)))[0][0]
 
-    return evaluate_once
+    try:
+        evaluate = compile_term(expression.term, indexes)
+    except UndefinedResultError:
+        return query_value
+
+    def compute_value(*arguments: Any) -> Any:
+        try:
+            return evaluate(arguments, None)
+        except UndefinedResultError:
+            return query_value(*arguments)
+
+    return compute_value
 
 
 class Projection:
@@ -112,15 +114,15 @@ class Projection:
 
     __slots__ = ("guards", "is_selected", "project_image", "view")
 
-    def __init__(self, view: SharedView, branch: Branch, compiler: ImageCompiler) -> None:
+    def __init__(self, view: SharedView, branch: Branch, columns: _Columns, compiler: ImageCompiler) -> None:
         self.view = view
         self.guards = branch.guards
-        self.is_selected = compiler.compile_condition(branch.condition) if branch.condition else None
-        self.project_image = compiler.compile_projection(branch, view)
+        self.is_selected = compiler.compile_condition(branch, columns) if branch.conditions else None
+        self.project_image = compiler.compile_projection(branch, columns, view)
 
 
 class TableProjections(Router[Projection]):
-    """All branches over one table."""
+    """All branches over one table or one key join."""
 
     def find_common_projection(self) -> tuple[ProjectImage | None, list[SharedView]]:
         """If distinct views all show every row in the same form, return their function and the views."""
@@ -154,7 +156,11 @@ class TableProjections(Router[Projection]):
                     change = (view.table, key, before, after)
                 if key != old_key:
                     changes.setdefault(view, []).extend(
-                        [(view.table, old_key, before, None), (view.table, key, None, after)]
+                        [
+                            (view.table, old_key, before, None),
+                            (view.table, key, None, after),
+                            create_key_update_marker(view.table, old_key, key),
+                        ]
                     )
                     needs_merge = True
                 elif before != after:
@@ -181,18 +187,18 @@ def _add_membership_change(target: Projection, image: Row, is_insertion: bool, c
 
 def merge_changes(view: SharedView, changes: Sequence[RowChange]) -> list[RowChange]:
     """Combine a deletion and an insertion of one key. Raise `StepError` if an inserted key is not unique."""
-    deleted = {key: before for _, key, before, after in changes if after is None}
+    deleted = {key: before for _, key, before, after in changes if before and not after}
     replaced_keys = set()
     merged = []
     for change in changes:
         table, key, before, after = change
-        if before is None:
+        if after and not before:
             if not view.plan.has_unique_key:
                 view.check_key_is_unique(key)
             if key in deleted:
                 replaced_keys.add(key)
                 change = (table, key, deleted[key], after)
-        if change[2] != after:
+        if change[2] != after or not after:
             merged.append(change)
     return [change for change in merged if change[3] is not None or change[1] not in replaced_keys]
 

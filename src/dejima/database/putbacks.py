@@ -1,17 +1,29 @@
 """Applies requested view changes through their putbacks, and checks the result (PutGet)."""
 
+import math
 from collections.abc import Sequence
+from dataclasses import dataclass, field
+from datetime import date
+from uuid import UUID
 
-from dejima.changes import Row, RowChange
+from dejima.changes import Row, RowChange, create_key_update_marker
+from dejima.config.model import ColumnType
 from dejima.database.backend import SupportsForeignKeyDeferral, ViewWrite
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import PUTBACK_MISMATCH
+from dejima.database.key_updates import Markers, combine_key_updates
 from dejima.database.projections import ViewChanges
 from dejima.database.refusals import FOREIGN_KEY_VIOLATION, StepError
 from dejima.database.shares import SharedView
+from dejima.database.waiting import yield_if_due
+from dejima.rules.putbacks.form import get_execution_rank
 from dejima.transactions import RefusalError, Status
 
 Request = tuple[SharedView, list[RowChange]]
+
+
+class _LostRowError(StepError):
+    """An update found no row. Running it as an insertion would lose the row's private data."""
 
 
 def run_putbacks(requests: list[Request], executor: SqlExecutor, *, is_unchanged: bool) -> None:
@@ -32,22 +44,33 @@ def run_putbacks(requests: list[Request], executor: SqlExecutor, *, is_unchanged
     if not is_unchanged:
         backend.push_savepoint()
     try:
-        if not _run_in_order(requests, executor, is_unchanged):
-            executor.lock_operations(start)
-            backend.rollback_to_savepoint()
-            _run_with_retries([part for request in requests for part in _split_request(request)], executor)
+        if _may_delete_updated_rows(requests):
+            _run_around_cascades(_split_requests(requests), executor)
+        elif not _run_in_order(requests, executor, is_unchanged):
+            _undo_operations(start, executor)
+            _run_with_retries(_split_requests(requests), executor)
     finally:
         if not is_unchanged:
             backend.pop_savepoint()
 
 
 def _run_putback(
-    view: SharedView, changes: list[RowChange], executor: SqlExecutor, trusts_before: bool
+    view: SharedView,
+    changes: list[RowChange],
+    executor: SqlExecutor,
+    trusts_before: bool,
+    protects_rows: bool = False,
 ) -> bool:
     """Run the putback for the changes that `view` does not show. Return False if that wrote nothing."""
     pairs = []
     for _, key, before, after in changes:
         current = before if trusts_before else view.read_row(key)
+        if current is None and before and after:
+            current = view.read_row(view.get_key(after))  # The key may have been updated already.
+            if current is None and protects_rows:
+                message = f"{view.label}: an updated row is missing, or is deleted together with another row"
+                raise _LostRowError(PUTBACK_MISMATCH, message, f"key={key!r:.200}")
+        yield_if_due()
         if current != after:
             pairs.append((current, after))
     if not pairs:
@@ -58,7 +81,9 @@ def _run_putback(
 
 
 def _is_order_dependent(error: StepError | RefusalError) -> bool:
-    return isinstance(error, RefusalError) or error.status is Status.REJECTED
+    return isinstance(error, RefusalError) or (
+        error.status is Status.REJECTED and not isinstance(error, _LostRowError)
+    )
 
 
 def _run_in_order(requests: list[Request], executor: SqlExecutor, is_unchanged: bool) -> bool:
@@ -80,45 +105,124 @@ def _run_in_order(requests: list[Request], executor: SqlExecutor, is_unchanged: 
     return True
 
 
-def _split_request(request: Request) -> list[Request]:
+def _undo_operations(start: int, executor: SqlExecutor) -> None:
+    executor.lock_operations(start)
+    executor.backend.rollback_to_savepoint()
+
+
+def _split_requests(requests: list[Request]) -> list[Request]:
     """Return one request per row, deletions first and insertions last. Datalog needs all rows at once."""
-    view, changes = request
-    if view.putback.program is not None:
-        return [request]
-    ordered = sorted(changes, key=lambda change: (change[3] is not None) + (change[2] is None))
-    return [(view, [change]) for change in ordered]
+    parts: list[Request] = []
+    for view, changes in requests:
+        ordered = sorted(changes, key=lambda change: get_execution_rank(change[2:]))
+        parts += [(view, changes)] if view.putback.program else [(view, [change]) for change in ordered]
+    return parts
 
 
-def _run_with_retries(requests: list[Request], executor: SqlExecutor, *, may_defer: bool = True) -> None:
+def _may_delete_updated_rows(requests: list[Request]) -> bool:
+    deletes = any(view.may_cascade and not all(each[3] for each in changes) for view, changes in requests)
+    return deletes and any(change[2] and change[3] for _, changes in requests for change in changes)
+
+
+def _run_around_cascades(requests: list[Request], executor: SqlExecutor) -> None:
+    """Run `requests` so that no deletion cascades to a row which another request moves away from it."""
+    start = len(executor.backend.operations)
+    try:
+        _run_with_retries(requests, executor, protects_rows=True)
+    except _LostRowError:
+        _undo_operations(start, executor)
+        deletions = [request for request in requests if not any(change[3] for change in request[1])]
+        others = [request for request in requests if any(change[3] for change in request[1])]
+        blocked = _run_until_blocked(others, executor, protects_rows=True)
+        _run_with_retries(deletions + blocked.requests, executor, protects_rows=True)
+
+
+@dataclass
+class _Blocked:
+    """Requests none of which can run first."""
+
+    requests: list[Request] = field(default_factory=list)
+    by_error_code: dict[str, list[Request]] = field(default_factory=dict)
+    first_error: Exception | None = None
+    """An error with its traceback takes 4 KB, so the others are not kept."""
+
+
+def _run_until_blocked(requests: list[Request], executor: SqlExecutor, protects_rows: bool) -> _Blocked:
     """Repeat the putbacks that fail or write nothing for as long as another one makes progress."""
-    backend = executor.backend
-    while requests:
-        deferred, violations = [], []
-        first_error = None  # An error with its traceback takes 4 KB, so the others are not kept.
+    while True:
+        blocked = _Blocked()
         for request in requests:
-            start = len(backend.operations)
-            backend.push_savepoint()
             try:
-                if not _run_putback(*request, executor, trusts_before=False):
-                    deferred.append(request)
+                if _try_putback(request, executor, protects_rows):
+                    continue
             except (StepError, RefusalError) as error:
                 if not _is_order_dependent(error):
                     raise
-                executor.lock_operations(start)
-                backend.rollback_to_savepoint()
-                deferred.append(request)
-                first_error = first_error or error
-                if isinstance(error, StepError) and error.code == FOREIGN_KEY_VIOLATION[0]:
-                    violations.append(request)
-            finally:
-                backend.pop_savepoint()
-        if len(deferred) == len(requests):
-            if violations and may_defer and isinstance(backend, SupportsForeignKeyDeferral):
-                _run_reference_cycles(requests, violations, executor)
-            elif first_error:
-                raise first_error
-            return
-        requests = deferred[::-1]  # A chain of dependencies in either direction then takes two passes.
+                blocked.first_error = blocked.first_error or error
+                if isinstance(error, StepError):
+                    blocked.by_error_code.setdefault(error.code, []).append(request)
+            blocked.requests.append(request)
+        if len(blocked.requests) == len(requests):
+            return blocked
+        requests = blocked.requests[
+            ::-1
+        ]  # A chain of dependencies in either direction then takes two passes.
+
+
+def _try_putback(request: Request, executor: SqlExecutor, protects_rows: bool = False) -> bool:
+    """Like `_run_putback`, but an error leaves no operations."""
+    start = len(executor.backend.operations)
+    executor.backend.push_savepoint()
+    try:
+        return _run_putback(*request, executor, trusts_before=False, protects_rows=protects_rows)
+    except (StepError, RefusalError):
+        _undo_operations(start, executor)
+        raise
+    finally:
+        executor.backend.pop_savepoint()
+
+
+def _run_with_retries(
+    requests: list[Request], executor: SqlExecutor, *, may_defer: bool = True, protects_rows: bool = False
+) -> None:
+    """Run `requests` in any order that the constraints permit, and break their cycles."""
+    blocked = _run_until_blocked(requests, executor, protects_rows)
+    duplicates = blocked.by_error_code.get("unique_violation", [])
+    if len(duplicates) > 1 and sum(_release_values(*item, executor) for item in enumerate(duplicates)):
+        blocked = _run_until_blocked(blocked.requests, executor, protects_rows)
+    violations = blocked.by_error_code.get(FOREIGN_KEY_VIOLATION[0])
+    if violations and may_defer and isinstance(executor.backend, SupportsForeignKeyDeferral):
+        _run_reference_cycles(blocked.requests, violations, executor)
+    elif blocked.first_error:
+        raise blocked.first_error
+
+
+def _release_values(number: int, request: Request, executor: SqlExecutor) -> bool:
+    """Give an updated row temporary values in its changed unique columns, as the origin of a swap must."""
+    view, [(table, key, before, after), *_] = request
+    if not (before and after):
+        return False
+    types = list(view.shared_table.columns.values())
+    indexes = [index for index in view.putback.unique_columns if before[index] != after[index]]
+    for values in zip(*(_list_temporary_values(types[index], number) for index in indexes), strict=True):
+        replacements = dict(zip(indexes, values, strict=True))
+        row = tuple(replacements.get(index, value) for index, value in enumerate(before))
+        try:
+            if view.get_key(row) == key and _try_putback((view, [(table, key, before, row)]), executor):
+                return True
+        except (StepError, RefusalError) as error:
+            if not _is_order_dependent(error):
+                raise
+    return False
+
+
+def _list_temporary_values(column_type: ColumnType, number: int) -> Row:
+    """Return NULL and two values that are unlikely to be in use, and differ for each `number`."""
+    if column_type in (ColumnType.INTEGER, ColumnType.FLOAT, ColumnType.DECIMAL):
+        return None, -10_000 - number, 2**31 - 1 - number
+    if column_type in (ColumnType.DATE, ColumnType.TIMESTAMP):
+        return None, *(date.fromordinal(first + number).isoformat() for first in (3_000_000, 2))
+    return None, f"~{number:x}", str(UUID(int=number))
 
 
 def _run_reference_cycles(requests: list[Request], violations: list[Request], executor: SqlExecutor) -> None:
@@ -160,7 +264,10 @@ def _check_row(view: SharedView, key: Row, expected: Row | None) -> None:
         cause = "the row is missing" if actual is None else "the row is still there"
     else:
         values = zip(view.shared_table.columns, actual, expected, strict=True)
-        cause = f"column {next(name for name, left, right in values if left != right)} has another value"
+        name, *pair = next(item for item in values if item[1] != item[2])
+        cause = f"column {name} has another value"
+        if view.shared_table.columns[name] in (ColumnType.DECIMAL, ColumnType.FLOAT) and _is_rounded(*pair):
+            cause += ", because this member rounds it to fewer digits"
     raise StepError(
         PUTBACK_MISMATCH,
         f"{view.label}: the view does not show the change after the putback: {cause}",
@@ -168,15 +275,34 @@ def _check_row(view: SharedView, key: Row, expected: Row | None) -> None:
     )
 
 
-def write_shared_table(view: SharedView, writes: Sequence[ViewWrite], executor: SqlExecutor) -> None:
-    """Apply the rows that one client statement writes to `view` through the member's own putback."""
-    removed = dict(view.convert_row(old) for old, _ in writes if old)
+def _is_rounded(actual: str | float | None, expected: str | float | None) -> bool:
+    if actual is None or expected is None:
+        return False
+    digit_count = len(str(actual).partition(".")[2].rstrip("0"))
+    return math.isclose(float(actual), float(expected), rel_tol=1e-7, abs_tol=0.51 * 10**-digit_count)
+
+
+def write_shared_table(
+    view: SharedView, writes: Sequence[ViewWrite], executor: SqlExecutor, markers: Markers
+) -> None:
+    """Apply the rows that one client statement writes to `view` through the member's own putback.
+
+    Its key updates are added to `markers`.
+    """
+    pairs = [[view.convert_row(row) if row else None for row in write] for write in writes]
+    removed = dict(old for old, _ in pairs if old)
     added: dict[Row, Row] = {}
-    for key, row in (view.convert_row(new) for _, new in writes if new):
+    for key, row in (new for _, new in pairs if new):
         if key in added or (key not in removed and view.read_row(key)):
             raise view.build_duplicate_error(key)
         added[key] = row
     changes = [(view.table, key, removed.get(key), added.get(key)) for key in removed | added]
-    run_putbacks([(view, changes)], executor, is_unchanged=False)
+    new_markers = [
+        create_key_update_marker(view.table, old[0], new[0])
+        for old, new in pairs
+        if old and new and old[0] != new[0]
+    ]
+    markers.setdefault(view, []).extend(new_markers)
+    run_putbacks([(view, combine_key_updates(view, changes, new_markers))], executor, is_unchanged=False)
     for _, key, _, after in changes:
         _check_row(view, key, after)

@@ -6,7 +6,7 @@ from typing import Any, Generic, Protocol, TypeVar
 
 from dejima.changes import Row
 from dejima.rules.rows import build_getter
-from dejima.rules.views.comparisons import Guard
+from dejima.rules.views.images import Guard, ImageColumn
 
 
 class Guarded(Protocol):
@@ -19,7 +19,7 @@ Target = TypeVar("Target", bound=Guarded)
 class Router(Generic[Target]):
     """Indexes each target under the guard that the fewest other targets share."""
 
-    def __init__(self, targets: Sequence[Target], columns: Sequence[str]) -> None:
+    def __init__(self, targets: Sequence[Target], columns: Sequence[ImageColumn]) -> None:
         use_counts = Counter(pair for target in targets for guard in target.guards for pair in guard)
         indexes: dict[int, dict[Any, dict[Target, None]]] = {}
         self._unguarded = tuple(target for target in targets if not target.guards)

@@ -1,33 +1,36 @@
 """Prepares the rules over a shared row's `old` and `new` for execution on every incoming change."""
 
+import math
 from collections.abc import Callable
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import Any, NamedTuple
 
 from msgspec import structs
 
 from dejima.changes import Row
 from dejima.config.model import ColumnType, SharedTable
-from dejima.rules.codegen import build_function
 from dejima.rules.putbacks.form import Parameter, Putback, RuleStatement
 from dejima.rules.rows import RowGetter, build_getter
-from dejima.rules.views.python import Input, translate_refutation
+from dejima.sql.expressions.conversion import OPAQUE, TermConverter, TypedTerm
+from dejima.sql.expressions.operators import UndefinedResultError
+from dejima.sql.expressions.terms import Term, compile_term, find_columns
 from dejima.sql.parsing import parse_statement
 from dejima.sql.tokens import replace_parameters
 from dejima.sql.tree import exp
 
-_PYTHON_TYPES = {ColumnType.INTEGER: int, ColumnType.TEXT: str}
-_POSTGRES_TYPES = {int: "bigint", str: "text"}
+_VALUE_TYPES = (ColumnType.INTEGER, ColumnType.TEXT, ColumnType.BOOLEAN)
+_UPDATE_CACHE_SIZE = 256
 
 
-class _PositionalStatement(RuleStatement, frozen=True, kw_only=True):
-    """Has SQLite's `?N` parameters, which need no dictionary."""
-
+class _PreparedStatement(RuleStatement, frozen=True, kw_only=True):
     get_values: RowGetter
     absent_row: Row
+    names: tuple[str, ...] | None
+    """None if `sql` has SQLite's `?N` parameters, which need no dictionary."""
 
     def bind_parameters(self, old: Row | None, new: Row | None) -> Any:
-        return self.get_values((old or self.absent_row) + (new or self.absent_row))
+        values = self.get_values((old or self.absent_row) + (new or self.absent_row))
+        return values if self.names is None else dict(zip(self.names, values, strict=True))
 
 
 class RejectCheck(NamedTuple):
@@ -37,36 +40,40 @@ class RejectCheck(NamedTuple):
     message: str
 
 
-def _convert_statement(statement: RuleStatement, column_count: int) -> RuleStatement:
-    names = [parameter.name for parameter in statement.parameters]
+def _prepare_statement(statement: RuleStatement, column_count: int, dialect: str) -> RuleStatement:
+    sql, names = statement.sql, tuple(parameter.name for parameter in statement.parameters)
+    if dialect == "sqlite":
+        sql = replace_parameters(sql, dialect, lambda name: f"?{names.index(name) + 1}")
     indexes = (each.column_index + column_count * each.is_new for each in statement.parameters)
-    return _PositionalStatement(
-        replace_parameters(statement.sql, "sqlite", lambda name: f"?{names.index(name) + 1}"),
+    return _PreparedStatement(
+        sql,
         statement.key,
         statement.parameters,
         get_values=build_getter(range(2 * column_count), indexes),
         absent_row=(None,) * column_count,
+        names=None if dialect == "sqlite" else names,
     )
 
 
 def prepare_putback(putback: Putback, table: SharedTable, dialect: str) -> Putback:
-    """Return an equivalent putback whose parameters are cheapest to bind."""
-    if dialect != "sqlite":
-        return putback
-    column_count = len(table.columns)
-    operations = {
-        name: tuple(_convert_statement(statement, column_count) for statement in statements)
+    """Return an equivalent putback whose statements are cheapest to select and to bind."""
+    prepare = partial(_prepare_statement, column_count=len(table.columns), dialect=dialect)
+    fields: dict[str, Any] = {
+        name: tuple(map(prepare, statements))
         for name in ("on_insert", "on_update", "on_delete")
         if (statements := getattr(putback, name))
     }
-    reject_rules = tuple(
-        structs.replace(rule, statement=_convert_statement(rule.statement, column_count))
-        for rule in putback.reject_rules
-    )
-    return structs.replace(putback, reject_rules=reject_rules, **operations)
+    if narrow_update := putback.narrow_update:
+        fields["narrow_update"] = lru_cache(_UPDATE_CACHE_SIZE)(
+            lambda are_changed: tuple(map(prepare, narrow_update(are_changed)))
+        )
+    rules = tuple(structs.replace(rule, statement=prepare(rule.statement)) for rule in putback.reject_rules)
+    return structs.replace(putback, reject_rules=rules, **fields)
 
 
-def compile_reject_checks(putback: Putback, table: SharedTable, dialect: str) -> tuple[RejectCheck, ...]:
+def compile_reject_checks(
+    putback: Putback, table: SharedTable, dialect: str, *, are_preconditions: bool
+) -> tuple[RejectCheck, ...]:
     types = tuple(table.columns.values())
     return tuple(
         RejectCheck(
@@ -75,6 +82,7 @@ def compile_reject_checks(putback: Putback, table: SharedTable, dialect: str) ->
             rule.message,
         )
         for rule in putback.reject_rules
+        if rule.is_precondition == are_preconditions
     )
 
 
@@ -82,19 +90,37 @@ def compile_reject_checks(putback: Putback, table: SharedTable, dialect: str) ->
 def _compile_refutation(
     sql: str, parameters: tuple[Parameter, ...], types: tuple[ColumnType, ...], dialect: str
 ) -> Callable[..., bool]:
-    inputs: dict[str, Input] = {}
+    inputs: dict[str, TypedTerm] = {}
     for number, parameter in enumerate(parameters, 1):
-        if kind := _PYTHON_TYPES.get(types[parameter.column_index]):
-            source = f"{'new' if parameter.is_new else 'old'}[{parameter.column_index}]"
-            inputs[parameter.name] = inputs[f"?{number}"] = (source, kind)
+        column_type = types[parameter.column_index]
+        term = ("parameter", parameter.column_index + len(types) * parameter.is_new)
+        value_type = column_type.value if column_type in _VALUE_TYPES else OPAQUE
+        inputs[parameter.name] = inputs[f"?{number}"] = TypedTerm(term, value_type)
 
-    def resolve_input(node: exp.Expr) -> Input | None:
-        if dialect == "postgres" and isinstance(node, exp.Cast) and (found := resolve_input(node.this)):
-            return found if node.to.sql(dialect).lower() == _POSTGRES_TYPES[found[1]] else None
-        return inputs.get(node.name) if isinstance(node, exp.Placeholder) else None
+    def resolve_input(node: exp.Expr) -> TypedTerm | None:
+        if dialect == "postgres" and isinstance(node, exp.Cast):
+            node = node.this  # The innermost cast of a parameter states its shared type.
+        return inputs[node.name] if isinstance(node, exp.Placeholder) else None
 
-    refutation = translate_refutation(
-        parse_statement(sql, dialect).args["where"].this, resolve_input, dialect
-    )
-    lines = ["old, new = old or absent_row, new or absent_row", f"return {refutation}"]
-    return build_function("old, new", lines, {"absent_row": (None,) * len(types)})
+    condition = parse_statement(sql, dialect).args["where"].this
+    may_hold = compile_term(_relax_condition(condition, TermConverter(dialect, resolve_input)), {}, math.inf)
+    absent_row = (None,) * len(types)
+
+    def is_refuted(old: Row | None, new: Row | None) -> bool:
+        try:
+            return not may_hold((), (old or absent_row) + (new or absent_row))
+        except UndefinedResultError:
+            return False
+
+    return is_refuted
+
+
+def _relax_condition(condition: exp.Expr, converter: TermConverter) -> Term:
+    """Return a term that is true whenever `condition` is, whatever the tables hold."""
+    if isinstance(condition, exp.Paren):
+        return _relax_condition(condition.this, converter)
+    if isinstance(condition, exp.And | exp.Or):
+        operands = (_relax_condition(operand, converter) for operand in condition.flatten(unnest=False))
+        return ("all" if isinstance(condition, exp.And) else "any", *operands)
+    term = converter.convert_node(condition)
+    return ("constant", True) if find_columns(term) else ("boolean", term)

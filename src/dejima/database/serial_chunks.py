@@ -30,8 +30,8 @@ class SerialChunkRunner:
 
     def run_chunks(self, list_steps: Callable[[], Iterable[Step]]) -> bool:
         """Return whether `effects` are now those of the whole step. Raise `StepError` if it is refused."""
-        if any(view.putback.program for view in self._runner.views.values()):
-            return False  # Datalog evaluates all changes on one state.
+        if any(view.putback.program or view.preconditions for view in self._runner.views.values()):
+            return False  # These evaluate all changes on one state.
         try:
             is_complete = self._run_steps(list_steps()) and self._merge_changes(list_steps())
         except StepError as error:
@@ -112,8 +112,9 @@ def _iterate_net_changes(
     for changes in map(unpack_changes, chunks):
         net_changes = []
         for key_hash, (table, key, before, after) in zip(_hash_keys(group, changes), changes, strict=True):
+            is_marker = before is after
             if key_hash in repeated_hashes:
                 after = last_images.pop((table, key), before)
-            if before != after:
+            if before != after or is_marker:
                 net_changes.append((table, key, before, after))
         yield net_changes

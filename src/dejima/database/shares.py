@@ -13,9 +13,11 @@ from dejima.database.row_rules import RejectCheck, compile_reject_checks, prepar
 from dejima.errors import ConfigurationError
 from dejima.rules.putbacks.compile import compile_putback, get_view_sql
 from dejima.rules.putbacks.form import Putback
+from dejima.rules.putbacks.tables import BaseTable
 from dejima.rules.rows import build_getter
 from dejima.rules.views.plan import ViewPlan, compile_view
-from dejima.values import InvalidValueError, RowCanonicalizer
+from dejima.sql.text import quote_name
+from dejima.values import COLLATIONS, InvalidValueError, RowCanonicalizer, get_collation_name
 
 
 class SharedView:
@@ -32,7 +34,12 @@ class SharedView:
         self.putback = putback
         self.prepared_putback = prepare_putback(putback, shared_table, executor.backend.catalog.dialect)
         self.reject_checks: tuple[RejectCheck, ...] = ()
-        self.base_tables = frozenset(part.table for part in plan.branches or plan.dependencies)
+        self.preconditions: tuple[RejectCheck, ...] = ()
+        """The `reject` rules with `timing = "before"`. `reject_checks` has the others."""
+        self.base_tables = frozenset(plan.list_tables())
+        tables = [BaseTable(name, executor.backend.catalog) for name in self.base_tables]
+        self.may_cascade = any(table.has_delete_actions() or table.definition.triggers for table in tables)
+        """Deleting one row may delete others."""
         self.get_key = build_getter(list(shared_table.columns), shared_table.key)
         dialect = executor.backend.catalog.dialect
         self._canonicalize_row = RowCanonicalizer(shared_table.columns, dialect).canonicalize_row
@@ -95,12 +102,19 @@ def compile_shares(
     backend: Backend, alliance: Alliance, config: PeerConfig
 ) -> tuple[dict[str, SharedView], SqlExecutor]:
     """Define each shared table in `backend`. Return them by SQL name, and the executor that they use."""
+
+    def run_query(sql: str) -> list[Row]:
+        return backend.fetch_rows(backend.prepare_rule(sql), {})
+
     member_catalog = structs.replace(backend.catalog, views=dict(backend.catalog.views))
     compiled = []
     for share in config.shares:
         table = alliance.groups[share.group].tables[share.table]
         sql = get_view_sql(share, table, member_catalog, config.file)
-        plan = compile_view(sql, table, member_catalog, config.file, _get_view_key(share))
+        try:
+            plan = compile_view(sql, table, member_catalog, run_query, config.file, _get_view_key(share))
+        except StepError as error:
+            raise _build_rule_error(config.file, _get_view_key(share), error) from None
         _define_shared_table(backend, share, table, plan, config.file)
         compiled.append((share, table, plan))
     executor = SqlExecutor(backend, [get_sql_name(share) for share in config.shares], config.exempt_tables)
@@ -114,7 +128,12 @@ def compile_shares(
                 executor.compile_rule(sql)
             except StepError as error:
                 raise _build_rule_error(config.file, key, error) from None
-        view.reject_checks = compile_reject_checks(view.prepared_putback, table, backend.catalog.dialect)
+        view.reject_checks, view.preconditions = (
+            compile_reject_checks(
+                view.prepared_putback, table, backend.catalog.dialect, are_preconditions=flag
+            )
+            for flag in (False, True)
+        )
     return views, executor
 
 
@@ -133,8 +152,20 @@ def _define_shared_table(
     if name in catalog.tables or name in catalog.views:
         cause = f"the name {name} of this shared table is already in use"
         raise ConfigurationError(file, _get_view_key(share), cause, "rename the other table or view")
+    sql = _add_collations(plan, table) if catalog.dialect == "sqlite" else plan.scan_sql
     try:
-        backend.define_shared_table(name, table.columns, plan.scan_sql)
+        backend.define_shared_table(name, table.columns, sql)
     except StepError as error:
         raise _build_rule_error(file, _get_view_key(share), error) from None
-    catalog.views[name] = plan.scan_sql
+    catalog.views[name] = sql
+
+
+def _add_collations(plan: ViewPlan, table: SharedTable) -> str:
+    """Return `plan.scan_sql`, with columns that compare by value even if they are stored as text."""
+    items = [
+        f"{quote_name(name)} COLLATE {collation} AS {quote_name(name)}"
+        if (collation := get_collation_name(column_type)) in COLLATIONS and name not in plan.numeric_columns
+        else quote_name(name)
+        for name, column_type in table.columns.items()
+    ]
+    return f"SELECT {', '.join(items)} FROM ({plan.sql}) AS shared"

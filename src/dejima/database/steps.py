@@ -4,18 +4,22 @@ from collections.abc import Sequence
 
 from msgspec import structs
 
-from dejima.changes import Row, RowChange, RowUpdate
+from dejima.changes import Row, RowChange, RowUpdate, is_key_update_marker
 from dejima.database.backend import Operation
 from dejima.database.deltas import ViewMaintainer
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import MISPREDICTED, Accepted, Refused, Step, StepResult
+from dejima.database.key_updates import Markers, check_key_updates, combine_key_updates
 from dejima.database.prediction import Predictor
 from dejima.database.projections import ViewChanges, add_group_changes
 from dejima.database.putbacks import Request, check_net_changes, run_putbacks, write_shared_table
 from dejima.database.refusals import StepError, build_row_limit_error
+from dejima.database.row_rules import RejectCheck
 from dejima.database.shares import SharedView
 from dejima.rules.putbacks.form import RULE_REJECTED
 from dejima.transactions import RefusalError, Statement, StatementResult, Status
+
+_Incoming = Sequence[tuple[str, Sequence[RowChange]]]
 
 
 class StepRunner:
@@ -31,6 +35,7 @@ class StepRunner:
         self._peer = peer
         self._views_by_sql_name = views
         self._constrained_views = [view for view in views.values() if view.putback.constrained_tables]
+        self._has_preconditions = any(view.preconditions for view in views.values())
         self._executor = executor
         self._evaluate_update = predictor.evaluate_update
         self._backend = executor.backend
@@ -79,26 +84,22 @@ class StepRunner:
         is_origin = step.replay is not None or bool(step.statements)
         row_limit = step.max_row_count or self._max_changed_rows
         backend.set_row_limit(row_limit)
+        markers: Markers = {}
         if is_origin:
             if step.replay:
                 if len(step.replay) > row_limit:
                     raise build_row_limit_error(self._max_changed_rows)
                 backend.replay_operations([_decode_operation(*operation) for operation in step.replay])
-            result.results = [self._execute_statement(statement) for statement in step.statements]
+            result.results = self._execute_statements(step, markers)
             backend.run_deferred_triggers()
             result.client_operations = backend.operations[start:]
         if step.prediction:
-            self._add_requests(requests, step.prediction.group, self._evaluate_update(step.prediction))
-            run_putbacks(requests, executor, is_unchanged=len(backend.operations) == start)
-            backend.run_deferred_triggers()
+            predicted = [(step.prediction.group, self._evaluate_update(step.prediction))]
+            self._apply_incoming(predicted, start, requests, markers, is_origin)
         if step.incoming:
             if step.expected:
                 _check_prediction(step.expected, expected_changes, self._compute_changes(start))
-            predicted_count = len(requests)
-            for group, incoming_changes in step.incoming:
-                self._add_requests(requests, group, incoming_changes)
-            run_putbacks(requests[predicted_count:], executor, is_unchanged=len(backend.operations) == start)
-            backend.run_deferred_triggers()
+            self._apply_incoming(step.incoming, start, requests, markers, is_origin)
 
         operations = result.operations = backend.operations[start:]
         if len(operations) > row_limit:
@@ -113,55 +114,108 @@ class StepRunner:
         if not is_origin:
             for view in changes:
                 if view.reject_checks:
-                    self._check_reject_rules(view, changes[view])
+                    self._check_reject_rules(view.reject_checks, changes[view])
         if requests:
             check_net_changes(requests, changes)
+        if markers:
+            check_key_updates(markers, changes)
         for view in self._constrained_views:
             self._check_rule_constraints(view, operations)
+        if self._has_preconditions and not is_origin:
+            self._check_remaining_preconditions(
+                changes, requests[:1] if step.prediction else requests, operations
+            )
         add_group_changes(changes, result.changes)
         return result
 
+    def _apply_incoming(
+        self, incoming: _Incoming, start: int, requests: list[Request], markers: Markers, is_origin: bool
+    ) -> None:
+        """Run the putbacks of `incoming`, and add it to `requests` and `markers`."""
+        is_unchanged = len(self._backend.operations) == start
+        requests += (new_requests := self._list_requests(incoming, markers))
+        if self._has_preconditions and is_unchanged and not is_origin:
+            for view, changes in new_requests:
+                self._check_reject_rules(view.preconditions, changes)
+        if markers:
+            new_requests = [
+                (view, combine_key_updates(view, changes, markers.get(view, [])))
+                for view, changes in new_requests
+            ]
+        run_putbacks(new_requests, self._executor, is_unchanged=is_unchanged)
+        self._backend.run_deferred_triggers()
+
+    def _check_remaining_preconditions(
+        self, changes: ViewChanges, checked: list[Request], operations: list[Operation]
+    ) -> None:
+        """Check the changes that a putback has caused in other views, for which the step must be undone."""
+        known = {(view, change) for view, view_changes in checked for change in view_changes}
+        remaining = [
+            (view, change)
+            for view in changes
+            for change in changes[view]
+            if (view, change) not in known
+            and not all(each.is_refuted(*change[2:]) for each in view.preconditions)
+        ]
+        if remaining:
+            self._backend.rollback_to_savepoint()
+            for view, change in remaining:
+                self._check_reject_rules(view.preconditions, [change])
+            self._backend.replay_operations(operations)
+
     def check_group_changes(self, group: str, changes: Sequence[RowChange]) -> None:
         """Raise `StepError` if a `reject` rule holds for one of `changes` in the trial's current state."""
-        requests: list[Request] = []
-        self._add_requests(requests, group, changes)
-        for request in requests:
-            self._check_reject_rules(*request)
+        for view, view_changes in self._list_requests([(group, changes)], {}):
+            self._check_reject_rules(view.reject_checks, view_changes)
 
-    def _check_reject_rules(self, view: SharedView, changes: list[RowChange]) -> None:
+    def _check_reject_rules(self, checks: Sequence[RejectCheck], changes: list[RowChange]) -> None:
         execute_rule = self._executor.execute_rule
-        for is_refuted, statement, message in view.reject_checks:
+        for is_refuted, statement, message in checks:
             for _, _, old, new in changes:
-                if not is_refuted(old, new) and execute_rule(
-                    statement.sql, statement.bind_parameters(old, new)
-                ):
+                if old is new or is_refuted(old, new):  # A key update's marker has no rows.
+                    continue
+                if execute_rule(statement.sql, statement.bind_parameters(old, new)):
                     raise StepError(RULE_REJECTED, message)
 
     def _compute_changes(self, start: int) -> ViewChanges:
         self._executor.lock_operations(start)
         return self.maintainer.compute_changes(self._backend.operations[start:])
 
-    def _execute_statement(self, statement: Statement) -> StatementResult:
+    def _execute_statements(self, step: Step, markers: Markers) -> list[StatementResult]:
+        try:
+            return [self._execute_statement(statement, markers) for statement in step.statements]
+        except (StepError, RefusalError):
+            if step.expected is None:
+                raise
+            # The refusal would reach the queue host. The origin runs a mispredicted write again by itself.
+            raise _build_misprediction_error(step.expected) from None
+
+    def _execute_statement(self, statement: Statement, markers: Markers) -> StatementResult:
         result, target, view_writes = self._executor.execute_statement(statement)
         if view_writes:
             if target not in self._views_by_sql_name:
                 raise StepError("rule_failed", "a trigger writes a shared table instead of a base table")
-            write_shared_table(self._views_by_sql_name[target], view_writes, self._executor)
+            write_shared_table(self._views_by_sql_name[target], view_writes, self._executor, markers)
         expected_row_count = statement.expected_row_count
         if expected_row_count is not None and result.row_count != expected_row_count:
             message = f"row_count={result.row_count} differs from expected_row_count={expected_row_count}"
             raise StepError("unexpected_row_count", message)
         return result
 
-    def _add_requests(self, requests: list[Request], group: str, changes: Sequence[RowChange]) -> None:
-        """Append one request for each table in `changes`."""
-        changes_by_table: dict[str, list[RowChange]] = {}
-        for change in changes:
-            if change[0] in changes_by_table:
-                changes_by_table[change[0]].append(change)
-            else:
-                table_changes = changes_by_table[change[0]] = [change]
-                requests.append((self._get_view(group, change[0]), table_changes))
+    def _list_requests(self, incoming: _Incoming, markers: Markers) -> list[Request]:
+        """Return a request for each table in each item of `incoming`, and add its markers to `markers`."""
+        requests = []
+        for group, changes in incoming:
+            changes_by_table: dict[str, list[RowChange]] = {}
+            for change in changes:
+                if is_key_update_marker(change):
+                    markers.setdefault(self._get_view(group, change[0]), []).append(change)
+                elif change[0] in changes_by_table:
+                    changes_by_table[change[0]].append(change)
+                else:
+                    table_changes = changes_by_table[change[0]] = [change]
+                    requests.append((self._get_view(group, change[0]), table_changes))
+        return requests
 
     def _get_view(self, group: str, table: str) -> SharedView:
         try:
@@ -186,4 +240,8 @@ def _decode_operation(table: str, old: Sequence[object] | None, new: Sequence[ob
 def _check_prediction(update: RowUpdate, expected: list[RowChange], changes: ViewChanges) -> None:
     actual = [change for view in changes if view.group == update.group for change in changes[view]]
     if actual != expected:
-        raise StepError(MISPREDICTED, f"the change of group {update.group} differs from its prediction")
+        raise _build_misprediction_error(update)
+
+
+def _build_misprediction_error(update: RowUpdate) -> StepError:
+    return StepError(MISPREDICTED, f"the change of group {update.group} differs from its prediction")

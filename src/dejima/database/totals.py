@@ -27,10 +27,11 @@ class GroupTotals:
         self.guards = branch.guards
         self._view = view
         self._executor = executor
-        self._table = branch.table
-        self._router = Router([self], executor.backend.layouts[branch.table].columns)
-        self._is_selected = compiler.compile_condition(branch.condition) if branch.condition else bool
-        self._compute_inputs = compiler.compile_outputs(branch)
+        self._table = branch.join[0].table
+        columns = compiler.list_table_columns(self._table)
+        self._router = Router([self], columns)
+        self._is_selected = compiler.compile_condition(branch, columns)
+        self._compute_inputs = compiler.compile_outputs(branch, columns)
         self._groups: dict[Row, list[int]] = {}
         self._trial_operations: list[Operation] = []
 

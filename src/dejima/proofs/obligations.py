@@ -51,7 +51,7 @@ def list_obligations(view: SharedView, catalog: Catalog, derives_rows: bool) -> 
             DatalogObligation(law, catalog, table, program.program, program.view_columns)
             for law in (GET_PUT, PUT_GET)
         ]
-    reject_queries = tuple(rule.statement.sql for rule in putback.reject_rules)
+    reject_queries = tuple(rule.statement.sql for rule in putback.reject_rules if not rule.is_precondition)
     agreement_queries = tuple(check.statement.sql for check in putback.agreement_checks)
     catalog = restrict_catalog(catalog, [view.plan.sql, *(item.sql for item in putback.list_statements())])
     return [

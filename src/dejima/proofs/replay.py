@@ -109,12 +109,13 @@ class Replayer:
         return result if result.cause else None
 
     def _apply_changes(self, changes: Sequence[Change]) -> None:
+        self._view.putback.check_reject_rules(changes, self._sandbox.execute_sql, are_preconditions=True)
         if isinstance(program := self._view.putback.program, DatalogPutback):
             program.apply_changes(changes, self._sandbox.execute_sql, checks_view=False)
         else:
             self._view.putback.apply_changes(changes, self._sandbox.execute_sql)
         self._sandbox.check_deferred_constraints()
-        self._view.putback.check_reject_rules(changes, self._sandbox.execute_sql)
+        self._view.putback.check_reject_rules(changes, self._sandbox.execute_sql, are_preconditions=False)
         if self._evaluate_predicate(FALSE_PREDICATE):
             raise StepError("constraint_violation", "the result violates a constraint of the share")
 

@@ -17,3 +17,8 @@ def build_index_getter(indexes: Sequence[int]) -> RowGetter:
     if len(indexes) > 1:
         return itemgetter(*indexes)
     return itemgetter(slice(indexes[0], indexes[0] + 1) if indexes else slice(0))
+
+
+def are_identical(left: Row | None, right: Row | None) -> bool:
+    """Unlike `==`, this distinguishes 1 from 1.0."""
+    return left == right and list(map(type, left or ())) == list(map(type, right or ()))

@@ -7,6 +7,7 @@ from sqlglot import Dialect, TokenType, exp
 from sqlglot.errors import ParseError, SqlglotError
 
 from dejima.sql.errors import StatementError
+from dejima.sql.expressions.source_text import get_recording_parser_class
 from dejima.sql.grammar import get_parser_class
 from dejima.sql.tokens import fold_name, is_blank, is_parameter, split_tokens
 from dejima.sql.tree import QUERY_TYPES, WRITE_TYPES
@@ -18,10 +19,11 @@ _FIRST_TOKENS = {"SELECT", "VALUES", "TABLE", "WITH", "INSERT", "REPLACE", "UPDA
 _MAX_POSTGRES_NAME_BYTES = 63
 
 
-def parse_sql(sql: str, dialect: str) -> exp.Expr:
+def parse_sql(sql: str, dialect: str, *, keeps_text: bool = False) -> exp.Expr:
     """Return the tree of one statement or expression, or raise `StatementError`.
 
     Identifiers have their catalog names. A placeholder is named as in `sql`, and a positional one `?N`.
+    `keeps_text` is for a tree whose parts `render_sql` will render.
     """
     tokens = [" " if token.startswith(("--", "/*")) else token for token in split_tokens(sql, dialect)]
     words = (token.upper() for token in tokens if not is_blank(token))
@@ -29,6 +31,7 @@ def parse_sql(sql: str, dialect: str) -> exp.Expr:
         tokens.insert(0, "INSERT OR ")
     text = "".join(tokens)
     parameters = _mask_parameters(tokens, dialect)
+    parser_class = get_recording_parser_class(dialect) if keeps_text else get_parser_class(dialect)
     grammar = Dialect.get_or_raise(dialect)
     try:
         parser_tokens = grammar.tokenize("".join(tokens))
@@ -36,7 +39,7 @@ def parse_sql(sql: str, dialect: str) -> exp.Expr:
             if token.start in parameters:
                 token.text, token.end = parameters[token.start]
                 token.token_type = TokenType.PARAMETER
-        trees = list(filter(None, get_parser_class(dialect)(dialect=grammar).parse(parser_tokens, text)))
+        trees = list(filter(None, parser_class(dialect=grammar).parse(parser_tokens, text)))
     except (SqlglotError, RecursionError) as error:
         if "maximum recursion depth" in str(error).lower():
             raise StatementError("statement_too_complex", "the statement is nested too deeply") from None

@@ -1,6 +1,6 @@
 """What the engine requires of a PostgreSQL database."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from functools import cache
 from typing import Any
 
@@ -26,8 +26,6 @@ from dejima.database.postgresql.store import PostgresqlStore
 from dejima.database.postgresql.trials import TrialRunner
 from dejima.database.postgresql.values import check_shared_type, describe_parameter
 from dejima.database.refusals import StepError, collect_result_rows
-from dejima.rules.views.plan import RowExpression
-from dejima.sql.text import quote_name
 from dejima.transactions import StatementResult
 
 
@@ -86,16 +84,6 @@ class PostgresqlBackend:
     def prepare_client_statement(self, sql: str) -> Query:
         check_client_sql(sql, self._schema.system_functions)
         return build_query(sql)
-
-    def compile_expression(self, expression: RowExpression) -> Callable[..., Any]:
-        columns = self._schema.tables[expression.table].columns
-        values = [
-            f"CAST(${number} AS {columns[name].cast_type}) AS {quote_name(name)}"
-            for number, name in enumerate(expression.columns, 1)
-        ]
-        sql = f"SELECT {expression.sql} FROM (SELECT {', '.join(values)}) AS {expression.alias}"
-        query = Query(sql, range(len(values)))
-        return lambda *arguments: self.fetch_rows(query, arguments)[0][0]
 
     def begin_trial(self, base: Sequence[Any]) -> None:
         if self.has_schema_changed:

@@ -56,11 +56,6 @@ class CachedCopyRunner(ColumnCopyRunner):
         self._tables = tables
         super().__init__(runner, executor, predictor)
         self.cache = RowCache({tables[plan.table] for plan in self._plans.values()}, self._backend.fetch_rows)
-        self._queries = {
-            plan: executor.compile_rule(statement.sql)[0]
-            for plan in self._plans.values()
-            for statement in plan.view.prepared_putback.on_update or ()
-        }
         self._trials = trials
         self._trial_images: Images = {}
 
@@ -74,7 +69,11 @@ class CachedCopyRunner(ColumnCopyRunner):
             plan = super().find_plan(structs.replace(step, is_probe=False) if step.is_probe else step)
         except StepError:
             return None
-        return plan if plan and self._queries[plan].has_succeeded else None
+        if plan is None:
+            return None
+        statements = plan.view.prepared_putback.select_statements(*step.incoming[0][1][0][2:])
+        queries = [self._executor.compile_rule(statement.sql)[0] for statement in statements]
+        return plan if queries and queries[0].has_succeeded else None
 
     def load_rows(self, steps: Sequence[Step], plans: _Plans) -> None:
         """Cache the row of each step that has a plan. After a failure, the step runs as SQL."""

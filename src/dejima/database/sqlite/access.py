@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from dejima.config.model import ColumnType
 from dejima.database.refusals import StepError
+from dejima.database.sqlite.collations import remove_collations
 from dejima.database.sqlite.schema import PROTOCOL_TABLES
 from dejima.sql.tokens import Tokens, fold_name
 from dejima.transactions import Status
@@ -67,7 +68,15 @@ class Inspector:
 
     def inspect_statement(self, sql: str) -> InspectedStatement:
         """Compile `sql` without running it. Raise `StepError` or an apsw error if it may not run."""
-        statement = InspectedStatement(_extract_statement(sql))
+        statement = self._compile_statement(_extract_statement(sql))
+        if statement.is_query and None in statement.column_types:
+            query = remove_collations(self._connection, statement.sql)
+            if query != statement.sql:
+                statement.column_types = self._compile_statement(query).column_types
+        return statement
+
+    def _compile_statement(self, sql: str) -> InspectedStatement:
+        statement = InspectedStatement(sql)
 
         def describe_cursor(cursor: apsw.Cursor, *_: Any) -> bool:
             description = cursor.get_description()

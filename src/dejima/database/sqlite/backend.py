@@ -1,7 +1,7 @@
 """Trial transactions on one SQLite connection."""
 
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
 from typing import Any
@@ -32,8 +32,6 @@ from dejima.database.sqlite.rowids import rewrite_inserts
 from dejima.database.sqlite.schema import PROTOCOL_TABLES, read_catalog
 from dejima.database.sqlite.schema_changes import SchemaWatcher
 from dejima.database.sqlite.store import SqliteStore
-from dejima.rules.views.plan import RowExpression
-from dejima.sql.text import get_affinity, quote_name
 from dejima.transactions import StatementResult, Status
 
 _PROGRESS_INTERVAL_INSTRUCTIONS = 2000
@@ -134,20 +132,6 @@ class SqliteBackend:
         if not statement.is_query:
             statement.sql = rewrite_inserts(statement.sql, self._tables)
         return statement
-
-    def compile_expression(self, expression: RowExpression) -> Callable[..., Any]:
-        types = {
-            column.name: column.declared_type for column in self.catalog.tables[expression.table].columns
-        }
-        # The hook reports the default of a REAL column that ALTER TABLE added as an integer.
-        real = "iif(typeof(?{0}) = 'integer', ?{0} + 0.0, ?{0})"
-        templates = {name: real if get_affinity(types[name]) == "real" else "?{0}" for name in types}
-        values = [
-            f"{templates[name].format(number)} AS {quote_name(name)}"
-            for number, name in enumerate(expression.columns, 1)
-        ]
-        sql = f"SELECT {expression.sql} FROM (SELECT {', '.join(values) or 1}) AS {expression.alias}"
-        return lambda *arguments: self.fetch_rows(sql, arguments)[0][0]
 
     def begin_trial(self, base: Sequence[Any]) -> None:
         try:

@@ -4,6 +4,7 @@ import apsw
 
 from dejima.database import waiting
 from dejima.database.refusals import FOREIGN_KEY_VIOLATION, StepError
+from dejima.database.sqlite.collations import register_collations
 from dejima.database.sqlite.damage import is_corruption, mark_corrupt
 from dejima.errors import StorageError
 from dejima.transactions import Status
@@ -39,6 +40,7 @@ def open_connection(filename: str, flags: int) -> apsw.Connection:
     connection.config(apsw.SQLITE_DBCONFIG_ENABLE_TRIGGER, 0)
     # Otherwise SQLite prepares a statement again for each value bound to LIKE or to an analyzed index.
     connection.config(apsw.SQLITE_DBCONFIG_ENABLE_QPSG, 1)
+    register_collations(connection)
     return connection
 
 

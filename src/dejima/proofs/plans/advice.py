@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, cast
 
-from dejima.database.deltas import KeyFinder
+from dejima.database.deltas import KeyFinder, ViewMaintainer
 from dejima.database.engine import Engine
 from dejima.database.shares import SharedView
 from dejima.database.sqlite.database import SqliteDatabase
@@ -41,6 +41,7 @@ class IndexAdvisor:
 
     def __init__(self, database: Engine) -> None:
         self._executor = database.executor
+        self._joins = ViewMaintainer(database.views.values(), database.executor).joins
         self._catalog = database.executor.backend.catalog
         self._explain_statement = _create_planner(database).explain_statement
 
@@ -60,6 +61,9 @@ class IndexAdvisor:
     def _iterate_statements(self, view: SharedView) -> Iterator[tuple[str, str]]:
         """Yield the configuration key and the SQL of each statement that a write can run for `view`."""
         yield "view", view.get_lookup_sql(view.shared_table.key)
+        for branch in view.plan.branches:
+            if join := self._joins.get(branch.join):
+                yield from (("view", sql) for sql in join.list_statements())
         for dependency in view.plan.dependencies:
             yield "view", view.get_lookup_sql(dependency.key_columns)
             if dependency.key_query:

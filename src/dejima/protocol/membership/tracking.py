@@ -7,9 +7,10 @@ is maintained and locked like any other, but its changes end here instead of goi
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from hashlib import blake2b
+from itertools import filterfalse
 from typing import Any
 
-from dejima.changes import RowChange
+from dejima.changes import RowChange, is_key_update_marker
 from dejima.config.model import SharedTable
 from dejima.database.interface import Accepted, Commit, Step, Trial, apply_in_order
 from dejima.database.managed import ManagedDatabase
@@ -177,7 +178,7 @@ class Tracker:
                 continue
             if not step.is_probe:
                 for view, changes in result.changes.items():
-                    operations.changes.setdefault(view, []).extend(changes)
+                    operations.changes.setdefault(view, []).extend(filterfalse(is_key_update_marker, changes))
             visible = self._select_changes(result.changes, Stage.STARTED, Stage.INITIAL, Stage.SUSPENDED)
             if not visible and not step.incoming:
                 # The copy would undo this local write, so the executor must see and refuse it.

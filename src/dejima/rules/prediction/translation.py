@@ -1,16 +1,7 @@
 """Translates a base-table update to a shared-row update through the view, and back through the putback."""
 
 from dejima.config.model import ColumnType, SharedTable
-from dejima.rules.prediction.conversion import TermConverter, cast_term, convert_update, find_value_type
-from dejima.rules.prediction.operators import UnpredictableError
-from dejima.rules.prediction.terms import (
-    READABLE_TYPES,
-    Term,
-    Update,
-    find_columns,
-    replace_leaves,
-    substitute_columns,
-)
+from dejima.rules.prediction.programs import READABLE_TYPES, Update, convert_update, create_converter
 from dejima.rules.putbacks.branches import Branch, list_branches
 from dejima.rules.putbacks.inversion import Inverter, is_injective
 from dejima.rules.putbacks.mapping import list_equalities
@@ -18,6 +9,9 @@ from dejima.rules.putbacks.policy import NotDerivableError, Policy
 from dejima.rules.putbacks.tables import BaseTable
 from dejima.rules.views.syntax import parse_select
 from dejima.sql.catalog import Catalog
+from dejima.sql.expressions.conversion import INTEGER_TYPES, cast_term, find_value_type
+from dejima.sql.expressions.operators import UndefinedResultError
+from dejima.sql.expressions.terms import Term, find_columns, replace_leaves, substitute_columns
 from dejima.sql.tree import exp
 
 
@@ -28,7 +22,7 @@ def _find_branch(
     try:
         branches = list_branches(view_sql, shared_table, catalog)
     except NotDerivableError:
-        raise UnpredictableError from None
+        raise UndefinedResultError from None
     matches = [
         (branch, item.alias) for branch in branches for item in branch.sources if item.relation == table
     ]
@@ -43,7 +37,7 @@ def _find_branch(
         for reference in node.find_all(exp.Table)
     }
     if len(matches) != 1 or table.rpartition(".")[2] in nested_tables:
-        raise UnpredictableError
+        raise UndefinedResultError
     return matches[0]
 
 
@@ -64,7 +58,7 @@ def _match_binding(condition: Term) -> tuple[str, Term] | None:
 
 
 class ViewTranslator:
-    """Relates one base table to one view of it. Its methods raise `UnpredictableError`."""
+    """Relates one base table to one view of it. Its methods raise `UndefinedResultError`."""
 
     def __init__(self, view_sql: str, shared_table: SharedTable, catalog: Catalog, table: str) -> None:
         branch, self._alias = _find_branch(view_sql, shared_table, catalog, table)
@@ -72,7 +66,7 @@ class ViewTranslator:
         self._table = BaseTable(table, catalog)
         self._dialect = catalog.dialect
         self._nodes = {name: node.unnest() for name, node in branch.outputs.items()}
-        convert_node = TermConverter(catalog.dialect, self._get_column_name).convert_node
+        convert_node = create_converter(catalog.dialect, self._get_column_name).convert_node
         self._outputs = {name: convert_node(node) for name, node in self._nodes.items()}
         self._filter_columns = self._find_columns(_list_conditions(branch))
         self.is_filtered = len(branch.sources) > 1 or bool(branch.conditions or branch.exclusions)
@@ -104,7 +98,8 @@ class ViewTranslator:
         shared_type = self._shared_table.columns[name]
         if not is_injective(node) or not self._is_readable(column := self._find_columns([node]).pop()):
             return
-        types = {self._get_value_type(column), shared_type}
+        value_type = self._get_value_type(column)
+        types = {"integer" if value_type in INTEGER_TYPES else value_type, shared_type}
         if isinstance(node, exp.Column):
             if len(types) == 1 or types == {"integer", "boolean"}:
                 self._inverses[column] = ("column", name)
@@ -113,7 +108,7 @@ class ViewTranslator:
             inverter = Inverter(name, shared_type, table, table.columns[column], self._dialect, policy)
             if sql := inverter.invert_output(node, "new"):
                 tree = parse_select(f"SELECT {sql}", self._dialect)[0].expressions[0]
-                term = TermConverter(self._dialect, lambda _: name).convert_node(tree)
+                term = create_converter(self._dialect, lambda _: name).convert_node(tree)
                 # Several stored values may map to NULL.
                 term = substitute_columns(term, {name: ("required", ("column", name))})
                 self._inverses.setdefault(column, term)
@@ -127,12 +122,12 @@ class ViewTranslator:
             if term not in (("column", name), bindings.get(name))
         }
         if not assignments.keys() <= self._table.columns.keys():
-            raise UnpredictableError
+            raise UndefinedResultError
         generated = {name for name, column in self._table.columns.items() if column.is_generated}
         if (generated | assignments.keys()) & self._filter_columns:
-            raise UnpredictableError
+            raise UndefinedResultError
         if generated & self._find_columns(list(self._nodes.values())):
-            raise UnpredictableError
+            raise UndefinedResultError
         outputs = {
             name: self._compute_output(name, assignments)
             for name, node in self._nodes.items()

@@ -2,30 +2,23 @@
 
 from itertools import groupby
 
-from dejima.config.model import ColumnType, SharedTable
+from dejima.config.model import SharedTable
 from dejima.errors import ConfigurationError
 from dejima.rules.putbacks.form import Parameter, RuleStatement
+from dejima.rules.putbacks.parameter_types import Reference, add_parameter_types
 from dejima.sql.errors import StatementError
 from dejima.sql.tokens import is_blank, is_parameter, split_tokens
-
-_POSTGRES_TYPES = {
-    ColumnType.INTEGER: "bigint",
-    ColumnType.FLOAT: "double precision",
-    ColumnType.DECIMAL: "numeric",
-    ColumnType.BYTES: "bytea",
-    ColumnType.TIMESTAMP: "timestamptz",
-    ColumnType.JSON: "jsonb",
-}
 
 
 class StatementBinder:
     def __init__(self, shared_table: SharedTable, dialect: str, file: str) -> None:
+        self._table = shared_table
         self._columns = shared_table.columns
         self._dialect = dialect
         self._file = file
 
     def bind_script(
-        self, sql: str, key: str, row_names: tuple[str, ...] = ("old", "new")
+        self, sql: str, key: str, row_names: tuple[str, ...] = ("old", "new"), *, is_condition: bool = False
     ) -> tuple[RuleStatement, ...]:
         """Return the statements of `sql`, which may refer only to the rows in `row_names`."""
         try:
@@ -34,18 +27,22 @@ class StatementBinder:
             raise ConfigurationError(self._file, key, str(error), "correct the SQL") from None
         parts = [list(part) for is_separator, part in groupby(tokens, ";".__eq__) if not is_separator]
         statements = [
-            self._bind_tokens(part, key, row_names) for part in parts if not all(map(is_blank, part))
+            self._bind_tokens(part, key, row_names, is_condition)
+            for part in parts
+            if not all(map(is_blank, part))
         ]
         if not statements:
             fix = 'write SQL or "reject", or omit the key to derive the putback'
             raise ConfigurationError(self._file, key, "the value contains no statement", fix)
         return tuple(statements)
 
-    def _bind_tokens(self, tokens: list[str], key: str, row_names: tuple[str, ...]) -> RuleStatement:
+    def _bind_tokens(
+        self, tokens: list[str], key: str, row_names: tuple[str, ...], is_condition: bool
+    ) -> RuleStatement:
         indexes = [index for index, token in enumerate(tokens) if not is_blank(token)]
         words = ["", *(tokens[index].strip('"`[]').lower() for index in indexes), "", ""]
         parameters: dict[str, Parameter] = {}
-        output = list(tokens)
+        output, references = list(tokens), list[Reference]()
         for position, index in enumerate(indexes):
             self._check_token(tokens[index], key)
             previous, row_name, separator, column = words[position : position + 4]
@@ -53,7 +50,9 @@ class StatementBinder:
                 parameter = self._create_parameter(row_name, column, key, row_names)
                 parameters[parameter.name] = parameter
                 end = indexes[position + 2]
-                output[index : end + 1] = [self._format_parameter(parameter, column)] + [""] * (end - index)
+                output[index : end + 1] = [f":{parameter.name}"] + [""] * (end - index)
+                references.append((index, column))
+        add_parameter_types(output, references, self._table, self._dialect, is_condition=is_condition)
         return RuleStatement("".join(output[indexes[0] : indexes[-1] + 1]), key, tuple(parameters.values()))
 
     def _check_token(self, token: str, key: str) -> None:
@@ -74,10 +73,3 @@ class StatementBinder:
             cause = f"{row_name}.{column} is undefined, because this operation has no {row_name} row"
             raise ConfigurationError(self._file, key, cause, f"write {row_names[0]}.{column}")
         return Parameter(f"{row_name}_{column}", row_name == "new", list(self._columns).index(column))
-
-    def _format_parameter(self, parameter: Parameter, column: str) -> str:
-        """Return the placeholder. PostgreSQL cannot infer the type of one in `:x IS NULL`, so it is cast."""
-        if self._dialect == "sqlite":
-            return f":{parameter.name}"
-        column_type = self._columns[column]
-        return f"CAST(:{parameter.name} AS {_POSTGRES_TYPES.get(column_type, column_type)})"

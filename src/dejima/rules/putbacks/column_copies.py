@@ -5,12 +5,14 @@ from collections.abc import Callable, Iterable, Sequence
 from msgspec import Struct
 
 from dejima.changes import Row
+from dejima.config.model import SharedTable
 from dejima.rules.codegen import build_function, format_tuple
 from dejima.rules.putbacks.form import Parameter, Putback
 from dejima.sql.catalog import Catalog, Table
 from dejima.sql.parsing import parse_statement
 from dejima.sql.text import get_affinity
 from dejima.sql.tree import exp
+from dejima.values import ALWAYS_CANONICAL_TYPES
 
 _MAX_TEXT_LENGTH = 4096
 _STORAGE_TESTS = {
@@ -55,7 +57,7 @@ class ColumnCopy(Struct, frozen=True):
         return build_function("image, row", lines, {})
 
 
-def find_column_copy(putback: Putback, catalog: Catalog) -> ColumnCopy | None:
+def find_column_copy(putback: Putback, shared_table: SharedTable, catalog: Catalog) -> ColumnCopy | None:
     """Return the whole effect of `putback.on_update`, if it is a column copy."""
     if putback.program or putback.agreement_checks or not putback.on_update or len(putback.on_update) > 1:
         return None
@@ -74,6 +76,9 @@ def find_column_copy(putback: Putback, catalog: Catalog) -> ColumnCopy | None:
     assignments = _match_equalities(tree.expressions, parameters, is_new=True)
     if not (table and key and assignments) or key.keys() != set(table.primary_key):
         return None
+    types = list(shared_table.columns.values())
+    if any(types[each.column_index] not in ALWAYS_CANONICAL_TYPES for each in assignments.values()):
+        return None  # An unchanged column must keep the spelling of its stored value.
     if not assignments.keys() <= _list_unconstrained_columns(table, catalog):
         return None
     return ColumnCopy(table, assignments, [key[name] for name in table.primary_key], catalog.dialect)

@@ -1,5 +1,6 @@
 """Compiles a share's rules, in SQL or in Datalog, to a view and a `Putback`."""
 
+from itertools import compress
 from typing import TYPE_CHECKING
 
 from msgspec import structs
@@ -10,6 +11,7 @@ from dejima.rules.putbacks.binding import StatementBinder
 from dejima.rules.putbacks.derive import PutbackDeriver
 from dejima.rules.putbacks.form import AgreementCheck, Putback, RejectQuery, RuleStatement
 from dejima.rules.putbacks.policy import NotDerivableError, Policy
+from dejima.rules.putbacks.tables import PartialUpdate
 from dejima.rules.views.syntax import UnsupportedViewError
 from dejima.sql.catalog import Catalog
 
@@ -18,6 +20,10 @@ if TYPE_CHECKING:
 
 ROW_NAMES = {"on_insert": ("new",), "on_update": ("old", "new"), "on_delete": ("old",)}
 """The rows that each operation can refer to."""
+_KEY_UPDATE_CHOICES = {
+    "reject": "update the row, or else reject the change if the row has private data",
+    "replace": "update the row, or else delete it and insert another",
+}
 
 
 def _get_share_key(share: Share) -> str:
@@ -51,19 +57,26 @@ def compile_putback(share: Share, shared_table: SharedTable, catalog: Catalog, f
             putback = _load_datalog(share, shared_table, catalog).compile_putback()
     except UnsupportedViewError as error:
         raise ConfigurationError(file, f"{key}.view", error.cause, error.fix) from None
+    replaces_updated_keys = bool(policy.get_value("key_update")) and (
+        policy.select_choice("key_update", "a key update", _KEY_UPDATE_CHOICES, None) == "replace"
+    )
     policy.check_unused_names()
     reject_rules = tuple(
         _compile_reject_rule(rule, binder, file, f"{key}.reject[{index}].when")
         for index, rule in enumerate(share.reject)
     )
-    return structs.replace(putback, reject_rules=reject_rules)
+    return structs.replace(putback, reject_rules=reject_rules, replaces_updated_keys=replaces_updated_keys)
 
 
 def _compile_reject_rule(rule: RejectRule, binder: StatementBinder, file: str, key: str) -> RejectQuery:
-    condition, *others = binder.bind_script(rule.when, key)
+    condition, *others = binder.bind_script(rule.when, key, is_condition=True)
     if others:
         raise ConfigurationError(file, key, "the condition contains a semicolon", "write one SQL condition")
-    return RejectQuery(structs.replace(condition, sql=f"SELECT 1 WHERE ({condition.sql})"), rule.message)
+    return RejectQuery(
+        structs.replace(condition, sql=f"SELECT 1 WHERE ({condition.sql})"),
+        rule.message,
+        rule.timing == "before",
+    )
 
 
 def _compile_operations(
@@ -73,12 +86,30 @@ def _compile_operations(
     deriver = PutbackDeriver(share, shared_table, catalog, policy)
     derived = tuple(operation for operation in ROW_NAMES if getattr(share, operation) is None)
     statements: dict[str, tuple[RuleStatement, ...]] = {}
+    scripts = {
+        operation: _derive_script(operation, deriver, policy)
+        if operation in derived
+        else [getattr(share, operation)]
+        for operation in ROW_NAMES
+    }
     for operation, row_names in ROW_NAMES.items():
-        sql = (
-            _derive_script(operation, deriver, policy) if operation in derived else getattr(share, operation)
-        )
-        if sql.strip().lower() != "reject":
+        if (sql := ";\n".join(scripts[operation])).strip().lower() != "reject":
             statements[operation] = binder.bind_script(sql, f"{key}.{operation}", row_names)
+
+    def narrow_update(are_changed: tuple[bool, ...]) -> tuple[RuleStatement, ...]:
+        columns = set(compress(shared_table.columns, are_changed))
+        texts = (
+            sql.narrow_assignments(columns) if isinstance(sql, PartialUpdate) else sql
+            for sql in (scripts["on_update"] if columns.isdisjoint(shared_table.key) else key_script)
+        )
+        return tuple(binder.bind_script(sql, f"{key}.on_update")[0] for sql in texts if sql)
+
+    derives_update = "on_update" in derived and "on_update" in statements
+    updates_keys = (
+        derives_update and len(derived) == len(ROW_NAMES) and share.policy.get("delete") in (None, "remove")
+    )
+    key_script = deriver.derive_key_update() if updates_keys else []
+    unique_columns = deriver.list_unique_columns() if derives_update else set()
     writes_parents = any(operation in statements and operation != "on_delete" for operation in derived)
     queries = deriver.derive_agreement_queries() if writes_parents else []
     return Putback(
@@ -87,6 +118,11 @@ def _compile_operations(
         statements.get("on_update"),
         statements.get("on_delete"),
         derived_operations=derived,
+        updates_keys=bool(key_script),
+        narrow_update=narrow_update if derives_update else None,
+        unique_columns=tuple(
+            index for index, name in enumerate(shared_table.columns) if name in unique_columns
+        ),
         agreement_checks=tuple(
             AgreementCheck(binder.bind_script(sql, f"{key}.policy.parent")[0], shared_table)
             for sql in queries
@@ -95,9 +131,9 @@ def _compile_operations(
     )
 
 
-def _derive_script(operation: str, deriver: PutbackDeriver, policy: Policy) -> str:
+def _derive_script(operation: str, deriver: PutbackDeriver, policy: Policy) -> list[str]:
     try:
-        return ";\n".join(deriver.derive_operation(operation)) or "reject"
+        return deriver.derive_operation(operation) or ["reject"]
     except NotDerivableError as error:
         policy.add_note(f'{operation} is "reject" unless the share defines it, because {error}')
-        return "reject"
+        return ["reject"]

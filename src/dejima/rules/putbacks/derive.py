@@ -39,9 +39,16 @@ class PutbackDeriver:
             return self._derive_update()
         return [sql for writer in self._writers for sql in writer.derive_delete([])]
 
+    def derive_key_update(self) -> list[str]:
+        """Return the statements of an update that may also change the key, or none."""
+        return self._writers[0].derive_update([], includes_key=True) if len(self._writers) == 1 else []
+
     def derive_agreement_queries(self) -> list[str]:
         parents = [parent for writer in self._writers for parent in writer.parents]
         return [sql for parent in parents for sql in parent.derive_agreement_queries()]
+
+    def list_unique_columns(self) -> set[str]:
+        return {name for writer in self._writers for name in writer.list_unique_columns()}
 
     def _list_routes(self) -> list[tuple[BranchWriter, list[str]]]:
         """Return the branches that take inserts, with disjoint guards. The most specific branch is first."""

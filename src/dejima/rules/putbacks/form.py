@@ -5,6 +5,7 @@ A putback is a fixed set of parameterized statements. It reaches the database on
 """
 
 from collections.abc import Callable, Mapping, Sequence
+from operator import ne
 from typing import Any, Protocol
 
 from msgspec import Struct
@@ -56,6 +57,8 @@ class RejectQuery(Struct, frozen=True):
     statement: RuleStatement
     """Returns a row when the change is rejected."""
     message: str
+    is_precondition: bool = False
+    """The rule reads the state before the transaction's putbacks."""
 
 
 class AgreementCheck(Struct, frozen=True):
@@ -110,6 +113,14 @@ class Putback(Struct, frozen=True):
     derived_operations: tuple[str, ...] = ()
     """Of "on_insert", "on_update" and "on_delete". The PutGet check is part of their definition: it is what
     rejects a row that fails the view's filter or has no preimage."""
+    narrow_update: Callable[[tuple[bool, ...]], tuple[RuleStatement, ...]] | None = None
+    """Given whether each column changes, returns a derived `on_update` without needless assignments."""
+    unique_columns: tuple[int, ...] = ()
+    """The indexes of the columns that a derived `on_update` stores under a unique constraint."""
+    updates_keys: bool = False
+    """`narrow_update` also covers a change of the key."""
+    replaces_updated_keys: bool = False
+    """Any other key update runs as a deletion and an insertion even if that loses private data."""
     agreement_checks: tuple[AgreementCheck, ...] = ()
     notes: tuple[str, ...] = ()
     """The defaults that derivation used, their alternatives, and the reason for each rejected operation."""
@@ -145,17 +156,25 @@ class Putback(Struct, frozen=True):
                 message = f"rows of {self.table_name} that have the same parent row must change together"
                 raise create_rejection(PUTBACK_REJECTED, message)
         for old, new in changes if len(changes) == 1 else sorted(changes, key=get_execution_rank):
-            statements = self.on_insert if old is None else self.on_delete if new is None else self.on_update
-            if statements is None:
-                operation = "inserts into" if old is None else "deletes from" if new is None else "updates of"
-                raise create_rejection(PUTBACK_REJECTED, f"the putback rejects {operation} {self.table_name}")
-            for statement in statements:
+            for statement in self.select_statements(old, new):
                 execute(statement.sql, statement.bind_parameters(old, new))
 
-    def check_reject_rules(self, changes: Sequence[Change], execute: Execute) -> None:
+    def select_statements(self, old: Row | None, new: Row | None) -> tuple[RuleStatement, ...]:
+        """Return the statements of one change, or raise `RefusalError`."""
+        if old and new and self.narrow_update:
+            return self.narrow_update(tuple(map(ne, old, new)))
+        statements = self.on_insert if old is None else self.on_delete if new is None else self.on_update
+        if statements is None:
+            operation = "inserts into" if old is None else "deletes from" if new is None else "updates of"
+            raise create_rejection(PUTBACK_REJECTED, f"the putback rejects {operation} {self.table_name}")
+        return statements
+
+    def check_reject_rules(
+        self, changes: Sequence[Change], execute: Execute, *, are_preconditions: bool
+    ) -> None:
         """Raise `RefusalError` with the message of the first rule that holds for one of `changes`."""
         for rule in self.reject_rules:
-            for old, new in changes:
+            for old, new in changes if rule.is_precondition == are_preconditions else ():
                 if execute(rule.statement.sql, rule.statement.bind_parameters(old, new)):
                     raise create_rejection(RULE_REJECTED, rule.message)
 

@@ -11,6 +11,7 @@ from dejima.rules.putbacks.policy import Policy, format_policy_line
 from dejima.rules.putbacks.tables import BaseTable, is_integer_column
 from dejima.rules.views.syntax import UnsupportedViewError, parse_select
 from dejima.sql.catalog import Column
+from dejima.sql.expressions.source_text import render_sql
 from dejima.sql.tree import exp
 
 _IDEMPOTENT_FUNCTIONS = frozenset(
@@ -116,7 +117,7 @@ class Inverter:
         return f"CAST({sql} AS {self._column.declared_type})" if self._dialect == "postgres" else sql
 
     def _render_node(self, node: exp.Expr) -> str:
-        return node.sql(self._dialect)
+        return render_sql(node, self._dialect)
 
     def _invert_node(self, node: exp.Expr, result: str) -> str | None:
         match node:

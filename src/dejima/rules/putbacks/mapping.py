@@ -11,6 +11,7 @@ from dejima.rules.putbacks.policy import NotDerivableError, Policy, format_polic
 from dejima.rules.putbacks.tables import BaseTable, format_equalities, format_not_distinct, format_where
 from dejima.rules.views.query import Source
 from dejima.sql.catalog import Catalog
+from dejima.sql.expressions.source_text import render_sql
 from dejima.sql.text import quote_name
 from dejima.sql.tree import exp
 
@@ -125,11 +126,15 @@ class BranchMapping:
             if (alias, name) in values and not column.is_generated
         }
 
-    def build_assignments(self, alias: str) -> dict[str, str]:
+    def get_inputs(self, alias: str) -> dict[str, tuple[str, ...]]:
+        """Return the shared columns on which each writable column of the source `alias` depends."""
+        return {name: value.shared_columns for name, value in self.get_writable_values(alias).items()}
+
+    def build_assignments(self, alias: str, *, includes_key: bool = False) -> dict[str, str]:
         """Return the SET list of an update. A stored value that still produces the shared value is kept."""
         assignments = {}
         for name, value in self.get_writable_values(alias).items():
-            if set(value.shared_columns) <= set(self.shared_table.key):
+            if set(value.shared_columns) <= set(() if includes_key else self.shared_table.key):
                 continue
             if not value.is_exact:
                 tests = " AND ".join(
@@ -197,7 +202,7 @@ class BranchMapping:
             qualifier = f"{self.tables[column.table].sql_name}." if node.find(exp.Query) else ""
             return exp.Var(this=qualifier + quote_name(column.name))
 
-        sql = node.transform(replace_column).sql(self.dialect, comments=False)
+        sql = render_sql(node.transform(replace_column), self.dialect)
         return f"({sql})" if isinstance(node, exp.Binary | exp.Predicate | exp.Not) else sql
 
     def build_query(self, items: Sequence[str], conditions: Sequence[str]) -> str:

@@ -3,7 +3,7 @@
 from dejima.rules.putbacks.branches import get_aliases
 from dejima.rules.putbacks.mapping import BranchMapping
 from dejima.rules.putbacks.policy import NotDerivableError
-from dejima.rules.putbacks.tables import format_equalities
+from dejima.rules.putbacks.tables import PartialUpdate, format_equalities
 from dejima.rules.views.query import Source
 from dejima.sql.text import quote_name
 
@@ -74,13 +74,22 @@ class ParentWriter:
             statements.append(self._table.build_delete([*location, *guards, is_empty]))
         if assignments := self._build_assignments(is_insert):
             difference = self._build_difference_test(self._source.alias)
-            statements.append(self._table.build_update(assignments, [*location, *guards, difference]))
+            statements.append(self._build_update(assignments, [*location, *guards, difference], is_insert))
         if is_shared_key:
             is_needed = (
                 [f"NOT ({is_empty})"] if self.is_extension else [f"{sql} IS NOT NULL" for sql in key.values()]
             )
             statements += self._derive_insert([*guards, *is_needed, self._table.build_absence_test(location)])
         return statements
+
+    def _build_update(self, assignments: dict[str, str], conditions: list[str], is_insert: bool) -> str:
+        """A row that is new, or has another parent than before, may differ from its parent in any column."""
+        if is_insert:
+            return self._table.build_update(assignments, conditions)
+        inputs = self._mapping.get_inputs(self._source.alias)
+        key_inputs = tuple(column for name in self._get_key_values()[0] for column in inputs.get(name, ()))
+        inputs = {name: inputs[name] + key_inputs for name in assignments}
+        return PartialUpdate.create(self._table, assignments, conditions, inputs)
 
     def _derive_insert(self, conditions: list[str]) -> list[str]:
         values = {

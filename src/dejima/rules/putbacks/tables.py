@@ -1,7 +1,7 @@
 """Schema facts about one base table, and the text of the statements that write it."""
 
 import re
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 from dejima.sql.catalog import Catalog, Column
 from dejima.sql.text import quote_name, quote_table
@@ -67,9 +67,43 @@ class BaseTable:
     def build_update(self, values: dict[str, str], conditions: Sequence[str]) -> str:
         return f"UPDATE {self.sql_name} SET {', '.join(format_equalities(values))}{format_where(conditions)}"
 
+    def is_in_unique_index(self, column: str) -> bool:
+        return any(index.is_unique and column in index.columns for index in self.definition.indexes)
+
     def build_delete(self, conditions: Sequence[str]) -> str:
         return f"DELETE FROM {self.sql_name}{format_where(conditions)}"
 
 
 def format_equalities(values: dict[str, str]) -> list[str]:
     return [f"{quote_name(name)} = {value}" for name, value in values.items()]
+
+
+class PartialUpdate(str):
+    """The text of an UPDATE of all `values`, which can be narrowed to those whose shared columns change."""
+
+    _table: BaseTable
+    _values: dict[str, str]
+    _conditions: Sequence[str]
+    _inputs: Mapping[str, Collection[str]]
+
+    @classmethod
+    def create(
+        cls,
+        table: BaseTable,
+        values: dict[str, str],
+        conditions: Sequence[str],
+        inputs: Mapping[str, Collection[str]],
+    ) -> str:
+        """`inputs` has the shared columns on which each of `values` depends."""
+        update = cls(table.build_update(values, conditions))
+        update._table, update._values, update._conditions, update._inputs = table, values, conditions, inputs
+        return update
+
+    def narrow_assignments(self, changed_columns: set[str]) -> str:
+        """Return the statement for a change of `changed_columns`, or "" if it would assign nothing."""
+        values = {
+            name: sql
+            for name, sql in self._values.items()
+            if not changed_columns.isdisjoint(self._inputs[name])
+        }
+        return self._table.build_update(values, self._conditions) if values else ""

@@ -5,7 +5,7 @@ from dejima.rules.putbacks.inversion import find_domain, get_truth_value, is_con
 from dejima.rules.putbacks.mapping import BranchMapping, list_equalities
 from dejima.rules.putbacks.parents import ParentWriter
 from dejima.rules.putbacks.policy import NotDerivableError
-from dejima.rules.putbacks.tables import format_equalities, is_integer_column
+from dejima.rules.putbacks.tables import PartialUpdate, format_equalities, is_integer_column
 from dejima.sql.text import quote_name
 from dejima.sql.tree import exp
 
@@ -58,11 +58,14 @@ class BranchWriter:
             (after if parent.is_extension else before).extend(parent.derive_writes(guards, is_insert))
         return before + statements + after
 
-    def derive_update(self, guards: list[str]) -> list[str]:
+    def derive_update(self, guards: list[str], *, includes_key: bool = False) -> list[str]:
         mapping = self._mapping
-        assignments = mapping.build_assignments(mapping.alias)
+        assignments = mapping.build_assignments(mapping.alias, includes_key=includes_key)
         location = mapping.locate_target(self._is_only_branch)
-        statements = [self.table.build_update(assignments, location + guards)] if assignments else []
+        update = PartialUpdate.create(
+            self.table, assignments, location + guards, mapping.get_inputs(mapping.alias)
+        )
+        statements = [update] if assignments else []
         parent_guards = guards if self._is_only_branch else [*guards, self.build_membership_test()]
         return self._add_parent_writes(statements, parent_guards, is_insert=False)
 
@@ -108,6 +111,11 @@ class BranchWriter:
                 raise NotDerivableError(f"the antijoin reads the private column {column.name}")
         conditions = [mapping.render_expression(node, alias, values) for node in exclusion.conditions]
         return mapping.tables[alias].build_delete(conditions + guards)
+
+    def list_unique_columns(self) -> list[str]:
+        """Return the shared columns that a unique index of the target table constrains."""
+        inputs = self._mapping.get_inputs(self._mapping.alias)
+        return [column for name in filter(self.table.is_in_unique_index, inputs) for column in inputs[name]]
 
     def has_private_data(self) -> bool:
         return (

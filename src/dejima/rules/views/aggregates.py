@@ -7,8 +7,9 @@ from msgspec import Struct
 
 from dejima.rules.views.comparisons import Comparisons
 from dejima.rules.views.query import Block
-from dejima.rules.views.syntax import is_aggregate, render_sql
+from dejima.rules.views.syntax import is_aggregate
 from dejima.sql.catalog import Catalog
+from dejima.sql.expressions.source_text import render_sql
 from dejima.sql.tree import exp
 
 

@@ -9,16 +9,21 @@ from collections.abc import Iterator
 
 from dejima.rules.views.query import Source
 from dejima.sql.catalog import Catalog, Column
+from dejima.sql.expressions.conversion import OPAQUE, find_value_type
 from dejima.sql.text import get_affinity
 from dejima.sql.tree import exp
 
-Guard = list[tuple[str, int | str]]
-"""(column, constant) pairs. A row that matches none of them cannot affect the view."""
+Equalities = list[tuple[str, str, int | str]]
+"""(alias, column, constant) triples."""
 
 _POSTGRES_CLASSES = {
     "number": re.compile(r"smallint|integer|bigint|int[248]?"),
     "text": re.compile(r"text|(character varying|varchar)(\(\d+\))?"),
+    "uuid": re.compile("uuid"),
 }
+_POSTGRES_SCALARS = re.compile(
+    r"(numeric|time|timestamp|character|double|jsonb?|uuid|date|real|bytea)([ (].*)?"
+)
 _ARITHMETIC = (exp.Add, exp.Sub, exp.Mul, exp.Div, exp.Mod, exp.Neg, exp.Boolean)
 
 
@@ -27,7 +32,7 @@ def _get_column_class(column: Column, dialect: str) -> str | None:
         return None
     if dialect == "sqlite":
         return {"text": "text", "blob": None}.get(get_affinity(column.declared_type), "number")
-    declared_type = column.declared_type.lower()
+    declared_type = "text" if column.is_enum else column.declared_type.lower()
     return next((name for name, types in _POSTGRES_CLASSES.items() if types.fullmatch(declared_type)), None)
 
 
@@ -55,6 +60,9 @@ class Comparisons:
         classes = {self._get_class(operand) for operand in operands if not isinstance(operand, exp.Null)}
         return len(classes) == 1 and None not in classes
 
+    def is_number(self, node: exp.Expr) -> bool:
+        return self._get_class(node.unnest()) == "number"
+
     def is_portable(self, expression: exp.Expr) -> bool:
         """Whether `expression` has the same value when its columns are replaced with bound parameters."""
         if any(self._columns[node.table, node.name].collation for node in expression.find_all(exp.Column)):
@@ -72,14 +80,32 @@ class Comparisons:
             return None
         return str if column_class == "text" else int
 
+    def get_column(self, node: exp.Column) -> Column:
+        return self._columns[node.table, node.name]
+
+    def get_value_type(self, node: exp.Column) -> str | None:
+        """Return the type of the term language under which Python may read the column."""
+        python_type, declared_type = self.get_python_type(node), self.get_column(node).declared_type
+        if python_type is str:
+            return "text"
+        if self._dialect == "sqlite":
+            return "integer" if python_type else OPAQUE
+        if python_type or declared_type == "boolean":
+            return find_value_type(declared_type, self._dialect)
+        return OPAQUE if _POSTGRES_SCALARS.fullmatch(declared_type) else None
+
+    def match_equality(self, condition: exp.Expr) -> list[tuple[str, str]]:
+        """Return the two (alias, column) that `condition` equates as Python would, or none."""
+        condition = condition.unnest()
+        operands = _get_operands(condition) if isinstance(condition, exp.EQ) else []
+        names = [(node.table, node.name) for node in operands if isinstance(node, exp.Column)]
+        return names if len(names) == 2 and self._are_comparable(operands) else []
+
     def find_equal_columns(self, conditions: list[exp.Expr], alias: str) -> dict[tuple[str, str], str]:
         """Map each (alias, column) that `conditions` equate with a column of `alias` to that column."""
         pairs = []
-        for condition in (condition.unnest() for condition in conditions):
-            operands = _get_operands(condition) if isinstance(condition, exp.EQ) else []
-            names = [(node.table, node.name) for node in operands if isinstance(node, exp.Column)]
-            if len(names) == 2 and self._are_comparable(operands):
-                pairs += [names, names[::-1]]
+        for names in filter(None, map(self.match_equality, conditions)):
+            pairs += [names, names[::-1]]
         equal_columns = {name: name[1] for name in self._columns if name[0] == alias}
         for _ in pairs:
             for left, right in pairs:
@@ -87,13 +113,13 @@ class Comparisons:
                     equal_columns.setdefault(right, equal_columns[left])
         return equal_columns
 
-    def find_guard(self, condition: exp.Expr, alias: str) -> Guard | None:
-        """Return equalities on the columns of `alias`, one of which holds whenever `condition` does."""
+    def find_guard(self, condition: exp.Expr, aliases: list[str]) -> Equalities | None:
+        """Return equalities on the columns of `aliases`, one of which holds whenever `condition` does."""
         condition = condition.unnest()
         if isinstance(condition, exp.And):
-            return self.find_guard(condition.this, alias) or self.find_guard(condition.expression, alias)
+            return self.find_guard(condition.this, aliases) or self.find_guard(condition.expression, aliases)
         if isinstance(condition, exp.Or):
-            guards = [self.find_guard(operand, alias) for operand in condition.flatten()]
+            guards = [self.find_guard(operand, aliases) for operand in condition.flatten()]
             return [pair for guard in guards for pair in guard or []] if all(guards) else None
         if not isinstance(condition, exp.EQ | exp.In):
             return None
@@ -101,11 +127,15 @@ class Comparisons:
         column, *constants = reversed(operands) if isinstance(operands[0], exp.Literal) else operands
         if isinstance(condition, exp.In) and column is not operands[0]:
             return None
-        if not isinstance(column, exp.Column) or column.table != alias or not self._are_comparable(operands):
+        if (
+            not isinstance(column, exp.Column)
+            or column.table not in aliases
+            or not self._are_comparable(operands)
+        ):
             return None
         if not all(constant.is_string or _is_integer_literal(constant) for constant in constants):
             return None
-        return [(column.name, constant.to_py()) for constant in constants]
+        return [(column.table, column.name, constant.to_py()) for constant in constants]
 
 
 def _is_integer_literal(node: exp.Expr) -> bool:

@@ -2,8 +2,8 @@
 
 from dejima.rules.views.comparisons import Comparisons
 from dejima.rules.views.query import Query
-from dejima.rules.views.syntax import render_sql
 from dejima.sql.catalog import Catalog
+from dejima.sql.expressions.source_text import render_sql
 from dejima.sql.tree import exp
 
 

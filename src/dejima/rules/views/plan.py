@@ -1,6 +1,6 @@
 """Compiles a view into the plan that maintains it incrementally.
 
-A view that concatenates selections and projections of single tables is computed from row images. Any other is
+A view that concatenates selections and projections of key joins is computed from row images. Any other is
 maintained by finding the keys that a changed row can affect and evaluating the view for those keys.
 """
 
@@ -10,41 +10,21 @@ from functools import partial
 
 from msgspec import Struct
 
-from dejima.config.model import SharedTable
+from dejima.config.model import ColumnType, SharedTable
 from dejima.errors import ConfigurationError
 from dejima.rules.views.aggregates import Aggregation, plan_aggregation
-from dejima.rules.views.comparisons import Comparisons, Guard
+from dejima.rules.views.comparisons import Comparisons
+from dejima.rules.views.determinism import RunQuery, check_determinism, is_summation
 from dejima.rules.views.differences import filter_operands
+from dejima.rules.views.images import Branch, Guard, find_guards, includes_unique_key, plan_branch
 from dejima.rules.views.lineage import Lineage, trace_query
 from dejima.rules.views.memberships import rewrite_memberships
-from dejima.rules.views.python import Input, Translation, translate_expression
 from dejima.rules.views.query import Block, Query, resolve_query
-from dejima.rules.views.syntax import UnsupportedViewError, parse_select, render_sql
-from dejima.sql.catalog import Catalog, Table
+from dejima.rules.views.syntax import UnsupportedViewError, parse_select
+from dejima.sql.catalog import Catalog
+from dejima.sql.expressions.source_text import render_sql
 from dejima.sql.text import quote_name, quote_names
 from dejima.sql.tree import exp
-
-
-class RowExpression(Struct, frozen=True):
-    """A deterministic function of `columns` of one row of `table`, which `sql` calls `alias`."""
-
-    sql: str
-    table: str
-    alias: str
-    columns: tuple[str, ...]
-    translation: Translation | None = None
-    """Names the table's columns `c0`, `c1` and so on."""
-
-
-class Branch(Struct):
-    """A selection and projection of one table."""
-
-    table: str
-    guards: list[Guard]
-    condition: RowExpression | None
-    """None if `guards`, of which there is then at most one, are the whole condition."""
-    outputs: list[str | RowExpression]
-    """A base column or an expression for each shared column."""
 
 
 class Dependency(Struct):
@@ -64,6 +44,8 @@ class Dependency(Struct):
     """Selects `key_columns` for all rows of `table`, and ends in a WHERE clause."""
     alias: str
     """The name of `table` in `key_query`."""
+    identifying_columns: list[str]
+    """An update of one of these columns is an update of the key of the row's view rows."""
     copied_columns: dict[int, str] = {}
     """By view column index, the columns whose only effect is a copy in the view rows of their own row."""
 
@@ -77,7 +59,13 @@ class ViewPlan(Struct):
     branches: list[Branch]
     dependencies: list[Dependency]
     """Empty if there are `branches`."""
-    has_unique_key: bool
+    row_tables: frozenset[str] = frozenset()
+    """The tables whose rows the view's key identifies."""
+    has_private_data: bool = False
+    """One of `row_tables` has columns that the view does not determine, or a foreign key refers to it."""
+    numeric_columns: frozenset[str] = frozenset()
+    """The decimal columns that are certainly not stored as text."""
+    has_unique_key: bool = False
     """A unique index of the base table rules out duplicate keys."""
     aggregation: tuple[Aggregation, Branch] | None = None
     """The branch computes the group key and the aggregate arguments of a row."""
@@ -85,6 +73,10 @@ class ViewPlan(Struct):
     """Returns a form of `sql` that is cheaper to evaluate under the given test of each column."""
     distinct_key: tuple[str, ...] | None = None
     """The key, if DISTINCT leaves one row for each. A lookup then stops at the first of its base rows."""
+
+    def list_tables(self) -> list[str]:
+        joined_tables = (joined for branch in self.branches for joined in branch.join)
+        return [*(each.table for each in joined_tables), *(each.table for each in self.dependencies)]
 
     def build_lookup_sql(self, columns: Sequence[str], null_indexes: Sequence[int]) -> str:
         """Select the rows whose `columns` are NULL or equal the parameters `:k0`, `:k1` and so on."""
@@ -100,26 +92,68 @@ class ViewPlan(Struct):
         return f"{source} WHERE {condition}{' LIMIT 1' if tuple(columns) == self.distinct_key else ''}"
 
 
-def compile_view(sql: str, shared_table: SharedTable, catalog: Catalog, file: str, key: str) -> ViewPlan:
+def compile_view(
+    sql: str, shared_table: SharedTable, catalog: Catalog, run_query: RunQuery, file: str, key: str
+) -> ViewPlan:
     """Validate `sql` as a definition of `shared_table`. `file` and `key` locate a `ConfigurationError`."""
     try:
         tree, text = parse_select(sql, catalog.dialect)
         query = resolve_query(tree, catalog)
         _check_columns(query, shared_table)
+        check_determinism(tree, query, catalog, run_query)
     except UnsupportedViewError as error:
         raise ConfigurationError(file, key, error.cause, error.fix) from None
     indexes = {name: query.names.index(_get_output_name(name, query)) for name in shared_table.columns}
     columns = tuple(shared_table.columns)
     scan_sql = _select_columns(text, columns)
-    if branches := _plan_branches(query, list(indexes.values()), catalog):
-        return ViewPlan(
-            text, columns, scan_sql, branches, [], _has_unique_key(branches, shared_table, catalog)
-        )
+    plan = ViewPlan(text, columns, scan_sql, _plan_branches(query, list(indexes.values()), catalog), [])
+    if plan.branches:
+        plan.has_unique_key = _has_unique_key(plan.branches, shared_table, catalog)
+        plan.row_tables = frozenset(branch.join[0].table for branch in plan.branches)
+    else:
+        _plan_queries(plan, tree, query, indexes, shared_table, catalog)
+        plan.row_tables = frozenset(each.table for each in plan.dependencies if each.identifying_columns)
+    plan.numeric_columns = frozenset(
+        name
+        for name, index in indexes.items()
+        if shared_table.columns[name] is ColumnType.DECIMAL
+        and all(Comparisons(each.sources, catalog).is_number(each.outputs[index]) for each in query.blocks)
+    )
+    plan.has_private_data = any(
+        _has_private_data(lineage, catalog)
+        for lineage in trace_query(query)
+        if lineage.table in plan.row_tables
+    )
+    return plan
+
+
+def _has_private_data(lineage: Lineage, catalog: Catalog) -> bool:
+    comparisons, alias = Comparisons(lineage.inner_sources, catalog), lineage.alias
+    known = {name for output in lineage.outputs if output for name in _find_columns(output, alias)}
+    known.update(guard[0][0][1] for guard in find_guards(lineage.conditions, [alias], comparisons))
+    is_referenced = any(
+        key.parent_table == lineage.table for table in catalog.tables.values() for key in table.foreign_keys
+    )
+    columns = catalog.tables[lineage.table].columns
+    return is_referenced or not all(column.name in known or column.is_generated for column in columns)
+
+
+def _plan_queries(
+    plan: ViewPlan,
+    tree: exp.Expr,
+    query: Query,
+    indexes: dict[str, int],
+    shared_table: SharedTable,
+    catalog: Catalog,
+) -> None:
+    """Complete the `plan` of a view that cannot be computed from row images."""
     key_indexes = {name: indexes[name] for name in shared_table.key}
-    dependencies = [_plan_dependency(lineage, tree, key_indexes, catalog) for lineage in trace_query(query)]
+    plan.dependencies = dependencies = [
+        _plan_dependency(lineage, tree, key_indexes, catalog, _merges_rows(query, tree))
+        for lineage in trace_query(query)
+    ]
     for dependency in dependencies:
         dependency.copied_columns = _find_copied_columns(dependency, query, tree, indexes, catalog)
-    plan = ViewPlan(text, columns, scan_sql, [], dependencies, has_unique_key=False)
     plan.aggregation = _plan_totals(tree, query, indexes, key_indexes, catalog)
     if _is_distinct_by_key(tree, query.blocks[0], key_indexes):
         plan.distinct_key = shared_table.key
@@ -128,7 +162,6 @@ def compile_view(sql: str, shared_table: SharedTable, catalog: Catalog, file: st
         plan.rewrite_view = partial(filter_operands, rewritten or tree, query, indexes, catalog)
     elif rewritten:
         plan.rewrite_view = lambda _: render_sql(rewritten, catalog.dialect)
-    return plan
 
 
 def _select_columns(sql: str, columns: Sequence[str]) -> str:
@@ -151,8 +184,7 @@ def _plan_totals(
     )
     if planned is None:
         return None
-    inputs = Block(block.sources, block.conditions, outputs=key + planned[1])
-    branch = _plan_branch(inputs, list(range(len(inputs.outputs))), catalog)
+    branch = plan_branch(Block(block.sources, block.conditions), key + planned[1], catalog)
     return (planned[0], branch) if branch else None
 
 
@@ -171,66 +203,52 @@ def _check_columns(query: Query, shared_table: SharedTable) -> None:
         )
 
 
-def _find_guards(conditions: list[exp.Expr], alias: str, comparisons: Comparisons) -> list[Guard]:
-    return [guard for condition in conditions if (guard := comparisons.find_guard(condition, alias))]
-
-
 def _find_columns(expression: exp.Expr, alias: str) -> list[str]:
     return sorted({column.name for column in expression.find_all(exp.Column) if column.table == alias})
 
 
 def _plan_branches(query: Query, output_indexes: list[int], catalog: Catalog) -> list[Branch]:
     """Return a branch per block, or none if the view cannot be computed from row images."""
-    branches = [branch for block in query.blocks if (branch := _plan_branch(block, output_indexes, catalog))]
+    branches = [
+        branch
+        for block in query.blocks
+        if (branch := plan_branch(block, [block.outputs[index] for index in output_indexes], catalog))
+    ]
     return branches if query.is_concatenation and len(branches) == len(query.blocks) else []
 
 
-def _plan_branch(block: Block, output_indexes: list[int], catalog: Catalog) -> Branch | None:
-    if len(block.sources) != 1 or block.subqueries or block.grouping is not None:
-        return None
-    table, alias = block.sources[0].relation, block.sources[0].alias
-    comparisons = Comparisons(block.sources, catalog)
-    outputs = [block.outputs[index].unnest() for index in output_indexes]
-    computed = [output for output in outputs if not isinstance(output, exp.Column)]
-    if not isinstance(table, str) or not all(map(comparisons.is_portable, computed + block.conditions)):
-        return None
-
-    column_names = [column.name for column in catalog.tables[table].columns]
-
-    def resolve_input(node: exp.Expr) -> Input | None:
-        kind = comparisons.get_python_type(node) if isinstance(node, exp.Column) else None
-        return (f"c{column_names.index(node.name)}", kind) if kind else None
-
-    def describe_expression(node: exp.Expr, is_condition: bool = False) -> RowExpression:
-        sql = ("CASE WHEN {} THEN 1 ELSE 0 END" if is_condition else "{}").format(
-            render_sql(node, catalog.dialect)
-        )
-        translation = translate_expression(node, resolve_input, catalog.dialect, is_condition=is_condition)
-        return RowExpression(sql, table, alias, tuple(_find_columns(node, alias)), translation)
-
-    guards = _find_guards(block.conditions, alias, comparisons)
-    is_guard_exact = guards and len(block.conditions) == 1 and not block.conditions[0].find(exp.And)
-    condition = None
-    if block.conditions and not is_guard_exact:
-        condition = describe_expression(exp.and_(*block.conditions), is_condition=True)
-    return Branch(
-        table,
-        guards,
-        condition,
-        [node.name if isinstance(node, exp.Column) else describe_expression(node) for node in outputs],
-    )
-
-
 def _has_unique_key(branches: list[Branch], shared_table: SharedTable, catalog: Catalog) -> bool:
+    root, *others = branches[0].join
     outputs = dict(zip(shared_table.columns, branches[0].outputs, strict=True))
-    key_outputs = [outputs[name] for name in shared_table.key]
-    return len(branches) == 1 and _includes_unique_key(key_outputs, catalog.tables[branches[0].table])
+    key_outputs = {outputs[name] for name in shared_table.key}
+    for index, joined in reversed(list(enumerate(others, 1))):
+        for name, referrer_name in zip(joined.columns, joined.referrer_columns, strict=True):
+            if (index, name) in key_outputs:
+                key_outputs.add((joined.referrer_index, referrer_name))
+    table = catalog.tables[root.table]
+    key_columns = [column.name for column in table.columns if (0, column.name) in key_outputs]
+    return len(branches) == 1 and includes_unique_key(key_columns, table)
 
 
-def _includes_unique_key(columns: Sequence[object], table: Table) -> bool:
-    return any(
-        index.is_unique and index.where_sql is None and all(name in columns for name in index.columns)
-        for index in table.indexes
+def _list_used_columns(lineage: Lineage, tree: exp.Expr, catalog: Catalog) -> list[str]:
+    """In SQLite, a sum of floats and the first row of a subquery also depend on the order of an index."""
+    columns = _find_columns(tree, lineage.alias)
+    if catalog.dialect == "sqlite" and any(
+        is_summation(node) or (isinstance(node, exp.Subquery) and node.arg_key != "query" and not node.alias)
+        for node in tree.walk()
+    ):
+        columns += [name for index in catalog.tables[lineage.table].indexes for name in index.columns if name]
+    return sorted(set(columns))
+
+
+def _merges_rows(query: Query, tree: exp.Expr) -> bool:
+    """Whether a row of `query` can stand for several rows of one table."""
+    return tree.find(exp.Distinct) is not None or any(
+        block.grouping is not None
+        or any(
+            isinstance(each.relation, Query) and _merges_rows(each.relation, tree) for each in block.sources
+        )
+        for block in query.blocks
     )
 
 
@@ -241,7 +259,7 @@ def _find_copied_columns(
     key = [c.name for c in table.columns if c.name in (dependency.row_columns or ()) and not c.collation]
     is_plain_join = len(query.blocks) == 1 and query.is_concatenation and block.grouping is None
     is_required = any(source.alias == dependency.alias and not source.is_optional for source in block.sources)
-    if not (is_plain_join and is_required and _includes_unique_key(key, table)):
+    if not (is_plain_join and is_required and includes_unique_key(key, table)):
         return {}
     outputs = enumerate(block.outputs[index] for index in output_indexes.values())
     copies = {
@@ -257,7 +275,7 @@ def _find_copied_columns(
 
 
 def _plan_dependency(
-    lineage: Lineage, tree: exp.Expr, key_indexes: dict[str, int], catalog: Catalog
+    lineage: Lineage, tree: exp.Expr, key_indexes: dict[str, int], catalog: Catalog, merges_rows: bool
 ) -> Dependency:
     comparisons = Comparisons(lineage.inner_sources, catalog)
     outputs = {
@@ -271,13 +289,16 @@ def _plan_dependency(
     is_direct = len(columns) == len(outputs)
     return Dependency(
         table=lineage.table,
-        guards=_find_guards(lineage.conditions, lineage.alias, comparisons),
-        used_columns=_find_columns(tree, lineage.alias),
+        guards=find_guards(lineage.conditions, [lineage.alias], comparisons),
+        used_columns=_list_used_columns(lineage, tree, catalog),
         key_columns=tuple(outputs),
         row_columns=[equal_columns[column] for column in columns] if is_direct else None,
         join_columns=[equal_columns[column] for column in columns if column[0] != lineage.alias],
         key_query="" if is_direct else _build_key_query(lineage, list(outputs.values()), catalog),
         alias=lineage.alias,
+        identifying_columns=[]
+        if merges_rows
+        else [name for node in outputs.values() for name in _find_columns(node, lineage.alias)],
     )
 
 

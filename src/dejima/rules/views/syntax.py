@@ -21,10 +21,10 @@ class UnsupportedViewError(Exception):
 
 
 _SUPPORTED_NODES = split_names(
-    "add alias and anonymous attimezone between bitwiseand bitwiseleftshift bitwisenot bitwiseor "
-    "bitwiserightshift boolean case cast collate column cte datatype datatypeparam distinct div dpipe eq "
-    "escape except exists extract filter from glob group gt gte having hexstring identifier if ilike in "
-    "intersect interval is join jsonextract jsonextractscalar jsonpath jsonpathkey jsonpathroot "
+    "add alias all and anonymous any array attimezone between bitwiseand bitwiseleftshift bitwisenot "
+    "bitwiseor bitwiserightshift boolean case cast collate column cte datatype datatypeparam distinct div "
+    "dpipe eq escape except exists extract filter from glob group gt gte having hexstring identifier if "
+    "ilike in intersect interval is join jsonextract jsonextractscalar jsonpath jsonpathkey jsonpathroot "
     "jsonpathsubscript like literal lt lte mod mul neg neq not null nullsafeeq nullsafeneq or paren pos pow "
     "select star strposition sub subquery substring table tablealias trim tuple union var where with"
 )
@@ -34,21 +34,36 @@ def parse_select(sql: str, dialect: str) -> tuple[exp.Expr, str]:
     """Return the tree of one SELECT with normalized names, and its text without a trailing semicolon."""
     statements = split_statements(sql, dialect)
     try:
-        tree = parse_sql(sql, dialect) if len(statements) == 1 else None
+        tree = parse_sql(sql, dialect, keeps_text=True) if len(statements) == 1 else None
     except StatementError as error:
         raise UnsupportedViewError(error.message.removeprefix("SQL "), "correct the SQL") from None
     if not isinstance(tree, exp.Query):
         raise UnsupportedViewError("a view must be one SELECT statement", "remove everything else")
     tree.set("order", None)
+    for select in list(tree.find_all(exp.Select)):
+        _remove_join_parentheses(select)
     for node in tree.walk():
         _validate_node(node, dialect)
     return tree, statements[0]
 
 
+def _remove_join_parentheses(select: exp.Select) -> None:
+    """Rewrite `FROM ((a JOIN b) JOIN c)`, which is how PostgreSQL prints the joins of a stored view."""
+    clause = select.args.get("from_")
+    while clause and isinstance(group := clause.this, exp.Subquery) and not group.alias:
+        if not isinstance(first := group.this, exp.Table | exp.Subquery) or not first.args.get("joins"):
+            return
+        joins = first.args["joins"] + (select.args.get("joins") or [])
+        first.set("joins", None)
+        clause.set("this", first)
+        select.set("joins", joins)
+
+
 def _validate_node(node: exp.Expr, dialect: str) -> None:
     is_supported = node.key in _SUPPORTED_NODES
     if isinstance(node, exp.Anonymous):
-        is_supported = node.name.lower() in DETERMINISTIC_FUNCTIONS[dialect] and not _reads_clock(node)
+        names = DETERMINISTIC_FUNCTIONS[dialect] | {"all", "any"}
+        is_supported = node.name.lower() in names and not _reads_clock(node)
     elif isinstance(node, exp.Join):
         is_supported = node.side in ("", "LEFT")
     elif isinstance(node, exp.Distinct):
@@ -86,7 +101,3 @@ def split_conjuncts(condition: exp.Expr | None) -> list[exp.Expr]:
     if isinstance(condition, exp.And):
         return split_conjuncts(condition.this) + split_conjuncts(condition.expression)
     return [] if condition is None or condition == exp.true() else [condition]
-
-
-def render_sql(expression: exp.Expr, dialect: str) -> str:
-    return expression.sql(dialect, comments=False)

@@ -1,18 +1,21 @@
-"""The operators of a prediction. Each is defined only where SQLite and PostgreSQL agree on its result."""
+"""The closed list of operators. Each is defined only where SQLite and PostgreSQL agree on its result.
+
+tests/database/test_expressions.py compares them with both databases.
+"""
 
 import math
 import operator
 from collections.abc import Callable
 from typing import Any
 
-MAX_TEXT_LENGTH = 1 << 16
+MAX_TEXT_LENGTH = 1 << 24
 
 _MAX_INTEGER = 2**63 - 1
 _MAX_EXACT_FLOAT = 2**53
 _Binary = Callable[[Any, Any], Any]
 
 
-class UnpredictableError(Exception):
+class UndefinedResultError(Exception):
     """An expression is malformed, or only the database can determine its result."""
 
 
@@ -20,20 +23,31 @@ def _convert_float(value: Any) -> float | None:
     if value is None or type(value) is float:
         return value
     if type(value) is not int or abs(value) > _MAX_EXACT_FLOAT:
-        raise UnpredictableError
+        raise UndefinedResultError
     return float(value)
 
 
 def _convert_boolean(value: Any) -> bool | None:
     if value not in (None, 0, 1):
-        raise UnpredictableError
+        raise UndefinedResultError
     return None if value is None else bool(value)
 
 
 def _require_type(value_type: type) -> Callable[[Any], Any]:
     def check_value(value: Any) -> Any:
         if type(value) is not value_type and value is not None:
-            raise UnpredictableError
+            raise UndefinedResultError
+        return value
+
+    return check_value
+
+
+def _require_width(bit_count: int) -> Callable[[Any], Any]:
+    limit = 2 ** (bit_count - 1)
+
+    def check_value(value: Any) -> Any:
+        if value is not None and not (type(value) is int and -limit <= value < limit):
+            raise UndefinedResultError
         return value
 
     return check_value
@@ -41,11 +55,11 @@ def _require_type(value_type: type) -> Callable[[Any], Any]:
 
 def _require_value(value: Any) -> Any:
     if value is None:
-        raise UnpredictableError
+        raise UndefinedResultError
     return value
 
 
-def divide_integers(left: int, right: int) -> int:
+def _divide_integers(left: int, right: int) -> int:
     return left // right if (left < 0) == (right < 0) else -(-left // right)
 
 
@@ -63,7 +77,7 @@ def _define_arithmetic(on_integers: _Binary, on_floats: _Binary | None) -> _Bina
                 return result
         except ZeroDivisionError:
             pass
-        raise UnpredictableError
+        raise UndefinedResultError
 
     return compute_result
 
@@ -91,7 +105,7 @@ def _define_connective(dominant_value: bool) -> _Binary:
 def _define_extremum(select: _Binary) -> _Binary:
     def select_value(left: Any, right: Any) -> Any:
         if type(left) is not type(right) or type(left) not in (int, float):
-            raise UnpredictableError
+            raise UndefinedResultError
         return select(left, right)
 
     return select_value
@@ -101,15 +115,27 @@ def _concatenate_texts(left: Any, right: Any) -> str | None:
     if left is None or right is None:
         return None
     if type(left) is not str or type(right) is not str or len(left) + len(right) > MAX_TEXT_LENGTH:
-        raise UnpredictableError
+        raise UndefinedResultError
     return left + right
 
 
-_is_equal = _define_comparison(operator.eq, (int, str))
+_is_equal = _define_comparison(operator.eq, (int, str, bytes))
+
+
+def check_membership(value: Any, items: list[Any]) -> bool | None:
+    results = [_is_equal(value, item) for item in items]
+    return True if True in results else None if None in results else False
+
 
 UNARY_OPERATORS: dict[str, Callable[[Any], Any]] = {
     "not": lambda value: None if value is None else not _convert_boolean(value),
     "required": _require_value,
+    "nonzero": lambda value: value or None,
+    "bit": lambda value: None if value is None else int(value),
+    "digits": lambda value: str(value) if type(value) is int else value,
+    "utf8": lambda value: value.encode() if type(value) is str else value,
+    "int2": _require_width(16),
+    "int4": _require_width(32),
     "integer": _require_type(int),
     "text": _require_type(str),
     "float": _convert_float,
@@ -119,16 +145,16 @@ BINARY_OPERATORS: dict[str, _Binary] = {
     "add": _define_arithmetic(operator.add, operator.add),
     "sub": _define_arithmetic(operator.sub, operator.sub),
     "mul": _define_arithmetic(operator.mul, operator.mul),
-    "div": _define_arithmetic(divide_integers, operator.truediv),
-    "mod": _define_arithmetic(lambda left, right: left - right * divide_integers(left, right), None),
+    "div": _define_arithmetic(_divide_integers, operator.truediv),
+    "mod": _define_arithmetic(lambda left, right: left - right * _divide_integers(left, right), None),
     "eq": _is_equal,
-    "neq": _define_comparison(operator.ne, (int, str)),
+    "neq": _define_comparison(operator.ne, (int, str, bytes)),
     "nullsafeeq": lambda left, right: left is right or _is_equal(left, right) is True,
     # The order of texts depends on a collation.
-    "lt": _define_comparison(operator.lt, (int,)),
-    "lte": _define_comparison(operator.le, (int,)),
-    "gt": _define_comparison(operator.gt, (int,)),
-    "gte": _define_comparison(operator.ge, (int,)),
+    "lt": _define_comparison(operator.lt, (int, bytes)),
+    "lte": _define_comparison(operator.le, (int, bytes)),
+    "gt": _define_comparison(operator.gt, (int, bytes)),
+    "gte": _define_comparison(operator.ge, (int, bytes)),
     "and": _define_connective(False),
     "or": _define_connective(True),
     "least": _define_extremum(min),

@@ -1,0 +1,76 @@
+"""Gives each reference to `old` or `new` the SQL type of its shared column."""
+
+from collections.abc import Sequence
+from functools import lru_cache
+
+from dejima.config.model import ColumnType, SharedTable
+from dejima.sql.errors import StatementError
+from dejima.sql.parsing import parse_statement
+from dejima.sql.tree import exp
+from dejima.values import get_collation_name
+
+POSTGRES_TYPES = {
+    **{column_type: column_type.value for column_type in ColumnType},
+    ColumnType.INTEGER: "bigint",
+    ColumnType.FLOAT: "double precision",
+    ColumnType.DECIMAL: "numeric",
+    ColumnType.BYTES: "bytea",
+    ColumnType.TIMESTAMP: "timestamptz",
+    ColumnType.JSON: "jsonb",
+}
+_SQLITE_OPERANDS = {
+    ColumnType.DECIMAL: "CAST({} AS NUMERIC)",
+    ColumnType.TIMESTAMP: f"({{}} COLLATE {get_collation_name(ColumnType.TIMESTAMP)})",
+}
+"""SQLite receives these types as text, which has another order than their values."""
+
+Reference = tuple[int, str]
+"""The index of a token that is a parameter, and the shared column that it stands for."""
+
+
+def add_parameter_types(
+    tokens: list[str],
+    references: Sequence[Reference],
+    table: SharedTable,
+    dialect: str,
+    *,
+    is_condition: bool,
+) -> None:
+    """Rewrite the `references` among `tokens`, which form a statement unless `is_condition`."""
+    if dialect == "postgres":
+        for index, column in references:
+            tokens[index] = f"CAST({tokens[index]} AS {POSTGRES_TYPES[table.columns[column]]})"
+        return
+    columns = {index: column for index, column in references if table.columns[column] in _SQLITE_OPERANDS}
+    uses: dict[str, str] = {}
+    if columns and not is_condition:
+        uses = _classify_uses("".join(f":t{n}" if n in columns else token for n, token in enumerate(tokens)))
+    for index, column in columns.items():
+        use = uses.get(f"t{index}")
+        # A stored key has its canonical text, so a plain equality finds it, and uses its index.
+        if use != "text" and not (use == "equality" and column in table.key):
+            tokens[index] = _SQLITE_OPERANDS[table.columns[column]].format(tokens[index])
+
+
+@lru_cache(256)
+def _classify_uses(sql: str) -> dict[str, str]:
+    try:
+        tree = parse_statement(sql, "sqlite")
+    except StatementError:  # Compiling the rule reports it.
+        return {}
+    return {node.name: _classify_use(node) for node in tree.find_all(exp.Placeholder)}
+
+
+def _classify_use(node: exp.Expr) -> str:
+    """Return "text" if the value of `node` is stored or concatenated, else "equality" or "operand"."""
+    parent = node.parent
+    match parent:
+        case exp.Insert() | exp.DPipe():
+            return "text"
+        case exp.EQ():
+            return "text" if isinstance(parent.parent, exp.Update | exp.OnConflict) else "equality"
+        case exp.Paren() | exp.Alias() | exp.Coalesce() | exp.Tuple() | exp.Values() | exp.Select():
+            return _classify_use(parent)
+        case exp.Case() | exp.If() if node.arg_key != "this":
+            return _classify_use(parent)
+    return "operand"

@@ -1,0 +1,1 @@
+"""Scalar expressions: their text as the member wrote it, and their value where Python can compute it."""
