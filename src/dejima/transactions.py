@@ -7,6 +7,10 @@ from msgspec import Struct
 
 from dejima.errors import DejimaError
 
+LAST_ROWID_PARAMETER = "dejima_last_insert_rowid"
+CHANGES_PARAMETER = "dejima_changes"
+"""The parameters with which a connection to the SQL port continues these two SQLite functions."""
+
 
 class Status(StrEnum):
     COMMITTED = "committed"
@@ -29,7 +33,9 @@ class StatementResult(Struct, omit_defaults=True, gc=False):
     """Values are None, bool, int, float, str or bytes, so that a stored result repeats exactly."""
     row_count: int
     column_types: list[str | None] = []
-    """The `ColumnType` name of each column, where the database declares one."""
+    """The name of each column's type, where the database declares one."""
+    last_insert_rowid: int | None = None
+    """On SQLite, the new value of `last_insert_rowid()` if the statement changed it."""
 
 
 class Refusal(Struct, frozen=True, omit_defaults=True, gc=False):

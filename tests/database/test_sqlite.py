@@ -8,7 +8,7 @@ import pytest
 
 from dejima.database import refusals
 from dejima.database.connect import MEMORY_URL, get_sqlite_path
-from dejima.database.interface import Commit, Step
+from dejima.database.interface import Commit, Step, TrialRequest
 from dejima.database.sqlite import store
 from dejima.database.sqlite.snapshots import copy_database, open_snapshot
 from dejima.errors import ConfigurationError, StorageError
@@ -258,6 +258,10 @@ def test_locked_database_is_unavailable(open_member):
         "SELECT * FROM dejima_results",
         "SELECT count(*) FROM main.DEJIMA_COMMITS",
         "DELETE FROM dejima_commits",
+        "SELECT count(*) FROM (SELECT 'k' AS key) JOIN dejima_results USING (key)",
+        "SELECT 1 FROM (SELECT 1 AS position) NATURAL JOIN (main.'dejima_commits')",
+        "SELECT 1 FROM (SELECT 'main' AS name), pragma_database_list() USING (name)",
+        "SELECT total_changes()",
         "UPDATE sqlite_sequence SET seq = 0",
         "SELECT * FROM pragma_database_list",
         "SELECT dejima_internal_rowid('cab')",
@@ -404,3 +408,35 @@ def test_bulk_replay_continues_after_a_violation_and_detects_a_missing_row(open_
     with pytest.raises(StorageError):
         member.apply_trial(stale)
     assert member.select_rows("SELECT count(*), max(v) FROM node") == [(550, 1)]
+
+
+def test_each_step_has_its_own_last_rowid_and_change_count(open_member):
+    member, query = open_member(SCHEMA), "SELECT last_insert_rowid(), changes()"
+    insert = "INSERT INTO cab VALUES (7, 'b'), (9, 'c')"
+    steps = [build_step(insert, query, "DELETE FROM cab WHERE id = 7", query), build_step(query)]
+    results = [result for step in member.database.run_trial(steps).steps for result in step.results]
+    assert [result.rows for result in results] == [[], [(9, 2)], [], [(9, 1)], [(0, 0)]]
+    assert results[1].columns == ["last_insert_rowid()", "changes()"]
+
+
+def test_session_continues_its_open_transaction_until_other_work_needs_it(open_member):
+    member, operations = open_member(SCHEMA), []
+
+    def execute_in_session(sql):
+        request = TrialRequest([build_step(sql, is_partial=True)], operations, connection_id=1)
+        [result] = member.database.run_trials([request])[0].steps
+        operations.extend(result.operations)
+        return result
+
+    initial_write_count = member.database.connection.total_changes()
+    for _ in range(100):
+        execute_in_session("INSERT INTO scratch VALUES ('x')")
+        assert execute_in_session("INSERT INTO cab VALUES (1, 'b')").refusal.code == "unique_violation"
+    del operations[90:]
+    assert execute_in_session("SELECT count(*) FROM scratch").results[0].rows == [(90,)]
+    assert member.database.connection.total_changes() - initial_write_count == 110
+    assert execute_in_session("UPDATE cab SET plate = 'bad'").refusal.detail == "private reason"
+    assert member.commit_statements("SELECT count(*) FROM scratch").results[0].rows == [(0,)]
+    assert execute_in_session("SELECT count(*) FROM scratch").results[0].rows == [(90,)]
+    member.database.apply_commits([Commit("other", [], [])], 2, 1000.0)
+    assert member.select_rows("SELECT count(*) FROM scratch") == [(0,)]

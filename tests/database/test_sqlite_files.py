@@ -17,7 +17,7 @@ from dejima.database.sqlite.damage import CorruptDatabaseError, mark_corrupt
 from dejima.database.sqlite.snapshots import copy_database
 from dejima.errors import StorageError
 from dejima.transactions import RefusalError, Statement
-from tests.database.members import define_share
+from tests.database.members import build_step, define_share
 from tests.support.clusters import wait_until
 
 SCHEMA = "CREATE TABLE item (id INTEGER PRIMARY KEY, note TEXT); INSERT INTO item VALUES (1, '1');"
@@ -222,7 +222,7 @@ def test_idle_peer_reports_a_schema_change(open_member, direct, sql):
 
 def test_apply_does_not_evaluate_a_random_check_again(open_member):
     member = open_member("CREATE TABLE t (v CHECK (random() % 2))")
-    trials = [member.run_statements("INSERT INTO t VALUES (1)") for _ in range(60)]
+    trials = [member.database.run_trial([build_step("INSERT INTO t VALUES (1)")]) for _ in range(60)]
     for trial in trials:
         member.apply_trial(trial)
     assert member.select_rows("SELECT sum(v) FROM t") == [(sum(len(trial.operations) for trial in trials),)]

@@ -51,7 +51,9 @@ class RefusalTest:
         self._executor = case.cleanup.enter_context(ThreadPoolExecutor(4))
         self._next_id = self._alliance.row_count
         self._increment_count = 0
-        self._cluster.commit_transaction("a", SHARED_WRITE, idempotency_key="used")
+        self._cluster.commit_transaction(
+            "a", "UPDATE item SET value = 1 WHERE id = 1", idempotency_key="used"
+        )
         self._expected_rows = self._read_rows()
 
     def check_refusal(self):

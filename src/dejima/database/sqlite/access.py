@@ -13,12 +13,13 @@ from dejima.database.refusals import StepError
 from dejima.database.sqlite.collations import remove_collations
 from dejima.database.sqlite.schema import PROTOCOL_TABLES
 from dejima.sql.tokens import Tokens, fold_name
-from dejima.transactions import Status
+from dejima.transactions import CHANGES_PARAMETER, Status
 
 _PASSIVE_ACTIONS = (apsw.SQLITE_SELECT, apsw.SQLITE_RECURSIVE, apsw.SQLITE_FUNCTION)
 _WRITE_ACTIONS = (apsw.SQLITE_INSERT, apsw.SQLITE_UPDATE, apsw.SQLITE_DELETE)
 _STATEMENT_KEYWORDS = ("select", "values", "with", "insert", "replace", "update", "delete")
 _SYSTEM_TABLE_PATTERN = re.compile("|".join(("sqlite_.*", "pragma_.*", "dbstat", *PROTOCOL_TABLES)))
+_IMPLICIT_JOIN_PATTERN = re.compile("using|natural", re.IGNORECASE)
 _SYSTEM_FUNCTION_PATTERN = re.compile("dejima_internal_.*|load_extension|fts3_tokenizer")
 _UNBOUNDED_FUNCTION_PATTERN = re.compile(
     "instr|like|glob|replace|[lr]?trim|unhex|jsonb?_patch|printf|format|zeroblob|randomblob|match"
@@ -47,7 +48,8 @@ class InspectedStatement(Struct):
     """The tables and views that SQLite reports, also through views, triggers and foreign keys."""
     may_block: bool = False
     """The time between two calls of the progress handler is not bounded."""
-    reads_last_rowid: bool = False
+    reads_client_state: bool = False
+    """See `client_state`."""
 
 
 def build_forbidden_error(message: str) -> StepError:
@@ -66,14 +68,31 @@ class Inspector:
         self._connection = connection
         self._exempt_tables = exempt_tables
 
-    def inspect_statement(self, sql: str) -> InspectedStatement:
+    def inspect_statement(self, sql: str, *, is_client_sql: bool = True) -> InspectedStatement:
         """Compile `sql` without running it. Raise `StepError` or an apsw error if it may not run."""
         statement = self._compile_statement(_extract_statement(sql))
+        if _IMPLICIT_JOIN_PATTERN.search(sql):
+            self._authorize_joined_tables(statement)
         if statement.is_query and None in statement.column_types:
             query = remove_collations(self._connection, statement.sql)
             if query != statement.sql:
                 statement.column_types = self._compile_statement(query).column_types
+        if statement.reads_client_state and is_client_sql:
+            statement.sql = _replace_changes_calls(statement.sql)
         return statement
+
+    def _authorize_joined_tables(self, statement: InspectedStatement) -> None:
+        """SQLite does not report a table of which only USING or NATURAL reads a column."""
+        tokens = Tokens(statement.sql)
+        if any(token.text in ("using", "natural") for token in tokens.items):
+            for index in range(1, len(tokens.items)):
+                is_function = tokens[index].startswith("sqlite_") and tokens[index + 1] == "("
+                if tokens[index - 1] in ("from", "join", ",", "(", ".") and not is_function:
+                    self._check_table(tokens.get_name(index))
+
+    def _check_table(self, table: str) -> None:
+        if _SYSTEM_TABLE_PATTERN.fullmatch(table):
+            raise build_forbidden_error(f"table {table} is internal")
 
     def _compile_statement(self, sql: str) -> InspectedStatement:
         statement = InspectedStatement(sql)
@@ -107,13 +126,14 @@ class Inspector:
         if action in _PASSIVE_ACTIONS:
             is_unbounded = _UNBOUNDED_FUNCTION_PATTERN.fullmatch(function or "")
             statement.may_block |= action == apsw.SQLITE_RECURSIVE or bool(is_unbounded)
-            statement.reads_last_rowid |= function == "last_insert_rowid"
+            statement.reads_client_state |= function in ("last_insert_rowid", "changes")
+            if function == "total_changes":
+                raise build_forbidden_error("total_changes() would count the writes of other clients")
             return apsw.SQLITE_OK
         table = fold_name(name or "")
         if action != apsw.SQLITE_READ and action not in _WRITE_ACTIONS:
             raise build_forbidden_error("only SELECT, INSERT, UPDATE and DELETE are allowed")
-        if _SYSTEM_TABLE_PATTERN.fullmatch(table):
-            raise build_forbidden_error(f"table {table} is internal")
+        self._check_table(table)
         if table in self._exempt_tables:
             raise build_forbidden_error(f"table {table} is exempt or virtual, so no transaction can use it")
         if action == apsw.SQLITE_READ:
@@ -124,6 +144,16 @@ class Inspector:
 class _NullParameters(dict[str, None]):
     def __missing__(self, name: str) -> None:
         return None
+
+
+def _replace_changes_calls(sql: str) -> str:
+    """SQLite cannot set the value of `changes()`, so it becomes a parameter."""
+    tokens = Tokens(sql)
+    for index in reversed(range(len(tokens.items) - 2)):
+        if (tokens.get_name(index), tokens[index + 1], tokens[index + 2]) == ("changes", "(", ")"):
+            start, end = tokens.items[index].start, tokens.items[index + 2].end
+            sql = f"{sql[:start]} :{CHANGES_PARAMETER} {sql[end:]}"
+    return sql
 
 
 def _extract_statement(sql: str) -> str:

@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any
 
@@ -23,6 +23,7 @@ from dejima.database.refusals import (
 from dejima.database.sqlite import installation, triggers
 from dejima.database.sqlite.access import InspectedStatement, Inspector
 from dejima.database.sqlite.capture import Capture
+from dejima.database.sqlite.client_state import ClientState
 from dejima.database.sqlite.connection import STATEMENT_ERRORS, translate_error
 from dejima.database.sqlite.foreign_keys import OrphanQueries, may_be_restricted
 from dejima.database.sqlite.guards import install_guards
@@ -62,6 +63,10 @@ class SqliteBackend:
         self._max_changed_rows = self._row_limit = settings.max_changed_rows
         self.spilled: ChunkList | None = None
         """If set, client statements move their operations here. A rollback loses them, and unsets it."""
+        self.keeps_trial_open = False
+        """While set, `end_trial` keeps the writes, and `begin_trial` reuses those that its base has."""
+        self._has_complete_base = False
+        self._client_state = ClientState(connection)
         self._cursor = connection.cursor()
         self._capture = Capture(connection, tables, self.store.rowids)
         self.operations = self._capture.operations
@@ -103,7 +108,7 @@ class SqliteBackend:
             return
         savepoints, operations = self._savepoints.copy(), self.operations.copy()
         is_in_trial, last_rowid = self.connection.in_transaction, self.connection.last_insert_rowid()
-        self.end_trial()
+        self._roll_back_trial()
         try:
             for name in names:
                 triggers.create_shared_view(self.connection, name, *self._undefined_views.pop(name))
@@ -126,7 +131,7 @@ class SqliteBackend:
     def _prepare_statement(self, sql: str, *, is_client_sql: bool) -> InspectedStatement:
         try:
             self.define_named_views(sql)
-            statement = self._inspector.inspect_statement(sql)
+            statement = self._inspector.inspect_statement(sql, is_client_sql=is_client_sql)
         except STATEMENT_ERRORS as error:
             raise translate_error(error, self.connection.filename, is_client_sql=is_client_sql) from None
         if not statement.is_query:
@@ -134,6 +139,10 @@ class SqliteBackend:
         return statement
 
     def begin_trial(self, base: Sequence[Any]) -> None:
+        if self.operations:
+            if self.keeps_trial_open and self._continue_trial(base):
+                return
+            self._roll_back_trial()
         try:
             self.store.begin_transaction()
             if (version := self.connection.data_version() - self.store.commit_count) != self._data_version:
@@ -147,9 +156,29 @@ class SqliteBackend:
         self.store.replayer.has_bypassed_foreign_keys = False
         if base:
             self.replay_operations(base)
+        self._has_complete_base = True
         self._capture.set_enabled(True)
 
+    def _continue_trial(self, base: Sequence[Any]) -> bool:
+        """Undo the operations after `base`, and return whether the open transaction now holds just `base`."""
+        operations, count = self.operations, len(base)
+        if 0 < count <= len(operations) and operations[count - 1] is base[-1]:
+            with suppress(StepError):
+                self.replay_operations(
+                    [(table, new, old) for table, old, new in reversed(operations[count:])]
+                )
+                del operations[count:]
+                self._uses_sql_savepoints = True
+                return True
+        return False
+
     def end_trial(self) -> None:
+        is_intact = self.connection.in_transaction and not self._savepoints and self._has_complete_base
+        if not (self.keeps_trial_open and self.operations and is_intact):
+            self._roll_back_trial()
+
+    def _roll_back_trial(self) -> None:
+        self._has_complete_base = False
         self._capture.set_enabled(False)
         self._savepoints.clear()
         self._uses_sql_savepoints = self.has_forgotten_operations = False
@@ -179,7 +208,7 @@ class SqliteBackend:
             self._execute_command("ROLLBACK TO step")
         else:
             savepoints, operations = self._savepoints.copy(), self.operations.copy()
-            self.end_trial()
+            self._roll_back_trial()
             self._resume_trial(savepoints, operations)
 
     def _resume_trial(self, savepoints: list[int], operations: list[Operation]) -> None:
@@ -194,7 +223,7 @@ class SqliteBackend:
             self.replay_operations(operations[len(self.operations) :])
         except StepError:
             # The caller's next rollback tries again. If that fails too, it ends the trial.
-            self.end_trial()
+            self._roll_back_trial()
             self._savepoints += savepoints
             self.operations += operations
             raise
@@ -243,13 +272,17 @@ class SqliteBackend:
     ) -> tuple[StatementResult, list[ViewWrite]]:
         view_writes: list[ViewWrite] = []
         self._view_writes = view_writes
+        parameters = self._client_state.bind_values(statement, parameters)
         try:
             fetch_rows = partial(self.fetch_rows, statement.sql, parameters, is_client_sql=True)
             rows = waiting.run_in_thread(fetch_rows) if statement.may_block else fetch_rows()
         finally:
             self._view_writes = None
         row_count = len(rows) if statement.is_query else len(view_writes) or self.connection.changes()
-        return StatementResult(statement.columns, rows, row_count, statement.column_types), view_writes
+        result = StatementResult(statement.columns, rows, row_count, statement.column_types)
+        if not statement.is_query:
+            self._client_state.record_write(result)
+        return result, view_writes
 
     def _record_view_write(self, *arguments: Any) -> None:
         if self._view_writes is None:
@@ -263,7 +296,9 @@ class SqliteBackend:
             self._view_writes.append((None, values) if event == "insert" else (values, None))
 
     def set_row_limit(self, row_limit: int) -> None:
+        """Each step begins with this call."""
         self._row_limit = row_limit
+        self._client_state.reset_values()
 
     def _count_changed_rows(self) -> int:
         spilled_count = self.spilled.row_count if self.spilled is not None else 0

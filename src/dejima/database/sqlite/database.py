@@ -1,7 +1,7 @@
 """Opens a member's SQLite database."""
 
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, suppress
 from functools import partial
 from itertools import count
@@ -9,12 +9,13 @@ from pathlib import Path
 
 import apsw
 
+from dejima.changes import Row
 from dejima.config.model import Alliance, PeerConfig
 from dejima.database import waiting
 from dejima.database.chunks import ChunkList
 from dejima.database.column_copies import ColumnCopyRunner
 from dejima.database.engine import Engine
-from dejima.database.interface import Accepted, Commit, Step, StepResult, Trial
+from dejima.database.interface import Accepted, Commit, Step, StepResult, Trial, TrialRequest
 from dejima.database.refusals import TRANSACTION_TOO_LARGE, StepError
 from dejima.database.sqlite.backend import SqliteBackend
 from dejima.database.sqlite.connection import open_writer
@@ -50,6 +51,33 @@ class SqliteDatabase(Engine):
         runner = self._runner if self._sqlite.schema.has_new_index_expression else self._copy_runner
         return runner.run_steps(steps)
 
+    def run_trials(self, requests: Sequence[TrialRequest]) -> list[Trial]:
+        """The writes of a session stay in the database until other work needs the connection."""
+        if not requests:
+            self._release_connection()
+        if not requests or requests[-1].connection_id is None:
+            return super().run_trials(requests)
+        trials = super().run_trials(requests[:-1])
+        self._sqlite.keeps_trial_open = True
+        try:
+            return trials + super().run_trials(requests[-1:])
+        finally:
+            self._sqlite.keeps_trial_open = False
+
+    def _release_connection(self) -> None:
+        if self._sqlite.operations:
+            self._sqlite.end_trial()
+            for totals in self._totals:
+                totals.follow_trial()
+
+    def scan_shared_table(self, group: str, table: str) -> Iterator[Row]:
+        self._release_connection()
+        return super().scan_shared_table(group, table)
+
+    def close(self) -> None:
+        self._release_connection()
+        super().close()
+
     def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
         self._repeat_while_blocked(partial(super().apply_commits, commits, position, now))
 
@@ -58,6 +86,7 @@ class SqliteDatabase(Engine):
 
     def _repeat_while_blocked(self, apply: Callable[[], None]) -> None:
         """A decided commit cannot be refused, so wait until the member has removed the cause."""
+        self._release_connection()
         while True:
             try:
                 apply()

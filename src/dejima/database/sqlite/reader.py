@@ -11,6 +11,7 @@ from dejima.database.feed import decode_batches
 from dejima.database.interface import CommittedChanges
 from dejima.database.refusals import MAX_RESULT_BYTES, StepError, collect_result_rows
 from dejima.database.sqlite.access import InspectedStatement, Inspector
+from dejima.database.sqlite.client_state import ClientState
 from dejima.database.sqlite.connection import STATEMENT_ERRORS, open_connection, translate_error
 from dejima.database.sqlite.triggers import (
     VIEW_WRITE_FUNCTION,
@@ -20,6 +21,7 @@ from dejima.database.sqlite.triggers import (
 )
 from dejima.sql.catalog import Catalog
 from dejima.sql.literals import LiteralLifter
+from dejima.sql.locking import remove_locking_clauses
 from dejima.transactions import RefusalError, Statement, StatementResult, Status
 
 _PROGRESS_INTERVAL_INSTRUCTIONS = 1000
@@ -74,6 +76,8 @@ class SqliteReader:
         try:
             inspected, literals = self._get_query(statement.sql)
             parameters = statement.parameters | literals if literals else statement.parameters
+            if inspected.reads_client_state:
+                parameters = ClientState(self._connection).bind_values(inspected, parameters)
             if inspected.may_block and timeout_seconds <= _MAX_STRICT_TIMEOUT_SECONDS:
                 raise apsw.InterruptError
             self._deadline = time.monotonic() + timeout_seconds
@@ -94,7 +98,7 @@ class SqliteReader:
 
     def describe_statement(self, sql: str) -> StatementResult:
         try:
-            inspected = self._get_statement(sql)
+            inspected = self._get_statement(remove_locking_clauses(sql, "sqlite"))
         except (StepError, *STATEMENT_ERRORS) as error:
             raise self._build_error(error) from None
         return StatementResult(inspected.columns, [], 0, inspected.column_types)
