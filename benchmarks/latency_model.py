@@ -23,6 +23,7 @@ from dejima.config.peer import load_peer
 from dejima.database.managed import ManagedDatabase
 from dejima.protocol.decision.witness import Witness
 from dejima.protocol.peer import Peer
+from dejima.protocol.recovery import RecoveredState
 from dejima.simulation.database import ReusableDatabase
 from dejima.simulation.scans import SimulatedScanRunner
 from dejima.simulation.scheduler import Scheduler
@@ -56,9 +57,10 @@ class CountingDatabase:
     def __getattr__(self, name):
         return getattr(self._adapter, name)
 
-    def run_trial(self, steps, base=()):
-        self._work.update(trial=1, step=len(steps), operation=len(base))
-        return self._adapter.run_trial(steps, base)
+    def run_trials(self, requests):
+        for request in requests:
+            self._work.update(trial=1, step=len(request.steps), operation=len(request.base))
+        return self._adapter.run_trials(requests)
 
     def apply_commits(self, commits, position, now):
         self._work.update(apply=1, operation=sum(len(commit.operations) for commit in commits))
@@ -96,6 +98,8 @@ class Machine:
         for handler in events:
             handler(now)
         effects = self.node.poll(now)
+        for job, callback in effects.jobs:
+            self._events.append(partial(self.node.handle_result, callback, self.database.run_job(job)))
         self.work.update({"pass": 1}, event=len(events), frame=len(effects.messages), sync=effects.needs_sync)
         seconds = sum(COST_SECONDS[kind] * count for kind, count in self.work.items())
         self.work.clear()
@@ -117,7 +121,7 @@ class Machine:
                 self.sync_seconds, self.add_event, partial(self._finish_sync, self._record_count)
             )
         self._is_running = False
-        if self._events or effects.is_partial:
+        if self._events:
             self._run_pass()
         elif (deadline := self.node.get_deadline() - START_TIME) < self._deadline:
             self._deadline = deadline
@@ -154,10 +158,13 @@ class Model:
             lambda *_: CountingDatabase(storage.adapter, machine.work), alliance, config
         )
         scans = SimulatedScanRunner(
-            database.open_handle(),
+            database.open_handle().adapter,
             lambda function: self.scheduler.schedule(0, machine.add_event, lambda now: function()),
         )
-        return Peer(storage.files, database, scans, [], self.random, START_TIME)
+        machine.database, recovered = database, RecoveredState()
+        peer = Peer(storage.files, database, scans, recovered, self.random, START_TIME)
+        database.run_procedure(peer.install_files(storage.files, recovered))
+        return peer
 
     def draw_delay(self, mean_seconds):
         return self.random.expovariate(1 / mean_seconds)

@@ -148,7 +148,7 @@ class StubPeer:
         else:
             self.held_replies.append(reply)
 
-    def get_outcome(self, idempotency_key):
+    async def get_outcome(self, idempotency_key):
         is_known = any(request.idempotency_key == idempotency_key for request in self.requests)
         return Outcome(Status.COMMITTED, "id") if is_known else None
 

@@ -12,10 +12,10 @@ from types import SimpleNamespace
 import psycopg
 import pytest
 import uvloop
+from dejima.server.apply_watcher import ApplyWatcher
 
 from dejima.database.interface import Commit
 from dejima.errors import DatabaseUnavailableError, StorageError
-from dejima.server.apply_watcher import ApplyWatcher
 from tests.database.members import Member, build_step
 from tests.database.test_postgresql import BYPASS_GUARDS
 

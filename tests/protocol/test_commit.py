@@ -146,10 +146,10 @@ def test_every_peer_that_votes_to_abort_learns_the_decision_without_a_query():
 def test_refusal_of_a_delta_whose_sender_has_released_its_locks_is_not_reported():
     scenario = LayoutScenario("ab:0:right bc:0:left:right")
     stale_delta = scenario.hold_messages(Delta, sender="b")
-    scenario.hold_messages(Vote, verdict=VoteType.ABORTED)
+    scenario.hold_messages(Vote, vote_type=VoteType.ABORTED)
     pongs = scenario.hold_messages(Pong, sender="a")
     transaction = scenario.submit_transaction("a", UpdatePair(0, ("right",)))
-    scenario.wait_for_message(Vote, sender="b", verdict=VoteType.ABORTED)
+    scenario.wait_for_message(Vote, sender="b", vote_type=VoteType.ABORTED)
     scenario.release_messages(pongs)
     assert (
         scenario.wait_for_status(scenario.submit_transaction("c", UpdatePair(0, ("left",))))

@@ -117,7 +117,7 @@ def test_peer_restored_from_its_mirror_proposes_nothing_below_a_commit_that_read
     scenario.run_for(1.0)
     assert scenario.repeat_transaction(transaction) is Status.COMMITTED
 
-    votes = scenario.list_messages(Vote, sender="b", receiver="c", verdict=VoteType.YES)
+    votes = scenario.list_messages(Vote, sender="b", receiver="c", vote_type=VoteType.YES)
     assert min(vote.proposal for vote in votes) > visible_timestamp
     scenario.heal_and_check()
 

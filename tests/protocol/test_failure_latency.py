@@ -76,7 +76,7 @@ def test_write_that_needs_a_silent_member_yields_its_locks_within_250_ms(pause_s
 
 def test_earlier_aborts_do_not_delay_the_retry_after_a_lost_vote():
     scenario = LayoutScenario("ab")
-    votes = scenario.hold_messages(Vote, verdict=VoteType.YES)
+    votes = scenario.hold_messages(Vote, vote_type=VoteType.YES)
     pongs = scenario.hold_messages(Pong, sender="a")  # So b seals each attempt.
     transaction = scenario.submit_transaction("a", UpdateItem(0), timeout_seconds=60.0)
     scenario.wait_until(lambda: scenario.get_counter("aborted_attempts") >= 8)

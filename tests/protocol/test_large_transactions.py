@@ -5,8 +5,8 @@ import zlib
 import pytest
 
 from dejima.config.model import RejectRule, Settings, Share
+from dejima.protocol.attempts.transfer import WINDOW_CHUNK_COUNT
 from dejima.protocol.interface import ProtocolViolationError
-from dejima.protocol.large.transfer import WINDOW_CHUNK_COUNT
 from dejima.protocol.messages import ChunkReply, ChunkRequest, Confirm, Decision, Delta, DeltaOffer
 from dejima.simulation import reconfiguration
 from dejima.transactions import Status
@@ -66,7 +66,7 @@ def test_receiver_limits_the_chunks_in_flight_and_requests_lost_ones_again():
 def test_peer_that_runs_chunks_slowly_is_not_timed_out():
     scenario = create_scenario("ab", chunk_rows=1)
     peer = scenario.nodes["b"]
-    peer.node.get_deadline = lambda: peer.now + 0.05
+    peer.draw_job_delay = lambda job: 0.025
     transaction = scenario.submit_transaction("a", UPDATE, timeout_seconds=9.0)
     assert scenario.wait_for_status(transaction) is Status.COMMITTED
     assert scenario.get_counter("vote_timeouts") == 0

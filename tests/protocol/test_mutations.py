@@ -11,13 +11,13 @@ from dejima.protocol.attempts import participant
 from dejima.protocol.attempts.cascade import Cascade
 from dejima.protocol.attempts.coordinator import Coordinator
 from dejima.protocol.attempts.participant import Participant
-from dejima.protocol.attempts.pipeline import Pipeline
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.decision.delivery import Delivery
 from dejima.protocol.decision.fencing import Fencing
 from dejima.protocol.decision.witness import Witness
 from dejima.protocol.decision.witness_store import WitnessStore
 from dejima.protocol.decision.witness_view import WitnessView
+from dejima.protocol.interface import InvalidStateError
 from dejima.protocol.locks import LockTable
 from dejima.protocol.messages import Floor, Vote
 from dejima.protocol.outbox import Outbox
@@ -37,7 +37,7 @@ def return_constant(owner, name, value=None):
 def replace_method(owner, name):
     """Make a mutation of a function that takes the original method, and then that method's arguments."""
     original = getattr(owner, name)
-    return lambda function: (owner, name, lambda *arguments: function(original, *arguments))
+    return lambda function: (owner, name, lambda *arguments, **_: function(original, *arguments))
 
 
 @replace_method(Outbox, "call_when_durable")
@@ -49,12 +49,13 @@ def vote_before_sync(original, outbox, function, *arguments):
         original(outbox, function, *arguments)
 
 
-@replace_method(ApplyQueue, "apply_ready")
+@replace_method(ApplyQueue, "_select_batch")
 def apply_before_sync(original, applier):
     outbox = applier._outbox
     durable_count, outbox.durable_count = outbox.durable_count, math.inf
-    original(applier)
+    entries = original(applier)
     outbox.durable_count = durable_count
+    return entries
 
 
 @replace_method(Coordinator, "_record_vote")
@@ -82,7 +83,7 @@ def omit_read_locks(original, table, owner, locks, *arguments):
 
 
 @replace_method(AttemptTable, "restore_attempt")
-def forget_prepared_attempts(original, ledger, records, database):
+def forget_prepared_attempts(original, ledger, records):
     ledger._fencing.unresolved.clear()
 
 
@@ -90,7 +91,7 @@ def forget_prepared_attempts(original, ledger, records, database):
 def acknowledge_after_own_apply(original, delivery, sender, confirm):
     original(delivery, sender, confirm)
     if sender == delivery._roster.name:
-        delivery._attempts._requests.acknowledge_attempt((sender, confirm.number))
+        delivery._attempts._transactions.acknowledge_attempt((sender, confirm.number))
 
 
 @replace_method(Participant, "_seal_attempt")
@@ -98,9 +99,9 @@ def presume_abort(original, self, participation):
     self._handle_sealed(participation.attempt_id, None)
 
 
-@replace_method(TransactionTable, "find_request")
-def ignore_stored_results(original, requests, key):
-    return requests.by_key.get(key)
+@replace_method(TransactionTable, "find_key")
+def ignore_stored_results(original, transactions, key, on_found):
+    on_found(transactions.by_key.get(key))
 
 
 @replace_method(Witness, "_handle_trim")
@@ -137,7 +138,7 @@ SCRIPTED_CASES = {
         test_ordering.test_hazard_13_floor_resolves_a_cycle_of_lock_wait_and_apply_wait,
     ),
     "new_revision_aborts_pipelined_successors": (
-        return_constant(Pipeline, "_abort_successors"),
+        return_constant(AttemptTable, "_fail_successors"),
         test_contention.test_hazard_14_pipelined_attempt_does_not_commit_on_a_replaced_revision,
     ),
     "old_log_is_fenced": (
@@ -180,5 +181,5 @@ def test_scripted_schedule_detects_the_removal_of_a_rule(rule, monkeypatch):
     mutation, run_schedule = SCRIPTED_CASES[rule]
     monkeypatch.setattr(*mutation)
 
-    with pytest.raises((AssertionError, ViolationError)):
+    with pytest.raises((AssertionError, InvalidStateError, ViolationError)):
         run_schedule()

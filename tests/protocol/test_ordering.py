@@ -22,11 +22,11 @@ def test_hazard_13_floor_resolves_a_cycle_of_lock_wait_and_apply_wait():
     scenario = LayoutScenario("ab:0 bc:0 ac:1 cd:2")
     long_path = scenario.hold_messages(Delta, sender="b", receiver="c")
     undecided = scenario.submit_transaction("a", UpdateItem(0), UpdateItem(10))
-    scenario.wait_for_message(Vote, sender="c", verdict=VoteType.YES)
+    scenario.wait_for_message(Vote, sender="c", vote_type=VoteType.YES)
     decided = scenario.submit_transaction("c", CopyItem(20, source_id=0))
     scenario.wait_for_message(Decision, sender="c")
     scenario.release_messages(long_path)
-    scenario.wait_for_message(Vote, sender="c", verdict=VoteType.BLOCKED)
+    scenario.wait_for_message(Vote, sender="c", vote_type=VoteType.BLOCKED)
 
     scenario.heal_and_check()
     assert decided.status is undecided.status is Status.COMMITTED
@@ -88,7 +88,7 @@ def test_later_revision_does_not_commit_below_the_first_proposal_after_slow_deci
     scenario.submit_transaction("a", UpdateItem(0), UpdateItem(10))
     scenario.run_for(0.03)
     scenario.release_messages(short_path)
-    scenario.wait_for_message(Vote, sender="c", verdict=VoteType.YES)
+    scenario.wait_for_message(Vote, sender="c", vote_type=VoteType.YES)
     scenario.nodes["c"].node._clock.typical_seconds = 0.05
     scenario.release_messages(long_path)
     scenario.wait_for_message(Decision, receiver="c")

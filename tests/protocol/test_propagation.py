@@ -13,7 +13,7 @@ def start_two_path_transaction():
     scenario = LayoutScenario("ab:0 bc:0 ac:1")
     long_path = scenario.hold_messages(Delta, sender="b", receiver="c")
     transaction = scenario.submit_transaction("a", UpdateItem(0), UpdateItem(10))
-    scenario.wait_for_message(Vote, sender="c", verdict=VoteType.YES)
+    scenario.wait_for_message(Vote, sender="c", vote_type=VoteType.YES)
     return scenario, long_path, transaction
 
 
@@ -111,7 +111,7 @@ def test_hazard_05_refusal_is_provisional_until_the_long_path_arrives():
     transaction = scenario.submit_transaction(
         "a", SqlAction("INSERT INTO parent VALUES (1, 0)"), SqlAction("INSERT INTO child VALUES (7, 1)")
     )
-    scenario.wait_for_message(Vote, sender="c", verdict=VoteType.NO)
+    scenario.wait_for_message(Vote, sender="c", vote_type=VoteType.NO)
     scenario.run_for(0.05)
 
     scenario.heal_and_check()

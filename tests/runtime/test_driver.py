@@ -1,17 +1,20 @@
 import asyncio
 import math
+import operator
 import os
 import threading
 import time
 from contextlib import asynccontextmanager, closing
+from types import SimpleNamespace
 
 import uvloop
 
+from dejima.database.waiting import run_in_thread
 from dejima.errors import StorageError
 from dejima.protocol.interface import Effects
-from dejima.protocol.messages import Ping, Pong
 from dejima.runtime import writer
 from dejima.runtime.driver import Driver
+from dejima.runtime.jobs import JobRunner
 from dejima.storage.directory import LogDirectory
 from dejima.storage.log import Log
 
@@ -33,6 +36,12 @@ class Recorder:
 
     def handle_durable(self, record_count, now):
         self.events.append(("durable", record_count))
+
+    def handle_result(self, callback, result, now):
+        callback(result)
+
+    def handle_job(self, result):
+        self.received.append(result)
 
     def poll(self, now):
         if now >= self.deadline:
@@ -64,6 +73,8 @@ async def start_driver(directory):
     recorder = Recorder()
     with closing(LogDirectory(directory, "node")) as local:
         driver = Driver(recorder, writer.LogWriter(Log(local, recorder)), recorder, recorder.failure)
+        database = SimpleNamespace(adapter=SimpleNamespace(trial_connection_count=0), run_job=operator.call)
+        driver.job_runner = JobRunner(database, driver.report_failure)
         recorder.events.clear()
         async with asyncio.timeout(60):
             yield driver, recorder
@@ -81,12 +92,16 @@ def test_input_of_one_pass_shares_one_frame_and_one_sync(tmp_path):
     uvloop.run(run_test())
 
 
-def test_partial_effects_are_sent_at_once_and_share_the_sync_of_their_pass(tmp_path):
+def test_effects_before_and_after_a_short_job_share_the_sync_of_their_pass(tmp_path, monkeypatch):
+    monkeypatch.setattr("dejima.runtime.driver.TIME_SLICE_SECONDS", 60)
+
     async def run_test():
         async with start_driver(tmp_path) as (driver, recorder):
-            effects = [Effects({"a": [1]}, records=[1], needs_sync=True, is_partial=True)]
+            effects = [
+                Effects({"a": [1]}, records=[1], needs_sync=True, jobs=[(lambda: 2, recorder.handle_job)])
+            ]
             recorder.poll = lambda now: effects.pop() if effects else Recorder.poll(recorder, now)
-            driver.handle_messages("a", [2])
+            driver.schedule_poll()
             await recorder.wait_for_event(("durable", 2))
             assert recorder.events == [("send", 1), ("send", 2), "write", ("durable", 2)]
 
@@ -169,18 +184,19 @@ def test_earlier_deadline_replaces_the_timer(tmp_path, monkeypatch):
     uvloop.run(run_test())
 
 
-def test_pings_are_answered_during_a_task_and_other_messages_wait_for_it(tmp_path):
+def test_messages_are_handled_while_a_job_waits(tmp_path):
     async def run_test():
         async with start_driver(tmp_path) as (driver, recorder):
-            task_gate = threading.Event()
-            effects = [Effects({"a": [0]}, tasks=((lambda: task_gate.wait(60), recorder.events.append),))]
+            job_gate = threading.Event()
+            job = (lambda: run_in_thread(lambda: job_gate.wait(60)), recorder.events.append)
+            effects = [Effects({"a": [0]}, jobs=[job])]
             recorder.poll = lambda now: effects.pop() if effects else Recorder.poll(recorder, now)
             driver.schedule_poll()
             await recorder.wait_for_event(("send", 0))
-            driver.handle_messages("a", [1, Ping()])
-            assert (recorder.events[-1], recorder.received) == (("send", Pong()), [])
-            task_gate.set()
-            await recorder.wait_for_event(("send", 1, Ping()))
-            assert recorder.events[2] is True
+            driver.handle_messages("a", [1])
+            await recorder.wait_for_event(("durable", 1))
+            assert True not in recorder.events
+            job_gate.set()
+            await recorder.wait_for_event(True)
 
     uvloop.run(run_test())

@@ -84,6 +84,20 @@ def unpack_changes(chunk: bytes) -> list[RowChange]:
     return _decode_changes(zlib.decompressobj().decompress(chunk, MAX_PACKED_BYTES))
 
 
+def create_packed_change(chunks: Sequence[bytes], row_count: int) -> RowChange:
+    """Return a change of no table that stands for the changes in `chunks`."""
+    return "", (row_count,), None, tuple(chunks)
+
+
+def get_chunks(changes: Sequence[RowChange]) -> tuple[bytes, ...]:
+    """Return the chunks that `changes` stand for, or none if they are ordinary changes."""
+    return (changes[0][3] or ()) if len(changes) == 1 and not changes[0][0] else ()
+
+
+def expand_changes(changes: Sequence[RowChange]) -> list[RowChange]:
+    return [change for chunk in get_chunks(changes) for change in unpack_changes(chunk)] or list(changes)
+
+
 def iterate_operations(commit: Commit) -> Iterator[Operations]:
     """Yield all operations of `commit` in order, one chunk at a time."""
     yield commit.operations

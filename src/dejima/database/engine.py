@@ -22,6 +22,9 @@ from dejima.transactions import RefusalError, Statement
 class Engine:
     """Implements `Database`."""
 
+    trial_connection_count = 0
+    needs_sync = True
+
     def __init__(self, backend: Backend, alliance: Alliance, config: PeerConfig) -> None:
         views, self._executor = compile_shares(backend, alliance, config)
         self.views, self.executor = views, self._executor
@@ -138,15 +141,6 @@ class Engine:
     def describe_shared_table(self, group: str, table: str) -> tuple[str, SharedTable]:
         view = self._runner.views[group, table]
         return view.plan.scan_sql, view.shared_table
-
-    def start_apply(self, commits: Sequence[Commit], position: int, now: float) -> bool:
-        return False
-
-    def is_apply_running(self) -> bool:
-        return False
-
-    def get_apply_socket(self) -> int | None:
-        return None
 
     def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
         self._store.apply_commits(commits, position, now)

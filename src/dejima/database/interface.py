@@ -64,6 +64,8 @@ class Accepted(Struct, gc=False):
     """The operations of `Step.replay` and `Step.statements`: a later step's `replay`."""
     chunks: tuple[bytes, ...] = ()
     """The operations of a large transaction (see `dejima.database.chunks`), in place of `operations`."""
+    awaited_groups: dict[str, tuple[str, ...]] | None = None
+    """For each group in `changes`, the groups without input here whose input could hide those changes."""
     refusal: ClassVar[None] = None
 
 
@@ -90,12 +92,16 @@ class TrialRequest(Struct, gc=False):
     """The keys that other transactions hold for writing, as they are at the moment of access."""
     connection_id: int | None = None
     """Run in the open transaction of this session, which has already executed the only step's `replay`."""
+    held_locks: Collection[LockKey] = ()
+    """The keys that earlier trials of the same transaction locked. A claim prefers these rows."""
 
 
 class Trial(Struct, gc=False):
     steps: list[StepResult]
     locks: LockSet
     """Covers all that any step read or wrote, including whatever caused a refusal. The caller owns it."""
+    snapshot_position: int = 0
+    """The trial saw at least the commits up to this position."""
 
     @property
     def operations(self) -> Operations:
@@ -123,6 +129,12 @@ class Commit(Struct, array_like=True, omit_defaults=True, gc=False):
     def format_step_id(self, index: int) -> str:
         """Return the transaction id that clients see for step `index`."""
         return self.transaction_id if self.step_sizes is None else f"{self.transaction_id}.{index}"
+
+
+class OpenCommit(Commit):
+    """A commit whose operations the open transaction of a session has executed. It is never logged."""
+
+    connection_id: int = 0
 
 
 class CommittedChanges(Struct):
@@ -202,6 +214,11 @@ def exclude_committed(base: Sequence[Any], commits: Sequence[Commit]) -> Operati
 class Database(CommitStore, Protocol):
     """The single writer of a member's database. An I/O failure raises `StorageError`."""
 
+    trial_connection_count: int
+    """How many trial jobs may overlap each other and an apply. With 0, only `sync_commits` overlaps a job."""
+    needs_sync: bool
+    """Whether a power loss may undo applied commits until `sync_commits` returns."""
+
     def run_trial(self, steps: Sequence[Step], base: Sequence[Any] = ()) -> Trial:
         """Execute `steps` in order on committed state plus the operations `base`, then roll back.
 
@@ -219,19 +236,6 @@ class Database(CommitStore, Protocol):
 
     def get_problem(self) -> str:
         """Return, without waiting, why the database now takes no writes or applies no commits, or ""."""
-
-    def start_apply(self, commits: Sequence[Commit], position: int, now: float) -> bool:
-        """Let a server begin the next `apply_commits`, which has these arguments. Return whether it did.
-
-        `commits` have no chunks, configuration or migration. They become visible at any moment until that
-        call returns, so they must keep their locks. The `base` of a trial may still include their operations.
-        """
-
-    def is_apply_running(self) -> bool:
-        """Return whether the `apply_commits` that `start_apply` began would still have to wait."""
-
-    def get_apply_socket(self) -> int | None:
-        """Between `start_apply` and `apply_commits`, return the socket on which the server replies."""
 
     def capture_statements(self, statements: Sequence[Statement]) -> Trial:
         """Run a partial step, and return its operations as chunks. It has none if they could not be kept."""
@@ -252,9 +256,6 @@ class Database(CommitStore, Protocol):
 
     def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet:
         """Return a set that covers `locks`, with a table lock for each table past `max_key_count` keys."""
-
-    def prefetch_trials(self, trials: Iterable[Sequence[Step]]) -> None:
-        """Announce the trials that follow at once. A call withdraws the previous announcement."""
 
     def predict_updates(
         self, source: Sequence[Statement] | RowUpdate, groups: Iterable[str] | None = None

@@ -1,16 +1,20 @@
 """A member's database whose shares and schema can change while the peer runs."""
 
-from collections.abc import Callable
-from types import SimpleNamespace
-from typing import Any, cast
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import Any, Self
 
 from msgspec.structs import replace
 
+from dejima.changes import LockSet
 from dejima.config.model import Alliance, PeerConfig
-from dejima.database.interface import Commit, Database
+from dejima.database import jobs
+from dejima.database.chunks import iterate_operations
+from dejima.database.interface import Commit, Database, Operations, Refused, Trial, apply_in_order
+from dejima.database.large_steps import capture_step, run_large_step
+from dejima.database.refusals import StepError
 from dejima.errors import ConfigurationError
-
-_METHOD_NAMES = [name for name in dir(Database) if not name.startswith("_")]
+from dejima.transactions import RefusalError, Statement
 
 
 def _describe_rules(alliance: Alliance, config: PeerConfig) -> object:
@@ -22,22 +26,24 @@ def _describe_rules(alliance: Alliance, config: PeerConfig) -> object:
 
 
 class ManagedDatabase:
+    """Runs the protocol's jobs on the current `adapter`. Implements `CommitStore` and `LockEstimator`."""
+
     def __init__(
         self, open_adapter: Callable[[Alliance, PeerConfig], Database], alliance: Alliance, config: PeerConfig
     ) -> None:
         self._open_adapter = open_adapter
         self._alliance, self.config = alliance, config
-        self._overrides: dict[str, Callable[..., Any]] = {}
-        self.handle = cast(Database, SimpleNamespace())
-        """Holds the bound methods of the current `adapter`, so a call through it has no overhead."""
+        self.position = 0
+        """That of the last commit whose apply has finished."""
 
-    def open_handle(self) -> Database:
+    def open_handle(self) -> Self:
         """Shares that do not compile are left out: the log decides which shares are in effect."""
         try:
             self._open(self._alliance, self.config)
         except ConfigurationError:
             self._open_without_shares()
-        return self.handle
+        self.position = self.get_applied_position()
+        return self
 
     def install_shares(self, alliance: Alliance, config: PeerConfig) -> None:
         """Reopen with other rules, while no operations are pending. `ConfigurationError` leaves no shares."""
@@ -49,15 +55,93 @@ class ManagedDatabase:
                 self._open_without_shares()
                 raise
 
-    def override_methods(self, **methods: Callable[..., Any]) -> None:
-        """Make `handle` call `methods` instead of the adapter's. This ends earlier overrides."""
-        self._overrides = methods
-        defaults = {name: getattr(self.adapter, name) for name in _METHOD_NAMES}
-        vars(self.handle).update(defaults, apply_migration=self._apply_migration, **methods)
+    def run_job(self, job: jobs.Job) -> Any:
+        """Return the result that the type of `job` documents."""
+        match job:
+            case jobs.RunTrials():
+                position, trials = self.position, self.adapter.run_trials(job.requests)
+                for trial in trials:
+                    trial.snapshot_position = position
+                return trials
+            case jobs.Apply():
+                apply_in_order(self, job.commits, job.position, job.now)
+                return self.adapter.needs_sync
+            case jobs.Sync():
+                return self.adapter.sync_commits()
+            case jobs.LookUpResults():
+                return self.adapter.get_results(job.idempotency_keys)
+            case jobs.PredictUpdates():
+                return [self.adapter.predict_updates(*source) for source in job.sources]
+            case jobs.CheckServer():
+                return self.adapter.check_server()
+            case jobs.CaptureStep() | jobs.RunLargeStep():
+                return self._run_large_job(job)
+            case jobs.ReadSharedRows():
+                try:
+                    return self.adapter.read_shared_rows(job.group, job.keys)
+                except RefusalError:
+                    return None
+            case jobs.ReserveKeys():
+                for commit in job.commits:
+                    for operations in iterate_operations(commit):
+                        self.reserve_keys(operations)
+            case jobs.InstallShares():
+                try:
+                    return self.install_shares(job.alliance, job.config)
+                except ConfigurationError as error:
+                    return error
 
-    def _apply_migration(self, commit: Commit, position: int, now: float) -> None:
+    def run_procedure(self, procedure: jobs.Procedure[None]) -> None:
+        """Run the jobs of `procedure` on the calling thread, before the peer has a driver."""
+        result = None
+        with suppress(StopIteration):
+            while True:
+                result = self.run_job(procedure.send(result))
+
+    def _run_large_job(self, job: jobs.CaptureStep | jobs.RunLargeStep) -> Trial:
+        position, settings = self.position, self._alliance.settings
+        try:
+            if isinstance(job, jobs.CaptureStep):
+                trial = capture_step(self.adapter, settings, job.step)
+            else:
+                trial = run_large_step(self.adapter, settings, job)
+        except StepError as error:
+            trial = Trial([Refused(error.build_refusal(self.config.name))], {})
+        trial.snapshot_position = position
+        return trial
+
+    def estimate_locks(self, statements: Sequence[Statement]) -> LockSet:
+        return self.adapter.estimate_locks(statements)
+
+    def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet:
+        return self.adapter.coarsen_locks(locks, max_key_count)
+
+    def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
+        self.adapter.apply_commits(commits, position, now)
+        self.position = position
+
+    def sync_commits(self) -> None:
+        self.adapter.sync_commits()
+
+    def get_applied_position(self) -> int:
+        return self.adapter.get_applied_position()
+
+    def get_applied_time(self) -> float:
+        return self.adapter.get_applied_time()
+
+    def get_result(self, idempotency_key: str) -> bytes | None:
+        return self.adapter.get_result(idempotency_key)
+
+    def reserve_keys(self, operations: Operations) -> None:
+        self.adapter.reserve_keys(operations)
+
+    def close(self) -> None:
+        self.adapter.close()
+
+    def apply_migration(self, commit: Commit, position: int, now: float) -> None:
         self.install_shares(self._alliance, replace(self.config, shares=()))
         self.adapter.apply_migration(commit, position, now)
+        self.position = position
         self.adapter.close()
         self._open_without_shares()
 
@@ -70,4 +154,3 @@ class ManagedDatabase:
     def _open(self, alliance: Alliance, config: PeerConfig) -> None:
         self.adapter = self._open_adapter(alliance, config)
         self._alliance, self.config = alliance, config
-        self.override_methods(**self._overrides)

@@ -54,14 +54,23 @@ class ScanRunner(Protocol):
     ) -> Scan[MigrationVerdict]:
         """Run `config.migration_sql`, compare `views` before and after it, and roll back."""
 
-    def start_scan(self, job: Callable[[Snapshot], Iterator[Result]]) -> Scan[Result]:
-        """Run the picklable `job` on a state no older than the current one. A result triggers a poll."""
+    def start_scan(self, job: Callable[[Snapshot], Iterator[Result]], is_idle: bool = False) -> Scan[Result]:
+        """Run the picklable `job` on a state no older than the current one. A result triggers a poll.
+
+        `is_idle` means that no group takes writes, so a scan in the peer's own process delays nobody.
+        """
+
+    def describe_shared_table(self, group: str, table: str) -> tuple[str, SharedTable]:
+        """Return the compiled query that scans run for a view, and the definition of its rows."""
 
 
 class InlineScan(Generic[Result]):
-    """Runs the whole job at once, on the calling thread."""
+    """Runs the whole job at once, in the peer's own process."""
 
-    def __init__(self, job: Callable[[Snapshot], Iterator[Result]], database: Snapshot) -> None:
+    def __init__(self) -> None:
+        self._results: deque[Result] = deque()
+
+    def run_job(self, job: Callable[[Snapshot], Iterator[Result]], database: Snapshot) -> None:
         self._results = deque(job(database))
 
     def take_result(self) -> Result | None:

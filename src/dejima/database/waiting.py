@@ -8,6 +8,7 @@ import select
 import threading
 import time
 from collections.abc import Callable
+from queue import SimpleQueue
 from typing import TypeVar
 
 Result = TypeVar("Result")
@@ -20,6 +21,11 @@ class Waiter:
         poller = select.poll()
         poller.register(descriptor, select.POLLIN | (select.POLLOUT if needs_write else 0))
         return bool(poller.poll(None if timeout_seconds is None else timeout_seconds * 1000))
+
+    def wait_for_callback(self, register: Callable[[Callable[[Result], object]], object]) -> Result:
+        results: SimpleQueue[Result] = SimpleQueue()
+        register(results.put)
+        return results.get()
 
     def sleep(self, seconds: float) -> None:
         time.sleep(seconds)
@@ -52,6 +58,11 @@ def wait_for_socket(
     Nothing else may wait for `descriptor`, or close it, meanwhile.
     """
     return _state.waiter.wait_for_socket(descriptor, timeout_seconds, needs_write)
+
+
+def wait_for_callback(register: Callable[[Callable[[Result], object]], object]) -> Result:
+    """Pass a callback to `register`, and return the value that it is called with, now or later."""
+    return _state.waiter.wait_for_callback(register)
 
 
 def sleep(seconds: float) -> None:

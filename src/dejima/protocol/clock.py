@@ -52,6 +52,10 @@ class Clock:
         if needs_ticks is not None:
             self._tick_conditions.append(needs_ticks)
 
+    def keep_ticking(self) -> None:
+        """Do not defer the first ticks after an idle period, because the new work needs each of them."""
+        self._is_ticking = True
+
     def create_alarm(self) -> Alarm:
         self._alarms.append(Alarm())
         return self._alarms[-1]

@@ -9,17 +9,28 @@ from typing import Any, Protocol
 
 from msgspec import Struct
 
-from dejima.transactions import Outcome
+from dejima.database.interface import Operations
+from dejima.database.jobs import Job
+from dejima.transactions import Outcome, Statement, StatementResult
 
 ReplyCallback = Callable[[Outcome], None]
 """Identifies a waiting client. The protocol returns it in `Effects.replies` once and never calls it."""
 
-Task = tuple[Callable[[], Any], Callable[[Any], None]]
-"""A long database call, which may run on another thread, and the callback that takes its result."""
+ResultCallback = Callable[[Any], None]
+"""Identifies a job. The driver passes it to `handle_result` once, and never calls it."""
 
 
 class ProtocolViolationError(Exception):
     """The sender may not send this message. The node's state is unchanged; close that connection."""
+
+
+class InvalidStateError(Exception):
+    """A state machine has a defect. The node must stop."""
+
+
+def check_invariants(subject: str, **invariants: bool) -> None:
+    if violated := [name for name, holds in invariants.items() if not holds]:
+        raise InvalidStateError(f"{subject} violates {', '.join(violated)}")
 
 
 class Effects(Struct):
@@ -30,10 +41,22 @@ class Effects(Struct):
     """`records.Record` values to append to the log in order. They may stay buffered until `needs_sync`."""
     needs_sync: bool = False
     """Make every record so far durable, in the mirror too, and then call `handle_durable`."""
-    is_partial: bool = False
-    """The node postponed slow work so that these effects need not wait for it. Its deadline is now."""
-    tasks: tuple[Task, ...] = ()
-    """Finish them one by one, after the other effects. Until then, deliver no event but `handle_durable`."""
+    jobs: list[tuple[Job, ResultCallback]] = []
+    """Database work. Jobs may overlap, take any time and finish in any order."""
+
+
+class Captured(Struct, gc=False):
+    """What an interactive transaction has executed. Its session holds the locks."""
+
+    statements: list[Statement]
+    """They identify the transaction for its idempotency key, and are not run again."""
+    operations: Operations
+    results: list[StatementResult] = []
+    """Stored with the idempotency key."""
+    connection_id: int | None = None
+    """If set, trials and the commit run in this open transaction of the database."""
+    snapshot_position: int | None = None
+    """If set, that transaction sees no later commit."""
 
 
 class Node(Protocol):
@@ -43,6 +66,9 @@ class Node(Protocol):
     def handle_durable(self, record_count: int, now: float) -> None:
         """The first `record_count` records that this instance emitted are durable."""
 
+    def handle_result(self, callback: ResultCallback, result: Any, now: float) -> None:
+        """The job that was emitted with `callback` has finished."""
+
     def handle_unreachable(self, node: str, now: float) -> None:
         """Connecting to `node` failed."""
 
@@ -50,7 +76,7 @@ class Node(Protocol):
         """Run due timers and batched work, and return the effects accumulated since the last call."""
 
     def get_deadline(self) -> float:
-        """Return when to poll without an event: 0.0 for right after executing the effects, or infinity."""
+        """Return when to poll without an event, or infinity."""
 
     def create_checkpoint(self) -> list[Any]:
         """Return records that replace all records emitted so far. Call it directly after `poll`.
@@ -85,3 +111,9 @@ class PeerStatus(Struct):
     """The progress of each change that the files ask for, by group or by file name."""
     refused_changes: list[str] = []
     """The `changes` that need an operator."""
+    slow_nodes: dict[str, float] = {}
+    """The round-trip time in seconds of each node that answers much more slowly than the others."""
+    database_problem: str = ""
+    """Why the database takes no writes or applies no commits, or ""."""
+    certificate_expiry_time: float | None = None
+    """The Unix time at which the certificate of this peer expires."""

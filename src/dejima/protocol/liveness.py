@@ -3,10 +3,10 @@
 from dataclasses import dataclass
 
 from dejima.protocol.clock import TICK_SECONDS, Clock
+from dejima.protocol.links import LinkMonitor
 from dejima.protocol.membership.roster import Roster
-from dejima.protocol.messages import Ping
+from dejima.protocol.messages import Ping, Pong
 from dejima.protocol.outbox import Outbox
-from dejima.transactions import Refusal, Status
 
 _PING_INTERVAL_TICKS = 5
 _PROBE_LIFETIME_TICKS = 1500
@@ -20,10 +20,6 @@ class _Probe:
     last_demand_tick: int
 
 
-def create_unreachable_refusal(node: str) -> Refusal:
-    return Refusal(Status.UNAVAILABLE, "peer_unreachable", f"peer {node} is unreachable", node)
-
-
 @dataclass(eq=False)
 class FailureDetector:
     """Only a pong proves a node healthy, because other messages do not show that it can receive."""
@@ -31,6 +27,7 @@ class FailureDetector:
     _roster: Roster
     _clock: Clock
     _outbox: Outbox
+    _links: LinkMonitor
 
     def __post_init__(self) -> None:
         settings = self._roster.alliance.settings
@@ -39,6 +36,8 @@ class FailureDetector:
         self.probes: dict[str, _Probe] = {}
         self.unreachable: dict[str, bool] = {}
         """For each unreachable node, whether a connection failed, as opposed to a ping timing out."""
+        self._unprobed: set[str] = set()
+        """Nodes that were unreachable when their probe ended. The next demand gives them a new timeout."""
         self._round_trip_ticks: dict[str, float] = {}
         self._clock.add_timer(self._handle_tick, lambda: self.probes)
 
@@ -48,7 +47,8 @@ class FailureDetector:
         probe = self.probes.get(node)
         if probe is None:
             probe = self.probes[node] = _Probe(tick, tick)
-            self._outbox.send(node, Ping())
+            self._links.record_demand()
+            self._outbox.send(node, Ping(self._clock.now))
         probe.last_demand_tick = tick
         return tick - probe.first_ping_tick
 
@@ -57,13 +57,20 @@ class FailureDetector:
             return False
         return self.probe_node(node) >= self.timeout_ticks + allowance_ticks or self.unreachable[node]
 
+    def list_unreachable(self) -> list[str]:
+        """Return the nodes of the alliance that have not answered since they were found unreachable."""
+        listed = self._roster.listed_peers | self._roster.alliance.witness_locations.keys()
+        return sorted(self.unreachable.keys() | (self._unprobed & listed))
+
     def is_suspected(self, node: str, allowance_ticks: int = 0) -> bool:
         """Probe `node` with the short, adaptive timeout that suits actions which cost only a retry."""
         timeout_ticks = self._seal_ticks + self._clock.slack_ticks + 2 * self._round_trip_ticks.get(node, 0.0)
         return self.probe_node(node) >= timeout_ticks + allowance_ticks or self.unreachable.get(node, False)
 
-    def handle_pong(self, node: str) -> None:
+    def handle_pong(self, node: str, pong: Pong) -> None:
+        self._links.record_round_trip(node, self._clock.now - pong.send_time)
         probe = self.probes.pop(node, None)
+        self._unprobed.discard(node)
         if self.unreachable.pop(node, None) is None and probe is not None:
             sample = self._clock.tick - probe.first_ping_tick
             self._round_trip_ticks[node] = (self._round_trip_ticks.get(node, sample) + sample) / 2
@@ -87,10 +94,11 @@ class FailureDetector:
         for node, probe in list(self.probes.items()):
             if tick - probe.last_demand_tick > self._get_probe_lifetime(node):
                 del self.probes[node]
-                self.unreachable.pop(node, None)
+                if self.unreachable.pop(node, None) is not None:
+                    self._unprobed.add(node)
                 continue
             silence_ticks = tick - probe.first_ping_tick
             if silence_ticks >= self.timeout_ticks + self._clock.slack_ticks:
                 self.unreachable.setdefault(node, False)
             if silence_ticks % (_PING_INTERVAL_TICKS + self._clock.slack_ticks // 4) == 0:
-                self._outbox.send(node, Ping())
+                self._outbox.send(node, Ping(self._clock.now))

@@ -23,12 +23,17 @@ class LockOwner:
         self.waiters: list[LockOwner] = []
 
 
+def _select_missing(locks: LockSet, held: LockSet) -> LockSet:
+    return {key: missing for key, mode in locks.items() if (missing := mode & ~held.get(key, 0))}
+
+
 class _LockIndex:
     """Finds the owners that conflict with a lock set, in time proportional to that set."""
 
     def __init__(self) -> None:
         self._readers: dict[LockKey, list[LockOwner]] = {}
         self._writers: dict[LockKey, list[LockOwner]] = {}
+        self.written_keys = self._writers.keys()
 
     def add(self, owner: LockOwner, locks: LockSet) -> None:
         readers, writers = self._readers, self._writers
@@ -71,6 +76,10 @@ class LockTable:
         """Owners whose blockers are gone. Each must repeat its trial before it acquires again."""
         self.wounded: deque[LockOwner] = deque()
         """Holders that an older owner waits for."""
+        self.blocked: deque[LockOwner] = deque()
+        """Owners that have begun to wait."""
+        self.written_keys = self._holders.written_keys
+        """A live view of the keys that some owner holds for writing."""
         self._exclusive_owners: set[LockOwner] = set()
 
     def acquire_peer_lock(self, owner: LockOwner) -> bool:
@@ -88,7 +97,7 @@ class LockTable:
         if owner.awaited_locks is not None:
             self._stop_waiting(owner)
         if held := owner.held_locks:
-            locks = {key: missing for key, mode in locks.items() if (missing := mode & ~held.get(key, 0))}
+            locks = _select_missing(locks, held)
         blockers = owner.blockers
         for holder in self._holders.find_conflicts(locks):
             if holder is not owner and holder not in inherited_from:
@@ -100,6 +109,7 @@ class LockTable:
             self.grant(owner, locks)
             return True
         owner.awaited_locks = locks
+        self.blocked.append(owner)
         self._waiters.add(owner, locks)
         for blocker in blockers:
             blocker.waiters.append(owner)
@@ -107,16 +117,36 @@ class LockTable:
                 self.wounded.append(blocker)
         return False
 
-    def has_conflict(self, locks: LockSet) -> bool:
-        return bool(self._holders.find_conflicts(locks) or self._waiters.find_conflicts(locks))
+    def list_peer_lock_holders(self) -> list[LockOwner]:
+        return [owner for owner in self._exclusive_owners if owner.held_locks]
+
+    def list_holders(self, owner: LockOwner) -> list[LockOwner]:
+        """Return the other holders of the locks that `owner` awaits."""
+        holders = self._holders.find_conflicts(owner.awaited_locks or {})
+        return [holder for holder in dict.fromkeys(holders) if holder is not owner]
+
+    def has_conflict(self, locks: LockSet, owner: LockOwner | None = None) -> bool:
+        """Return whether anyone but `owner` holds a conflicting lock, or awaits one that `owner` lacks."""
+        if owner is not None and owner.held_locks:
+            locks = _select_missing(locks, owner.held_locks)
+        conflicts = self._holders.find_conflicts(locks) + self._waiters.find_conflicts(locks)
+        return any(other is not owner for other in conflicts)
 
     def grant(self, owner: LockOwner, locks: LockSet) -> None:
-        """Add `locks` to what `owner` holds, without checking for conflicts."""
+        """Add `locks` to what `owner` holds, without checking for conflicts. The table may keep `locks`."""
         if held := owner.held_locks:
-            self._holders.remove(owner, held)
-            locks = held | {key: mode | held.get(key, 0) for key, mode in locks.items()}
-        owner.held_locks = locks
+            locks = _select_missing(locks, held)
+            for key, mode in locks.items():
+                held[key] = mode | held.get(key, 0)
+        else:
+            owner.held_locks = locks
         self._holders.add(owner, locks)
+
+    def transfer(self, source: LockOwner, target: LockOwner) -> None:
+        """Make `target` hold the locks of `source`, so that nobody can take them in between."""
+        locks = source.held_locks.copy()
+        self.release(source)
+        self.grant(target, locks)
 
     def release(self, owner: LockOwner) -> None:
         if self._exclusive_owners:
@@ -125,11 +155,20 @@ class LockTable:
             self._stop_waiting(owner)
         self._holders.remove(owner, owner.held_locks)
         owner.held_locks = {}
+        if owner.waiters:
+            self._wake_waiters(owner)
+
+    def _wake_waiters(self, owner: LockOwner) -> None:
         for waiter in owner.waiters:
             del waiter.blockers[owner]
             if not waiter.blockers:
                 self.woken.append(waiter)
         owner.waiters.clear()
+
+    def cancel_wait(self, owner: LockOwner) -> None:
+        """Withdraw the request of `owner`. Whoever waits for `owner` repeats its own."""
+        self._stop_waiting(owner)
+        self._wake_waiters(owner)
 
     def _stop_waiting(self, owner: LockOwner) -> None:
         assert owner.awaited_locks is not None

@@ -52,6 +52,8 @@ class Header(_Message):
     batch: Batch | None = None
     timestamp: int = 0
     """When the attempt began."""
+    round_trip_ms: int = 0
+    """Of the coordinator's links, if it or a peer that forwarded this header has found them slow."""
 
 
 class Delta(_Message, tag=1):
@@ -87,7 +89,7 @@ class ChunkReply(_Message, tag=72):
 
 
 class Progress(_Message, tag=73):
-    """The sender is still running the chunks of this attempt, so its vote is not lost."""
+    """The sender is still working on this attempt, so its vote is not lost."""
 
     number: int
 
@@ -98,7 +100,7 @@ class VoteType(IntEnum):
     NO = 1
     """A step that other peers have run is refused. Provisional until quiescence."""
     WAITING = 2
-    """Withholding changes because of a hint."""
+    """Withholding changes that a later input may replace."""
     RETRACTED = 3
     """A late input invalidated a delta that was already sent."""
     BLOCKED = 4
@@ -111,12 +113,13 @@ class Vote(_Message, tag=2):
     number: int
     sequence: int
     """A vote replaces the sender's votes with a lower sequence."""
-    verdict: VoteType
+    vote_type: VoteType
     checksums: dict[str, int]
     """Per group label, the XOR of the tags of the deltas sent and consumed."""
     revision: int = 0
     proposal: int = 0
-    row_count: int = 0
+    clock: int = 0
+    """The sender's time in microseconds. Unlike `proposal`, it has no lead."""
     has_clients: bool = False
     refusals: dict[int, Refusal] | None = None
     hints: tuple[Hint, ...] = ()
@@ -125,6 +128,8 @@ class Vote(_Message, tag=2):
     """Of coalesced writes, one bit for each that the sender takes part in."""
     failed_steps: tuple[int, ...] = ()
     """Of an aborted batch, the steps that are known to need an unavailable group."""
+    awaited_peers: tuple[str, ...] = ()
+    """The neighbors whose input could hide what the sender withholds."""
 
 
 class Decision(_Message, tag=3):
@@ -133,6 +138,8 @@ class Decision(_Message, tag=3):
     number: int
     timestamp: int
     revision: int
+    clock: int = 0
+    """As in `Vote`."""
 
 
 class Confirm(_Message, tag=4):
@@ -183,11 +190,12 @@ class Floor(_Message, tag=10):
 
 
 class Ping(_Message, tag=13):
-    pass
+    send_time: float = 0.0
 
 
 class Pong(_Message, tag=14):
-    pass
+    send_time: float = 0.0
+    """Copied from the ping."""
 
 
 class Stalled(_Message, tag=15):

@@ -4,7 +4,8 @@ from collections import Counter, deque
 from collections.abc import Callable
 from typing import Any
 
-from dejima.protocol.interface import Effects, ReplyCallback
+from dejima.database.jobs import Job
+from dejima.protocol.interface import Effects, ReplyCallback, ResultCallback
 from dejima.protocol.messages import Message
 from dejima.protocol.records import Record
 from dejima.transactions import Outcome
@@ -16,7 +17,6 @@ class Outbox:
         self.counters: Counter[str] = Counter()
         self.loopback: deque[Message] = deque()
         """Messages from this node to itself."""
-        self.is_work_postponed = False
         self.record_count = 0
         self.durable_count = 0
         self._sync_requested_count = 0
@@ -32,9 +32,8 @@ class Outbox:
     def reply(self, callback: ReplyCallback, outcome: Outcome) -> None:
         self._effects.replies.append((callback, outcome))
 
-    def start_task(self, call: Callable[[], Any], on_result: Callable[[Any], None]) -> None:
-        """Have the driver run `call` after this poll, and `on_result` before the next one."""
-        self._effects.tasks += ((call, on_result),)
+    def add_job(self, job: Job, on_result: ResultCallback) -> None:
+        self._effects.jobs.append((job, on_result))
 
     def log(self, record: Record) -> None:
         """Append `record`. It becomes durable with the next sync."""
@@ -62,14 +61,6 @@ class Outbox:
             _, function, arguments = waiters.popleft()
             function(*arguments)
 
-    def postpone_work(self) -> bool:
-        """Return whether to emit the effects so far before slow work. Never twice in a row."""
-        effects = self._effects
-        if not self.is_work_postponed and (effects.messages or effects.replies or effects.needs_sync):
-            effects.is_partial = True
-        return effects.is_partial
-
     def take_effects(self) -> Effects:
         effects, self._effects = self._effects, Effects()
-        self.is_work_postponed = effects.is_partial
         return effects

@@ -1,47 +1,69 @@
 """A peer: connects the protocol's components, and routes events to them."""
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from functools import partial
 from random import Random
 from typing import Any
 
+from dejima.changes import LockSet
 from dejima.config.model import Alliance
-from dejima.database.managed import ManagedDatabase
+from dejima.database.jobs import CheckServer, LockEstimator, Procedure
 from dejima.database.scans import ScanRunner
 from dejima.protocol import messages, witness_messages
 from dejima.protocol.apply.barrier import SnapshotBarrier
+from dejima.protocol.apply.history import CommitHistory
 from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.apply.queue import ApplyQueue
 from dejima.protocol.attempts.coordinator import Coordinator
 from dejima.protocol.attempts.executor import Executor
+from dejima.protocol.attempts.large_trials import LargeTrials
 from dejima.protocol.attempts.participant import Participant
 from dejima.protocol.attempts.participant_state import ParticipantState
+from dejima.protocol.attempts.propagation import Propagator
+from dejima.protocol.attempts.steps import StepBuilder
 from dejima.protocol.attempts.table import AttemptTable
+from dejima.protocol.attempts.transfer import DeltaTransfer
+from dejima.protocol.attempts.trials import AttemptTrials
 from dejima.protocol.clock import Clock
 from dejima.protocol.decision.consensus import Consensus
 from dejima.protocol.decision.delivery import Delivery
 from dejima.protocol.decision.fencing import Fencing
 from dejima.protocol.decision.witness_view import WitnessView
-from dejima.protocol.interface import Effects, PeerStatus, ProtocolViolationError, ReplyCallback
+from dejima.protocol.interface import (
+    Captured,
+    Effects,
+    PeerStatus,
+    ProtocolViolationError,
+    ReplyCallback,
+    ResultCallback,
+)
+from dejima.protocol.job_queue import JobQueue
+from dejima.protocol.links import LinkMonitor
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.locks import LockTable
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.manager import Reconfiguration
 from dejima.protocol.membership.plan import Files
 from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.tracking import Tracker
 from dejima.protocol.outbox import Outbox
-from dejima.protocol.records import PeerCheckpoint, Record
-from dejima.protocol.recovery import replay_log
+from dejima.protocol.records import PeerCheckpoint
+from dejima.protocol.recovery import RecoveredState
 from dejima.protocol.status import create_status
+from dejima.protocol.transactions.clients import ClientRequests
 from dejima.protocol.transactions.coalescing import Coalescer
 from dejima.protocol.transactions.delegation import ContentionRouter
 from dejima.protocol.transactions.hot_keys import HotKeys
+from dejima.protocol.transactions.results import ResultLookup
+from dejima.protocol.transactions.retries import RetryTable
 from dejima.protocol.transactions.scheduler import Scheduler
 from dejima.protocol.transactions.sessions import Session, Sessions
-from dejima.protocol.transactions.table import Transaction, TransactionTable
+from dejima.protocol.transactions.table import TransactionTable
+from dejima.protocol.transactions.transaction import Transaction
 from dejima.protocol.transactions.turn_host import TurnHost
 from dejima.protocol.transactions.turn_queue import TurnQueue
+from dejima.protocol.trial_runner import TrialRunner
 from dejima.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
 
 _Handlers = dict[type, Callable[[str, Any], None]]
@@ -53,88 +75,147 @@ _LOCAL_ONLY_TICKS = 100
 
 
 class Peer:
+    """Implements `Node`. The caller runs `install_files` before the first event."""
+
     def __init__(
         self,
         files: Files,
-        managed_database: ManagedDatabase,
+        estimator: LockEstimator,
         scans: ScanRunner,
-        records: Iterable[Record],
+        recovered: RecoveredState,
         random: Random,
         now: float,
     ) -> None:
-        name, database = files.config.name, managed_database.handle
-        recovered = replay_log(records, database, now)
+        """The database must durably hold the commits up to `recovered.position`."""
+        name = files.config.name
         self._roster = roster = Roster(name, files.alliance)
         self._clock = clock = Clock(now)
         self._outbox = outbox = Outbox(name)
-        self._detector = detector = FailureDetector(roster, clock, outbox)
+        self._locks = locks = LockTable()
+        self._jobs = jobs = JobQueue(outbox)
+        history = CommitHistory(recovered.position)
+        self._runner = runner = TrialRunner(clock, outbox, jobs, history, locks, estimator)
+        links = LinkMonitor(roster, clock, outbox)
+        self._detector = detector = FailureDetector(roster, clock, outbox, links)
+        self._groups = groups = Groups(roster, outbox, recovered.groups)
+        tracker = Tracker(clock, groups, scans)
+
         self._view = view = WitnessView(roster, detector)
-        self._apply_queue = apply_queue = ApplyQueue(clock, outbox, database, recovered.position)
         self._fencing = fencing = Fencing(roster, clock, outbox, random, view, recovered)
         self._consensus = consensus = Consensus(roster, clock, outbox, random, view, detector, fencing)
-        groups = Groups(roster, outbox, recovered.groups)
-        self._locks = locks = LockTable()
         self._order = order = TimestampOrder(roster, clock, outbox, detector, recovered.timestamp)
-        self._hot_keys = hot_keys = HotKeys(roster, clock)
-        self._requests = requests = TransactionTable(
-            roster, clock, outbox, database, apply_queue, recovered.unacknowledged
+        self._apply_queue = apply_queue = ApplyQueue(clock, outbox, jobs, history)
+        self.barrier = SnapshotBarrier(roster, outbox, fencing, groups, order, apply_queue)
+
+        self._lookup = lookup = ResultLookup(jobs)
+        self._transactions = transactions = TransactionTable(
+            roster, clock, outbox, locks, lookup, apply_queue, recovered.unacknowledged
         )
-        self._attempts = attempts = AttemptTable(clock, outbox, fencing, locks, order, apply_queue, requests)
+        self._attempts = attempts = AttemptTable(
+            clock, outbox, fencing, locks, runner, order, apply_queue, transactions
+        )
         for revisions in recovered.prepared.values():
-            attempts.restore_attempt(revisions, database)
+            attempts.restore_attempt(revisions)
         self._delivery = delivery = Delivery(
-            roster, clock, outbox, random, detector, view, fencing, attempts, recovered
+            roster, clock, outbox, random, detector, view, fencing, order, attempts, recovered
         )
-        executor = self._executor = Executor(
+        hot_keys = HotKeys(roster, clock)
+        steps = StepBuilder(roster, transactions)
+        trials = AttemptTrials(locks, runner, tracker, steps)
+        large_trials = LargeTrials(roster, outbox, estimator, locks, runner, tracker)
+        self._transfer = transfer = DeltaTransfer(clock, outbox, detector, groups, attempts)
+        propagator = Propagator(roster, outbox, random, groups, steps, trials, transfer)
+        executor = Executor(
             roster,
             clock,
             outbox,
-            random,
-            database,
+            history,
+            locks,
+            runner,
             detector,
             fencing,
             consensus,
             groups,
-            locks,
             hot_keys,
-            requests,
             attempts,
+            steps,
+            trials,
+            large_trials,
+            propagator,
         )
-        self._large_trials, self._transfer = executor.large_trials, executor.transfer
         self._participant = participant = Participant(
             roster,
             clock,
             outbox,
             detector,
+            links,
             fencing,
             consensus,
             groups,
-            requests,
+            order,
+            transactions,
             attempts,
             executor,
-            delivery.handle_sealed,
+            delivery,
         )
         self._coordinator = coordinator = Coordinator(
             roster,
             clock,
             outbox,
             detector,
+            links,
             view,
             fencing,
             consensus,
+            locks,
+            order,
             hot_keys,
             attempts,
+            executor,
             participant,
             delivery,
         )
-        self._coalescer = Coalescer(roster, clock, outbox, database, locks, requests, coordinator, delivery)
-        self._scheduler = Scheduler(
-            roster, clock, outbox, database, detector, locks, hot_keys, requests, coordinator, self._coalescer
+
+        retries = RetryTable(roster, clock, outbox, detector, locks, transactions)
+        coalescer = Coalescer(
+            roster, clock, outbox, estimator, locks, hot_keys, transactions, retries, coordinator, delivery
         )
-        self._sessions = Sessions(roster, clock, outbox, database, fencing, locks, order, self._scheduler)
+        self._scheduler = Scheduler(
+            roster, clock, estimator, hot_keys, transactions, retries, coordinator, coalescer
+        )
+        self._clients = clients = ClientRequests(
+            roster, clock, outbox, detector, locks, hot_keys, transactions, coordinator
+        )
+        self._sessions = Sessions(roster, clock, outbox, jobs, history, locks, runner, order, clients)
         self._turns = TurnHost(roster, clock, outbox, detector, order)
-        self.barrier = SnapshotBarrier(roster, outbox, fencing, groups, order, apply_queue)
-        components = (
+
+        def create_queue(host: str) -> TurnQueue:
+            return TurnQueue(
+                host,
+                roster,
+                clock,
+                outbox,
+                detector,
+                fencing,
+                order,
+                transactions,
+                retries,
+                attempts,
+                coordinator,
+            )
+
+        self._router = ContentionRouter(
+            roster, clock, outbox, random, jobs, detector, groups, order, transactions, create_queue
+        )
+        self.reconfiguration = Reconfiguration(
+            roster,
+            clock,
+            outbox,
+            random,
+            jobs,
+            history,
+            runner,
+            tracker,
             detector,
             fencing,
             consensus,
@@ -142,22 +223,17 @@ class Peer:
             locks,
             order,
             apply_queue,
-            requests,
+            transactions,
             attempts,
             delivery,
-        )
-        self.reconfiguration = Reconfiguration(
-            roster, clock, outbox, random, managed_database, scans, *components, participant, coordinator
-        )
-
-        def create_queue(host: str) -> TurnQueue:
-            return TurnQueue(host, roster, clock, outbox, detector, fencing, requests, attempts, coordinator)
-
-        self._router = ContentionRouter(
-            roster, clock, outbox, random, database, detector, groups, order, requests, create_queue
+            participant,
+            coordinator,
         )
         self.reconfiguration.listeners.append(self._router.clear_routes)
-        self.reconfiguration.install_at_start(files, recovered.installed)
+        self._create_status = partial(
+            create_status, clock, outbox, detector, transactions, attempts, hot_keys, links
+        )
+        self._is_checking_server = False
         self._handlers = {name: self._create_peer_handlers()}
         """By sender, for the nodes that have sent a message."""
         self._witness_handlers = self._create_witness_handlers()
@@ -209,8 +285,8 @@ class Peer:
 
     def _create_liveness_handlers(self) -> _Handlers:
         return {
-            messages.Ping: lambda sender, _: self._outbox.send(sender, messages.Pong()),
-            messages.Pong: lambda sender, _: self._detector.handle_pong(sender),
+            messages.Ping: lambda sender, ping: self._outbox.send(sender, messages.Pong(ping.send_time)),
+            messages.Pong: self._detector.handle_pong,
         }
 
     def _find_handler(self, sender: str, message_type: type) -> Callable[[str, Any], None]:
@@ -234,11 +310,31 @@ class Peer:
         """With this peer's groups as they are in effect."""
         return self._roster.alliance
 
+    def install_files(self, files: Files, recovered: RecoveredState) -> Procedure[None]:
+        """Compile the rules that are in effect. Raise `ConfigurationError` if that fails."""
+        return self.reconfiguration.install_at_start(files, recovered.installed)
+
+    def check_server(self) -> None:
+        """Emit a `CheckServer` job, unless one is running."""
+        if not (self._is_checking_server or self._runner.is_paused):
+            self._is_checking_server = True
+            self._jobs.submit_job(CheckServer(), self._finish_server_check)
+
+    def _finish_server_check(self, _: None) -> None:
+        self._is_checking_server = False
+
+    def probe_neighbors(self, now: float) -> None:
+        """Ping this peer's neighbors and witnesses, so that a later status shows their health."""
+        self._clock.set_time(now)
+        members = (member for group in self._groups.states.values() for member in group.others)
+        for node in (*members, *self._view.home_witnesses):
+            self._detector.probe_node(node)
+
     def is_ready(self) -> bool:
         return self._is_started and not self._fencing.fence_reason
 
-    def refuse_new_attempts(self, refusal: Refusal) -> None:
-        self._participant.drain_refusal = refusal
+    def refuse_new_attempts(self, refusal: Refusal | None) -> None:
+        self._participant.refusal = refusal
 
     def handle_message(self, sender: str, message: Any, now: float) -> None:
         try:
@@ -256,86 +352,97 @@ class Peer:
     def handle_durable(self, record_count: int, now: float) -> None:
         self._outbox.handle_durable(record_count)
 
+    def handle_result(self, callback: ResultCallback, result: Any, now: float) -> None:
+        if not self._fencing.fence_reason:
+            self._clock.set_time(now)
+            callback(result)
+
     def handle_unreachable(self, node: str, now: float) -> None:
         self._detector.handle_connection_failure(node)
 
     def poll(self, now: float) -> Effects:
         self._clock.set_time(now)
         if self._fencing.fence_reason:
-            self._requests.abandon_requests()
+            self._lookup.abandon_lookups()
+            self._transactions.abandon_transactions()
             return self._outbox.take_effects()
         self._run_until_idle()
         self._delivery.trim_if_due()
-        if self._large_trials.jobs:
-            self._large_trials.advance_jobs()
-            self._run_until_idle()
         if self._clock.run_timers():
             self._run_until_idle()
         if self.reconfiguration.is_active:
             self.reconfiguration.advance_changes()
             self._run_until_idle()
+        self._lookup.submit_lookups()
+        self._runner.submit_trials()
         return self._outbox.take_effects()
 
     def get_deadline(self) -> float:
-        if self._fencing.fence_reason:
-            return math.inf
-        if self._outbox.is_work_postponed or (self._large_trials.jobs and self._large_trials.is_runnable()):
-            return 0.0
-        return self._clock.compute_deadline()
+        return math.inf if self._fencing.fence_reason else self._clock.compute_deadline()
 
     def create_checkpoint(self) -> list[Any]:
         checkpoint = PeerCheckpoint(
-            self._apply_queue.position,
-            self._order.clock,
+            self._apply_queue.synced_position,
+            self._order.released_timestamp,
             self._delivery.list_unreleased(),
-            list(self._requests.unacknowledged),
+            list(self._transactions.unacknowledged),
         )
         return [
             checkpoint,
             self._fencing.create_identity(),
             self._delivery.create_positions_record(),
+            *self._apply_queue.list_unsynced(),
             *self.reconfiguration.create_checkpoint(),
             *self._attempts.list_prepared(),
-            *self._apply_queue.create_checkpoint(),
+            *self._apply_queue.list_unapplied(),
         ]
 
+    def validate_state(self) -> None:
+        """Raise `InvalidStateError` if the state of an attempt breaks an invariant."""
+        for participation in self._attempts.participations.values():
+            participation.validate_state()
+        self._coordinator.validate_state()
+
     def _run_until_idle(self) -> None:
-        """Run every internal work queue until all are empty."""
+        """Run every internal work queue until all are empty or wait for an event."""
         name, loopback = self._roster.name, self._outbox.loopback
-        attempts, locks, requests = self._attempts, self._locks, self._requests
-        runnable = attempts.runnable
+        locks, transactions, voters = self._locks, self._transactions, self._attempts.pending_voters
         while True:
             while loopback:
                 message = loopback.popleft()
                 self._handlers[name][type(message)](name, message)
-            attempts.apply_decided()
-            if locks.woken or locks.wounded:
+            self._attempts.apply_decided()
+            if locks.woken or locks.blocked:
                 self._handle_lock_events()
-            if requests.runnable and self._is_started:
+            if transactions.runnable and self._is_started:
                 self._scheduler.start_runnable()
-            while requests.contended:
-                self._router.route_request(*requests.contended.popleft())
+            queued_count = len(transactions.runnable)
+            if transactions.contended:
+                self._router.route_contended()
             for queue in self._router.queues.values():
                 queue.start_granted_turn()
-            if not (runnable or loopback or locks.woken or locks.wounded):
+            if self._runner.runnable:
+                self._runner.advance_runnable()
+            if voters:
+                self._send_votes()
+            if not (loopback or locks.woken or locks.blocked or len(transactions.runnable) > queued_count):
                 return
-            if runnable and self._outbox.postpone_work():
-                return
-            participations = list(runnable)
-            runnable.clear()
-            if len(participations) > 1:
-                self._executor.prefetch_trials(participations)
-            for participation in participations:
-                if not participation.is_decided:
-                    self._participant.advance_attempt(participation)
-                    batch = participation.header.batch
-                    if batch is not None and batch.host == name and participation.execution is not None:
-                        self._turns.handle_execution(participation.attempt_id)
-            if len(participations) > 1:
-                self._executor.prefetch_trials(())
+
+    def _send_votes(self) -> None:
+        voters = list(self._attempts.pending_voters)
+        self._attempts.pending_voters.clear()
+        for participation in voters:
+            if not participation.is_decided:
+                self._participant.send_vote(participation)
+                batch = participation.header.batch
+                if batch is not None and batch.host == self._roster.name and participation.execution:
+                    self._turns.handle_execution(participation.attempt_id)
 
     def _handle_lock_events(self) -> None:
         locks = self._locks
+        while locks.blocked:
+            if isinstance(waiter := locks.blocked.popleft(), ParticipantState):
+                self._attempts.pending_voters[waiter] = None
         while locks.wounded:
             holder = locks.wounded.popleft()
             if isinstance(holder, Session):
@@ -343,11 +450,10 @@ class Peer:
             elif isinstance(holder, ParticipantState) and not holder.is_decided:
                 self._outbox.send(holder.header.coordinator, messages.Wound(holder.header.number))
         while locks.woken:
-            waiter = locks.woken.popleft()
-            if isinstance(waiter, Session):
-                self._sessions.resume_session(waiter)
-            elif isinstance(waiter, ParticipantState):
-                self._attempts.runnable[waiter] = None
+            if isinstance(waiter := locks.woken.popleft(), Session):
+                self._sessions.handle_wake(waiter)
+            else:
+                self._runner.resume_evaluation(waiter)
 
     def _handle_tick(self) -> None:
         fencing, tick = self._fencing, self._clock.tick
@@ -357,7 +463,10 @@ class Peer:
 
     # The clients' interface.
 
-    def submit(self, request: TransactionRequest, reply: ReplyCallback, now: float) -> None:
+    def submit(
+        self, request: TransactionRequest, reply: ReplyCallback, now: float, refusal: Refusal | None = None
+    ) -> None:
+        """Run `request`, or answer it with `refusal`, unless its idempotency key has an outcome."""
         self._clock.set_time(now)
         if self._fencing.fence_reason or self._fencing.is_resynchronizing:
             # The lost part of the log may hold a commit of this key, so a refusal could be false.
@@ -366,27 +475,51 @@ class Peer:
                 reply, Outcome(Status.PENDING) if is_keyed else self._create_not_ready_outcome()
             )
             return
-        write = Transaction(
-            request.statements, self._order.create_timestamp(), self._clock.now, request.idempotency_key
+        priority = self._order.create_timestamp()
+        transaction = Transaction(request.statements, priority, self._clock.now, request.idempotency_key)
+        self._clients.submit_transaction(transaction, request.timeout_seconds, reply, refusal)
+
+    def find_outcome(self, idempotency_key: str, reply: Callable[[Outcome | None], None]) -> None:
+        """Reply None if the key is unknown."""
+        self._transactions.find_outcome(
+            idempotency_key,
+            lambda outcome: reply(Outcome(Status.PENDING) if self._fencing.fence_reason else outcome),
         )
-        if self._scheduler.admit_request(write, self._clock.now + request.timeout_seconds, reply):
-            self._requests.runnable.append(write)
 
-    def get_outcome(self, idempotency_key: str, now: float) -> Outcome | None:
-        if self._fencing.fence_reason:
-            return Outcome(Status.PENDING)
-        return self._requests.get_outcome(idempotency_key)
-
-    def begin_session(self, now: float) -> int:
+    def begin_session(
+        self, now: float, on_abort: ReplyCallback | None = None, age_seconds: float = 0.0
+    ) -> int:
         self._clock.set_time(now)
-        return self._sessions.begin_session()
+        return self._sessions.begin_session(on_abort, age_seconds)
+
+    def acquire_statement_locks(
+        self,
+        session_id: int,
+        locks: LockSet,
+        snapshot_position: int | None,
+        reply: ReplyCallback,
+        now: float,
+        lock_timeout_seconds: float | None = None,
+    ) -> bool:
+        self._clock.set_time(now)
+        if not self.is_ready():
+            self._outbox.reply(reply, self._create_not_ready_outcome())
+            return False
+        return self._sessions.acquire_statement_locks(
+            session_id, locks, snapshot_position, reply, lock_timeout_seconds
+        )
 
     def execute_in_session(
-        self, session_id: int, statement: Statement, reply: ReplyCallback, now: float
+        self,
+        session_id: int,
+        statement: Statement,
+        reply: ReplyCallback,
+        now: float,
+        lock_timeout_seconds: float | None = None,
     ) -> None:
         self._clock.set_time(now)
         if self.is_ready():
-            self._sessions.execute_statement(session_id, statement, reply)
+            self._sessions.execute_statement(session_id, statement, reply, lock_timeout_seconds)
         else:
             self._outbox.reply(reply, self._create_not_ready_outcome())
 
@@ -394,24 +527,22 @@ class Peer:
         self._sessions.rollback_session(session_id, statement_count)
 
     def commit_session(
-        self, session_id: int, idempotency_key: str | None, reply: ReplyCallback, now: float
+        self,
+        session_id: int,
+        captured: Captured | None,
+        idempotency_key: str | None,
+        reply: ReplyCallback,
+        now: float,
+        refusal: Refusal | None = None,
     ) -> None:
         self._clock.set_time(now)
-        self._sessions.commit_session(session_id, idempotency_key, reply)
+        self._sessions.commit_session(session_id, captured, idempotency_key, reply, refusal)
 
     def close_session(self, session_id: int, now: float) -> None:
         self._sessions.close_session(session_id)
 
     def get_status(self, now: float) -> PeerStatus:
-        components = (
-            self._clock,
-            self._outbox,
-            self._detector,
-            self._requests,
-            self._attempts,
-            self._hot_keys,
-        )
-        status = create_status(self._get_state(), self._fencing.fence_reason, self.position, *components)
+        status = self._create_status(self._get_state(), self._fencing.fence_reason, self.position)
         return self.reconfiguration.add_progress(status)
 
     def _get_state(self) -> str:

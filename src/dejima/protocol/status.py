@@ -1,9 +1,11 @@
 """Summarizes a peer's components for its operator."""
 
+from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import TICK_SECONDS, Clock
 from dejima.protocol.identifiers import format_attempt_id
 from dejima.protocol.interface import PeerStatus
+from dejima.protocol.links import LinkMonitor
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.locks import LockOwner
 from dejima.protocol.outbox import Outbox
@@ -12,19 +14,24 @@ from dejima.protocol.transactions.table import TransactionTable
 
 
 def _format_owner(owner: LockOwner) -> str:
-    return format_attempt_id(owner.rank[1:])
+    return (
+        format_attempt_id(owner.attempt_id)
+        if isinstance(owner, ParticipantState)
+        else f"session {owner.rank[2]}"
+    )
 
 
 def create_status(
-    state: str,
-    fence_reason: str,
-    position: int,
     clock: Clock,
     outbox: Outbox,
     detector: FailureDetector,
-    requests: TransactionTable,
+    transactions: TransactionTable,
     attempts: AttemptTable,
     hot_keys: HotKeys,
+    links: LinkMonitor,
+    state: str,
+    fence_reason: str,
+    position: int,
 ) -> PeerStatus:
     """`Reconfiguration.add_progress` adds the groups."""
     participations, tick = attempts.participations.values(), clock.tick
@@ -34,8 +41,8 @@ def create_status(
         position=position,
         groups={},
         mismatched_groups=[],
-        unreachable_nodes=sorted(detector.unreachable),
-        open_request_count=len(requests.open_requests),
+        unreachable_nodes=detector.list_unreachable(),
+        open_request_count=len(transactions.open_transactions),
         undecided_attempts=[
             (_format_owner(entry), entry.header.coordinator, (tick - entry.start_tick) * TICK_SECONDS)
             for entry in participations
@@ -48,4 +55,5 @@ def create_status(
         ],
         hot_keys=[(repr(key), host) for key, host in hot_keys.hosts.items() if host],
         counters=dict(outbox.counters),
+        slow_nodes=links.slow_nodes.copy(),
     )

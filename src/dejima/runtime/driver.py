@@ -1,16 +1,15 @@
 """Runs a protocol state machine on sockets, a log and the system clock."""
 
 import asyncio
-import logging
 import math
 from collections.abc import Callable
 from functools import partial
 from time import time
 from typing import Any
 
-from dejima.protocol.interface import Node, ProtocolViolationError
-from dejima.protocol.messages import Ping, Pong
-from dejima.runtime.tasks import Suspension
+from dejima.protocol.interface import Node, ProtocolViolationError, ResultCallback
+from dejima.runtime.jobs import JobRunner
+from dejima.runtime.lanes import TIME_SLICE_SECONDS
 from dejima.runtime.transport import Transport
 from dejima.runtime.writer import LogWriter
 
@@ -18,8 +17,6 @@ TIMER_RESOLUTION_SECONDS = 0.001
 TIMER_SLACK_SECONDS = 0.05
 MAX_TIMER_SECONDS = 1.0
 """Bounds how late a deadline fires after the system clock has jumped."""
-
-logger = logging.getLogger(__name__)
 
 
 class Driver:
@@ -38,8 +35,10 @@ class Driver:
         self._loop = asyncio.get_running_loop()
         self._failure = failure
         self.is_stopped = False
-        self.suspension: Suspension | None = None
-        self._is_poll_scheduled = False
+        self.job_runner: JobRunner | None = None
+        """A peer needs one before its first poll."""
+        self._results: list[tuple[ResultCallback, Any]] = []
+        self._is_poll_scheduled = self._is_starting_jobs = False
         self._needs_sync = False
         self._syncing_count: int | None = None
         """The record count that the running sync covers."""
@@ -54,11 +53,6 @@ class Driver:
     def handle_messages(self, sender: str, messages: list[Any]) -> None:
         # A mirror is part of its peer: without it, the peer is silent, so that others refuse promptly.
         if self.is_stopped or not self.writer.is_mirror_available:
-            return
-        if self.suspension is not None:
-            if Ping() in messages:
-                self.transport.send_messages(sender, [Pong()])
-            self.suspension.deferred_calls.append(partial(self.handle_messages, sender, messages))
             return
         self.schedule_poll()
         now = time()
@@ -87,25 +81,34 @@ class Driver:
     async def close(self) -> None:
         """Stop polling. Buffered records are dropped, as in a crash: nothing depends on them."""
         self.is_stopped = True
-        if self.suspension is not None:
-            await asyncio.wait([self.suspension.completion])
+        if self.job_runner is not None:
+            self.job_runner.close()
         await self.writer.close()
 
     def _poll(self) -> None:
+        """Poll again for jobs that finish at once, so that all records of this pass share one sync."""
         try:
             self.writer.check_completion()
-            self._is_poll_scheduled = False
-            if self.suspension is not None:
-                return
-            if not self.is_stopped:
-                self._execute_effects()
+            self._is_poll_scheduled, now = False, time()
+            end_time = now + TIME_SLICE_SECONDS
+            while not self.is_stopped:
+                self._execute_effects(now)
+                if not self._results or (now := time()) >= end_time:
+                    break
+            if self._needs_sync:
+                self._start_sync()
+            if self._results and not self.is_stopped:
+                self.schedule_poll()
             if not (self._is_poll_scheduled or self.is_stopped):
                 self._schedule_deadline()
         except Exception as error:
             self.report_failure(error)
 
-    def _execute_effects(self) -> None:
-        effects = self._node.poll(time())
+    def _execute_effects(self, now: float) -> None:
+        results, self._results = self._results, []
+        for callback, result in results:
+            self._node.handle_result(callback, result, now)
+        effects = self._node.poll(now)
         log = self.writer.log
         if effects.records:
             log.append_records(effects.records)
@@ -120,13 +123,16 @@ class Driver:
             reply(outcome)
         for listener in self.poll_listeners:
             listener()
-        if effects.is_partial and not (effects.tasks or self.is_stopped):
-            return self._execute_effects()
-        if self._needs_sync:
-            self._start_sync()
-        if effects.tasks:
-            self.suspension = Suspension(effects.tasks)
-            self.suspension.completion.add_done_callback(self._end_suspension)
+        self._is_starting_jobs = True
+        for job, callback in effects.jobs:
+            assert self.job_runner is not None
+            self.job_runner.start_job(job, partial(self._add_result, callback))
+        self._is_starting_jobs = False
+
+    def _add_result(self, callback: ResultCallback, result: Any) -> None:
+        self._results.append((callback, result))
+        if not self._is_starting_jobs:
+            self.schedule_poll()
 
     def _start_sync(self) -> None:
         """Call this last in a pass: it wakes kernel threads that can take the core (journal/log-syncs.md)."""
@@ -134,20 +140,6 @@ class Driver:
         if self._syncing_count is None and not self.is_stopped:
             self._needs_sync, self._syncing_count = False, self.writer.log.record_count
             self.writer.start_sync(self._finish_sync)
-
-    def _end_suspension(self, completion: asyncio.Task[None]) -> None:
-        assert self.suspension is not None
-        deferred_calls, self.suspension = self.suspension.deferred_calls, None
-        self.schedule_poll()
-        try:
-            completion.result()
-            for call in () if self.is_stopped else deferred_calls:
-                try:
-                    call()
-                except ProtocolViolationError as error:
-                    logger.warning("message_dropped", extra={"cause": str(error)})
-        except Exception as error:
-            self.report_failure(error)
 
     def _finish_sync(self, error: BaseException | None) -> None:
         record_count, self._syncing_count = self._syncing_count, None

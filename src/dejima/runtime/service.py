@@ -3,10 +3,11 @@
 from collections.abc import Callable
 from typing import Protocol
 
+from dejima.changes import LockSet
 from dejima.config.model import Alliance, Group
 from dejima.database.comparison import TableReport
 from dejima.database.interface import Reader
-from dejima.protocol.interface import PeerStatus, ReplyCallback
+from dejima.protocol.interface import Captured, PeerStatus, ReplyCallback
 from dejima.transactions import Outcome, Statement, TransactionRequest
 
 
@@ -28,18 +29,48 @@ class DataService(Protocol):
 class PeerService(DataService, Protocol):
     alliance: Alliance
 
-    def get_outcome(self, idempotency_key: str) -> Outcome | None: ...
+    async def get_outcome(self, idempotency_key: str) -> Outcome | None: ...
 
-    def begin_session(self) -> int:
-        """Open an interactive transaction. Losing a conflict refuses with the code "conflict"."""
+    def get_position(self) -> int:
+        """Return a position up to which a database snapshot that is taken from now on has every commit."""
 
-    def execute_in_session(self, session_id: int, statement: Statement, reply: ReplyCallback) -> None:
-        """Reply `pending` with one result, or with a refusal, which undoes only this statement."""
+    def begin_session(self, on_abort: ReplyCallback | None = None, age_seconds: float = 0.0) -> int:
+        """Open an interactive transaction. Losing a conflict refuses with the code "conflict".
+
+        If that happens while no call awaits a reply, `on_abort` gets the refusal, and the locks are gone.
+        A retry passes the `age_seconds` of its first try, because the older transaction wins.
+        """
+
+    def acquire_statement_locks(
+        self,
+        session_id: int,
+        locks: LockSet,
+        snapshot_position: int | None,
+        reply: ReplyCallback,
+        lock_timeout_seconds: float | None = None,
+    ) -> bool:
+        """Return True if `locks` are granted at once. Otherwise reply later with `pending` or a refusal.
+
+        The session loses a conflict if a commit after `snapshot_position` wrote what `locks` read.
+        `lock_timeout_seconds` ends only this call, with the code "lock_not_available".
+        """
+
+    def execute_in_session(
+        self,
+        session_id: int,
+        statement: Statement,
+        reply: ReplyCallback,
+        lock_timeout_seconds: float | None = None,
+    ) -> None:
+        """Run `statement` as a trial. Reply `pending` with one result, or a refusal of this statement."""
 
     def rollback_session(self, session_id: int, statement_count: int) -> None:
         """Keep only the first `statement_count` successful statements: a rollback to a savepoint."""
 
-    def commit_session(self, session_id: int, idempotency_key: str | None, reply: ReplyCallback) -> None: ...
+    def commit_session(
+        self, session_id: int, captured: Captured | None, idempotency_key: str | None, reply: ReplyCallback
+    ) -> None:
+        """Commit `captured`, or with None the statements of `execute_in_session`, and close the session."""
 
     def close_session(self, session_id: int) -> None: ...
 

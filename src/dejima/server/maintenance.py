@@ -9,7 +9,7 @@ from msgspec import msgpack
 
 from dejima.config.launch import PeerLaunch
 from dejima.database.connect import get_sqlite_path
-from dejima.database.interface import Database
+from dejima.database.interface import CommitStore
 from dejima.errors import DejimaError, LogGapError
 from dejima.protocol.membership.resynchronization import create_resynchronization_log
 from dejima.protocol.recovery import replay_log
@@ -67,7 +67,7 @@ def prepare_resynchronization(launch: PeerLaunch) -> SurvivingState:
 
 def _open_surviving_database(
     launch: PeerLaunch, local: LogDirectory, mirror: Mirror | None, resources: ExitStack
-) -> Database:
+) -> CommitStore:
     """Recover as much as the log and the mirror hold. Refuse if that may be everything."""
     open_member_database = create_managed_database(launch).open_handle
     try:

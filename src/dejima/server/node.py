@@ -2,10 +2,12 @@
 
 from msgspec import msgpack
 
+from dejima.database.managed import ManagedDatabase
 from dejima.protocol.interface import Node
 from dejima.protocol.messages import Message
 from dejima.protocol.records import Record
 from dejima.runtime.driver import Driver
+from dejima.runtime.jobs import JobRunner
 from dejima.runtime.transport import Transport
 from dejima.runtime.writer import LogWriter
 from dejima.server.process import NodeProcess
@@ -19,9 +21,13 @@ def read_current_records(copy: LogCopy) -> list[Record]:
     return decode_records(copy.read_segment(segments[-1].first_sequence), Record) if segments else []
 
 
-async def start_driver(process: NodeProcess, node: Node, writer: LogWriter) -> Driver:
+async def start_driver(
+    process: NodeProcess, node: Node, writer: LogWriter, database: ManagedDatabase | None = None
+) -> Driver:
     transport = Transport(process.launch.alliance, process.identity, msgpack.Decoder(list[Message]).decode)
     driver = Driver(node, writer, transport, process.failure)
+    if database is not None:
+        driver.job_runner = JobRunner(database, driver.report_failure)
     process.resources.push_async_callback(driver.close)
     await transport.start(process.launch.listen_address, driver)
     process.resources.callback(transport.close)

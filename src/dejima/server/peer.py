@@ -14,16 +14,15 @@ from dejima.api.server import start_client_apis
 from dejima.config.launch import Launch, PeerLaunch
 from dejima.config.model import Alliance, PeerConfig
 from dejima.database.connect import get_sqlite_path, open_database
-from dejima.database.interface import Database
+from dejima.database.interface import CommitStore, Database
 from dejima.database.managed import ManagedDatabase
-from dejima.errors import DatabaseUnavailableError, StorageError
+from dejima.errors import DatabaseUnavailableError
 from dejima.protocol.membership.plan import Files
 from dejima.protocol.peer import Peer
-from dejima.runtime.driver import Driver
+from dejima.protocol.recovery import replay_log
 from dejima.runtime.mirror_client import RemoteMirror
 from dejima.runtime.tls import TlsIdentity
 from dejima.runtime.writer import MIRROR_RETRY_SECONDS, LogWriter
-from dejima.server.apply_watcher import ApplyWatcher
 from dejima.server.node import read_current_records, start_driver
 from dejima.server.process import NodeProcess, get_directory_owner
 from dejima.server.scans import ChildScanRunner
@@ -34,8 +33,6 @@ from dejima.storage.interface import Mirror, MirrorUnavailableError
 from dejima.storage.log import Log, list_segments
 from dejima.storage.mirror import RETAINED_SEGMENT_COUNT_WITHOUT_SNAPSHOT, DirectoryMirror
 from dejima.storage.recovery import recover_database, resynchronize_mirror
-
-DATABASE_CHECK_SECONDS = 1.0
 
 T = TypeVar("T")
 
@@ -54,24 +51,25 @@ async def start_peer(process: NodeProcess, launch: PeerLaunch) -> None:
     open_listeners: list[Callable[[], None]] = []
     managed_database = create_managed_database(launch, open_listeners)
     recover = partial(_recover_database, launch, local, mirror, managed_database)
-    database = resources.enter_context(closing(await _retry_while_unavailable(recover, local)))
+    resources.enter_context(closing(await _retry_while_unavailable(recover, local)))
     scans = resources.enter_context(closing(ChildScanRunner(launch.database_url, managed_database)))
 
-    records = read_current_records(local)
-    peer = Peer(Files(launch.alliance, launch.peer), managed_database, scans, records, Random(), time.time())
+    files = Files(launch.alliance, launch.peer)
+    recovered = replay_log(read_current_records(local), managed_database, time.time())
+    managed_database.sync_commits()
+    peer = Peer(files, managed_database, scans, recovered, Random(), time.time())
+    managed_database.run_procedure(peer.install_files(files, recovered))
     if isinstance(mirror, RemoteMirror):
         log = await _retry_while_unavailable(partial(_open_mirrored_log, launch, local, mirror), local)
         writer = LogWriter(log, partial(_reconnect_mirror, launch, local, mirror))
-        driver = await start_driver(process, peer, writer)
+        driver = await start_driver(process, peer, writer, managed_database)
         resources.callback(mirror.close)  # Interrupts a request that closing the driver would wait for.
     else:
-        driver = await start_driver(process, peer, LogWriter(Log(local, mirror)))
-    scans.schedule_poll = driver.schedule_poll
+        driver = await start_driver(process, peer, LogWriter(Log(local, mirror)), managed_database)
+    scans.schedule_poll, scans.job_runner = driver.schedule_poll, driver.job_runner
 
-    resources.callback(asyncio.create_task(_watch_database(database, driver)).cancel)
-    if get_sqlite_path(launch.database_url) is None:
-        resources.enter_context(closing(ApplyWatcher(database, driver)))
-    service = RunningPeer(launch, peer, database, driver)
+    service = RunningPeer(launch, peer, managed_database, driver)
+    resources.callback(asyncio.create_task(service.watch_database()).cancel)
     apis = await start_client_apis(service, launch)
     workers = WorkerPool(launch, apis, driver, local.lock_descriptor) if launch.http_workers else None
     if workers is not None:
@@ -110,18 +108,6 @@ def create_managed_database(
     return ManagedDatabase(open_adapter, launch.alliance, launch.peer)
 
 
-async def _watch_database(database: Database, driver: Driver) -> None:
-    try:
-        while True:
-            await asyncio.sleep(DATABASE_CHECK_SECONDS)
-            if driver.suspension is None:
-                database.check_server()
-                if database.get_apply_socket() is not None:  # The check has read the server's reply.
-                    driver.schedule_poll()
-    except StorageError as error:
-        driver.report_failure(error)
-
-
 def open_mirror(launch: PeerLaunch, identity: TlsIdentity) -> Mirror | None:
     if launch.mirror == "none":
         return None
@@ -134,7 +120,7 @@ def open_mirror(launch: PeerLaunch, identity: TlsIdentity) -> Mirror | None:
 
 def _recover_database(
     launch: PeerLaunch, local: LogDirectory, mirror: Mirror | None, database: ManagedDatabase
-) -> Database:
+) -> CommitStore:
     if isinstance(mirror, RemoteMirror):
         mirror.connect()
     return recover_database(local, mirror, get_sqlite_path(launch.database_url), database.open_handle)

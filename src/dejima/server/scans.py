@@ -6,10 +6,19 @@ from contextlib import closing, suppress
 from functools import partial
 from typing import Any
 
-from dejima.config.model import Alliance, PeerConfig
+from dejima.config.model import Alliance, PeerConfig, SharedTable
 from dejima.database.managed import ManagedDatabase
 from dejima.database.read_snapshots import ReadSnapshot, ViewQueries
-from dejima.database.scans import MigrationVerdict, MigrationView, Result, Scan, ScanError, Snapshot
+from dejima.database.scans import (
+    InlineScan,
+    MigrationVerdict,
+    MigrationView,
+    Result,
+    Scan,
+    ScanError,
+    Snapshot,
+)
+from dejima.runtime.jobs import JobRunner
 from dejima.server.verification.scanner import Scanner
 
 
@@ -44,16 +53,25 @@ class ChildScanRunner:
 
     def __init__(self, database_url: str, database: ManagedDatabase) -> None:
         self.schedule_poll: Callable[[], None] = lambda: None
+        self.job_runner: JobRunner | None = None
         self._database_url = database_url
         self._database = database
         self._scanner: Scanner | None = None
         self._lock = asyncio.Lock()
         self._tasks: dict[_ChildScan, asyncio.Task[None]] = {}
 
-    def start_scan(self, job: Callable[[Snapshot], Iterator[Result]]) -> Scan[Result]:
+    def start_scan(self, job: Callable[[Snapshot], Iterator[Result]], is_idle: bool = False) -> Scan[Result]:
+        if is_idle and self._database.position == 0 and self.job_runner is not None:
+            scan = InlineScan[Result]()
+            run_job = partial(scan.run_job, job, self._database.adapter)
+            self.job_runner.start_call(run_job, lambda _: self.schedule_poll())
+            return scan
         names = [(share.group, share.table) for share in self._database.config.shares]
-        views = {name: self._database.adapter.describe_shared_table(*name) for name in names}
+        views = {name: self.describe_shared_table(*name) for name in names}
         return self._start_job(partial(_run_on_snapshot, self._database_url, views, job))
+
+    def describe_shared_table(self, group: str, table: str) -> tuple[str, SharedTable]:
+        return self._database.adapter.describe_shared_table(group, table)
 
     def start_migration_check(
         self, alliance: Alliance, config: PeerConfig, views: list[MigrationView]

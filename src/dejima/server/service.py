@@ -2,21 +2,23 @@
 
 import asyncio
 from collections.abc import Callable
-from functools import partial
 from time import monotonic, time
 from typing import TypeVar, TypeVarTuple
 
+from dejima.changes import LockSet
 from dejima.config.launch import PeerLaunch
 from dejima.config.model import Group
 from dejima.database.comparison import TableReport
-from dejima.database.interface import Database, Reader
-from dejima.protocol.interface import PeerStatus, ReplyCallback
+from dejima.database.interface import Reader
+from dejima.database.managed import ManagedDatabase
+from dejima.protocol.interface import Captured, PeerStatus, ReplyCallback
 from dejima.protocol.membership.plan import Files
 from dejima.protocol.peer import Peer
 from dejima.runtime.driver import Driver
 from dejima.server.verification.verifier import Verifier
 from dejima.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
 
+DATABASE_CHECK_SECONDS = 1.0
 DRAIN_TIMEOUT_SECONDS = 3.0
 DRAIN_CHECK_SECONDS = 0.01
 
@@ -25,7 +27,7 @@ _Result = TypeVar("_Result")
 
 
 class RunningPeer:
-    def __init__(self, launch: PeerLaunch, peer: Peer, database: Database, driver: Driver) -> None:
+    def __init__(self, launch: PeerLaunch, peer: Peer, database: ManagedDatabase, driver: Driver) -> None:
         self.name = launch.name
         self.alliance = peer.alliance
         self.rules_version = 0
@@ -48,44 +50,71 @@ class RunningPeer:
         self.rules_version += 1
 
     def submit(self, request: TransactionRequest, reply: ReplyCallback) -> None:
-        if self._driver.suspension is not None:
-            self._defer_call(self.submit, request, reply)
-        elif refusal := self._check_admission(request.idempotency_key):
-            reply(refusal)
-        else:
-            self._call_peer(self._peer.submit, request, reply, time())
+        refusal = self._check_admission(request.idempotency_key)
+        self._call_peer(self._peer.submit, request, reply, time(), refusal)
 
-    def get_outcome(self, idempotency_key: str) -> Outcome | None:
-        if self._driver.suspension is not None:
-            return Outcome(Status.PENDING)
-        return self._call_peer(self._peer.get_outcome, idempotency_key, time())
+    async def get_outcome(self, idempotency_key: str) -> Outcome | None:
+        outcome: asyncio.Future[Outcome | None] = asyncio.get_running_loop().create_future()
+        self._call_peer(self._peer.find_outcome, idempotency_key, outcome.set_result)
+        return await asyncio.shield(outcome)
 
-    def begin_session(self) -> int:
-        return self._call_peer(self._peer.begin_session, time())
+    def get_position(self) -> int:
+        return self._peer.position
 
-    def execute_in_session(self, session_id: int, statement: Statement, reply: ReplyCallback) -> None:
-        if not self._defer_call(self.execute_in_session, session_id, statement, reply):
-            self._call_peer(self._peer.execute_in_session, session_id, statement, reply, time())
+    def begin_session(self, on_abort: ReplyCallback | None = None, age_seconds: float = 0.0) -> int:
+        return self._peer.begin_session(time(), on_abort, age_seconds)
+
+    def acquire_statement_locks(
+        self,
+        session_id: int,
+        locks: LockSet,
+        snapshot_position: int | None,
+        reply: ReplyCallback,
+        lock_timeout_seconds: float | None = None,
+    ) -> bool:
+        is_granted = self._peer.acquire_statement_locks(
+            session_id, locks, snapshot_position, reply, time(), lock_timeout_seconds
+        )
+        if not is_granted:
+            self._driver.schedule_poll()
+        return is_granted
+
+    def execute_in_session(
+        self,
+        session_id: int,
+        statement: Statement,
+        reply: ReplyCallback,
+        lock_timeout_seconds: float | None = None,
+    ) -> None:
+        self._call_peer(
+            self._peer.execute_in_session, session_id, statement, reply, time(), lock_timeout_seconds
+        )
 
     def rollback_session(self, session_id: int, statement_count: int) -> None:
-        if not self._defer_call(self.rollback_session, session_id, statement_count):
-            self._call_peer(self._peer.rollback_session, session_id, statement_count, time())
+        self._call_peer(self._peer.rollback_session, session_id, statement_count, time())
 
-    def commit_session(self, session_id: int, idempotency_key: str | None, reply: ReplyCallback) -> None:
-        if self._defer_call(self.commit_session, session_id, idempotency_key, reply):
-            return
-        if refusal := self._check_admission(idempotency_key):
-            self.close_session(session_id)
-            reply(refusal)
-        else:
-            self._call_peer(self._peer.commit_session, session_id, idempotency_key, reply, time())
+    def commit_session(
+        self, session_id: int, captured: Captured | None, idempotency_key: str | None, reply: ReplyCallback
+    ) -> None:
+        refusal = self._check_admission(idempotency_key)
+        self._call_peer(
+            self._peer.commit_session, session_id, captured, idempotency_key, reply, time(), refusal
+        )
 
     def close_session(self, session_id: int) -> None:
-        if not self._defer_call(self.close_session, session_id):
-            self._call_peer(self._peer.close_session, session_id, time())
+        self._call_peer(self._peer.close_session, session_id, time())
 
     def open_reader(self) -> Reader:
-        return self._database.open_reader()
+        return self._database.adapter.open_reader()
+
+    async def watch_database(self) -> None:
+        """Check the database periodically, and refuse attempts while it has a problem."""
+        while not self._is_draining:
+            has_problem = bool(self._database.adapter.get_problem())
+            refusal = self._create_refusal("database_unavailable", "cannot write to its database")
+            self._peer.refuse_new_attempts(refusal if has_problem else None)
+            self._call_peer(self._peer.check_server)
+            await asyncio.sleep(DATABASE_CHECK_SECONDS)
 
     async def verify_groups(self, groups: dict[str, Group]) -> list[TableReport]:
         return await self._verifier.verify_groups(groups)
@@ -99,6 +128,7 @@ class RunningPeer:
     def get_status(self) -> PeerStatus:
         self._verifier.explain_refusals()
         status = self._peer.get_status(time())
+        status.database_problem = self._database.adapter.get_problem()
         writer = self._driver.writer
         status.counters["log_syncs"] = writer.sync_count
         status.counters["sent_frames"] = self._driver.transport.sent_frame_count
@@ -117,31 +147,18 @@ class RunningPeer:
                 return
             await asyncio.sleep(DRAIN_CHECK_SECONDS)
 
-    def _check_admission(self, idempotency_key: str | None) -> Outcome | None:
-        """Return the refusal of a write that the process does not accept now."""
+    def _check_admission(self, idempotency_key: str | None) -> Refusal | None:
+        """Return the refusal of a new write that the process does not accept now."""
+        if idempotency_key is not None and not self._peer.is_ready():
+            return None  # A refusal promises that the key never commits, which this peer cannot know yet.
         if self._is_draining:
-            refusal = self._create_refusal("draining", "is shutting down")
-        elif not self._driver.writer.is_mirror_available:
-            refusal = self._create_refusal("mirror_unavailable", "cannot reach its mirror")
-        else:
-            return None
-        if idempotency_key is not None:
-            # A refusal promises that the key never commits, so the protocol answers for keys it may know.
-            outcome = self.get_outcome(idempotency_key)
-            is_known = outcome is not None and outcome.status not in (Status.UNAVAILABLE, Status.OVERLOADED)
-            if is_known or not self._peer.is_ready():
-                return None
-        return Outcome(Status.UNAVAILABLE, error=refusal)
+            return self._create_refusal("draining", "is shutting down")
+        if not self._driver.writer.is_mirror_available:
+            return self._create_refusal("mirror_unavailable", "cannot reach its mirror")
+        return None
 
     def _create_refusal(self, code: str, predicate: str) -> Refusal:
         return Refusal(Status.UNAVAILABLE, code, f"peer {self.name} {predicate}", self.name)
-
-    def _defer_call(self, method: Callable[[*_Arguments], None], *arguments: *_Arguments) -> bool:
-        """If the peer is suspended, repeat the call afterwards and return True."""
-        suspension = self._driver.suspension
-        if suspension is not None:
-            suspension.deferred_calls.append(partial(method, *arguments))
-        return suspension is not None
 
     def _call_peer(self, method: Callable[[*_Arguments], _Result], *arguments: *_Arguments) -> _Result:
         self._driver.schedule_poll()

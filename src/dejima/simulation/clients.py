@@ -81,14 +81,16 @@ class Clients:
     def query_outcome(self, transaction: Transaction) -> None:
         """Look up the idempotency key, and record the answer if it is `committed`."""
 
-        def look_up_key(peer: Peer, now: float) -> None:
-            assert transaction.idempotency_key is not None
-            outcome = peer.get_outcome(transaction.idempotency_key, now)
+        def record_outcome(outcome: Outcome | None) -> None:
             if outcome is not None and outcome.status is Status.COMMITTED:
                 self._scheduler.trace_event("client", "looks up", transaction.number, outcome)
                 transaction.replies.append(Reply(self._scheduler.event_count, outcome))
 
-        self._cluster.peers[transaction.origin].call_node(look_up_key)
+        key = transaction.idempotency_key
+        assert key is not None
+        self._cluster.peers[transaction.origin].call_node(
+            lambda peer, _: peer.find_outcome(key, record_outcome)
+        )
 
     def start_session(self, transaction: Transaction, undone_action: Action | None, delay: float) -> None:
         """Run `transaction` interactively, with `delay` seconds between its statements.
@@ -127,7 +129,7 @@ class Clients:
         def commit_session(peer: Peer, reply: ReplyCallback, now: float) -> None:
             if undone_action is not None:
                 peer.rollback_session(session_id, len(transaction.actions), now)
-            peer.commit_session(session_id, transaction.idempotency_key, reply, now)
+            peer.commit_session(session_id, None, transaction.idempotency_key, reply, now)
 
         def close_session(peer: Peer, reply: ReplyCallback, now: float) -> None:
             peer.close_session(session_id, now)

@@ -9,7 +9,7 @@ from msgspec import msgpack
 from dejima.config.model import Alliance, PeerConfig
 from dejima.database.chunks import iterate_operations
 from dejima.database.connect import MEMORY_URL, open_database
-from dejima.database.interface import Commit, Database, Step, Trial, exclude_committed
+from dejima.database.interface import Commit, Database, Trial, TrialRequest
 from dejima.protocol.membership.plan import Files
 from dejima.simulation.scheduler import Scheduler, ViolationError
 
@@ -78,11 +78,6 @@ class ObservedDatabase:
         """The commit at each position. It is longer than `position` while an old image catches up."""
         self.unsynced_images: list[bytes] = []
         """The states to which a power loss may revert. Empty before `track_unsynced_commits`."""
-        self.draw_apply_delay: Callable[[], float] = lambda: 0.0
-        """Returns the duration of the next apply, or 0.0 for one that blocks."""
-        self.running_commits: Sequence[Commit] = ()
-        """Those of `start_apply`. They are visible at once, which is the earliest that a server allows."""
-        self._apply_end_time = 0.0
         self._name = name
         self._state_query = state_query
         self._scheduler = scheduler
@@ -113,25 +108,13 @@ class ObservedDatabase:
     def select_state(self) -> list[tuple[Any, ...]]:
         return self.storage.select_rows(self._state_query)
 
-    def run_trial(self, steps: Sequence[Step], base: Sequence[Any] = ()) -> Trial:
-        return cast(
-            Trial, self.storage.adapter.run_trial(steps, exclude_committed(base, self.running_commits))
-        )
-
-    def start_apply(self, commits: Sequence[Commit], position: int, now: float) -> bool:
-        if delay := self.draw_apply_delay():
-            self.apply_commits(commits, position, now)
-            self.running_commits, self._apply_end_time = commits, self._scheduler.now + delay
-            self._scheduler.coverage["database.concurrent_applies"] += 1
-        return bool(delay)
-
-    def is_apply_running(self) -> bool:
-        return self._scheduler.now < self._apply_end_time
+    def run_trials(self, requests: Sequence[TrialRequest]) -> list[Trial]:
+        """End each transaction at once, because the checkers read through the same connection."""
+        trials: list[Trial] = self.storage.adapter.run_trials(requests)
+        self.storage.adapter.run_trials([])
+        return trials
 
     def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
-        if commits is self.running_commits:
-            self.running_commits = ()
-            return
         if position != self.position + len(commits):
             raise ViolationError(
                 f"P5: {self._name} moves from position {self.position} to {position} "

@@ -110,7 +110,7 @@ class FaultInjector:
             if (draw := random.random()) < 0.6:
                 peer.database.track_unsynced_commits()
             if 0.45 < draw < 0.8:
-                peer.max_apply_delay = 2 * peer.max_sync_delay
+                peer.max_job_delay = 2 * peer.max_sync_delay
 
     def _draw_node(self) -> str:
         return self._random.choice([*self._cluster.processes, *self._cluster.peers])

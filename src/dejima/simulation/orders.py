@@ -21,7 +21,7 @@ class ProposalChecker:
 
     def check_packet(self, packet: Packet) -> None:
         vote = packet.message
-        if isinstance(vote, Vote) and vote.verdict is VoteType.YES:
+        if isinstance(vote, Vote) and vote.vote_type is VoteType.YES:
             key = (packet.sender, vote.revision >> BOOT_SHIFT, packet.receiver, vote.number)
             if vote.proposal < self._proposals.get(key, 0):
                 raise ViolationError(f"P3: {packet.sender} lowers its proposal in {vote}")

@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Callable
 from contextlib import nullcontext, suppress
 from dataclasses import replace
+from functools import partial
 from random import Random
 from typing import Any, Generic, NamedTuple, TypeVar, cast
 
@@ -13,9 +14,10 @@ from msgspec import msgpack
 
 from dejima.config.model import Alliance
 from dejima.database.interface import Database
+from dejima.database.jobs import Job, RunTrials
 from dejima.database.managed import ManagedDatabase
 from dejima.protocol.decision.witness import Witness
-from dejima.protocol.interface import Node, PeerStatus, ProtocolViolationError
+from dejima.protocol.interface import Node, PeerStatus, ProtocolViolationError, ResultCallback
 from dejima.protocol.membership.plan import Files
 from dejima.protocol.membership.resynchronization import RESYNCHRONIZATION_ID, create_resynchronization_log
 from dejima.protocol.messages import Message
@@ -63,8 +65,8 @@ class NodeProcess(ABC, Generic[NodeType]):
         self.clock_offset = 0.0
         self.max_poll_delay = 0.0001
         self.max_sync_delay = 0.001
-        self.max_apply_delay = 0.0
-        """If not 0.0, a peer's database applies commits concurrently, as a server does."""
+        self.max_job_delay = 0.0
+        """The longest wait of a database job before it runs, and again before its result arrives."""
         self.checkpoint_probability = 0.0
         self.keeps_unsynced_prefix = False
         """Whether a crash keeps a random prefix of the buffered writes, as a torn tail does, or none."""
@@ -205,9 +207,11 @@ class NodeProcess(ABC, Generic[NodeType]):
             self._needs_sync, self._is_syncing = False, True
             delay = self._random.uniform(0.2, 1.0) * self.max_sync_delay
             self._schedule_event(delay, self._finish_sync, len(self.log.buffered_writes), self._record_count)
-        for call, on_result in effects.tasks:
-            on_result(call())
-            self._request_poll(_MIN_POLL_DELAY)
+        for job, callback in effects.jobs:
+            self._start_job(job, callback)
+
+    def _start_job(self, job: Job, callback: ResultCallback) -> None:
+        raise ViolationError(f"{self.name} has no database for {job}")
 
     def _finish_sync(self, write_count: int, record_count: int) -> None:
         self._reach_crash_point("before_sync")
@@ -238,7 +242,6 @@ class PeerProcess(NodeProcess[Peer]):
     def __init__(self, name: str, environment: Environment, storage: ReusableDatabase, state_query: str):
         super().__init__(name, environment)
         self.database = ObservedDatabase(name, storage, state_query, self._scheduler, self._reach_crash_point)
-        self.database.draw_apply_delay = self._draw_apply_delay
         self.lost_votes: dict[str, AppliedCommit] = {}
         """By transaction id, the latest revision that this peer had prepared before its rollback."""
         self.history_before_rollback: list[AppliedCommit] | None = None
@@ -251,14 +254,33 @@ class PeerProcess(NodeProcess[Peer]):
         self.database.storage.adapter.reload_state()
         files = self.database.storage.files
         database = ManagedDatabase(self.database.reopen, *files)
-        scans = SimulatedScanRunner(database.open_handle(), self._call_later)
-        return Peer(files, database, scans, records, random, self.now)
+        self._managed_database = database.open_handle()
+        scans = SimulatedScanRunner(database.adapter, self._call_later)
+        recovered = replay_log(records, database, self.now)
+        database.sync_commits()
+        peer = Peer(files, database, scans, recovered, random, self.now)
+        database.run_procedure(peer.install_files(files, recovered))
+        return peer
 
-    def _draw_apply_delay(self) -> float:
-        delay = self.max_apply_delay and self._random.random() * self.max_apply_delay
-        if delay:
-            self._schedule_event(delay, self._call_handler, lambda *_: None)
-        return delay
+    def _start_job(self, job: Job, callback: ResultCallback) -> None:
+        """A trial reports the position from before its delay, as one that a commit overtakes does."""
+        position = self._managed_database.position
+
+        def run_job() -> None:
+            result = self._managed_database.run_job(job)
+            for trial in result if isinstance(job, RunTrials) and self.max_job_delay else ():
+                trial.snapshot_position = position
+            deliver = partial(self._call_handler, lambda node, now: node.handle_result(callback, result, now))
+            self._schedule_event(self.draw_job_delay(job), deliver)
+
+        self._schedule_event(self.draw_job_delay(job), run_job)
+
+    def draw_job_delay(self, job: Job) -> float:
+        return self.max_job_delay and self._random.random() ** 3 * self.max_job_delay
+
+    def _call_handler(self, handler: Callable[[Peer, float], object]) -> None:
+        super()._call_handler(handler)
+        self.get_node().validate_state()
 
     def _call_later(self, function: Callable[[], None]) -> None:
         self._schedule_event(
@@ -274,6 +296,7 @@ class PeerProcess(NodeProcess[Peer]):
 
     def _poll_node(self, node: Peer) -> None:
         super()._poll_node(node)
+        node.validate_state()
         if self.database.position < len(self.database.history) and node.is_ready():
             raise ViolationError(
                 f"P1: {self.name} serves reads at position {self.database.position}, "
@@ -282,7 +305,6 @@ class PeerProcess(NodeProcess[Peer]):
 
     def _handle_crash(self) -> None:
         self._earlier_counters = self.sum_counters()
-        self.database.running_commits = ()
         if len(self.database.unsynced_images) > 1:
             self._scheduler.coverage["database.power_losses"] += 1
             self.database.restore_image(self._random.choice(self.database.unsynced_images))

@@ -3,7 +3,8 @@
 from collections.abc import Callable, Iterator
 from typing import Generic
 
-from dejima.config.model import Alliance, PeerConfig
+from dejima.config.model import Alliance, PeerConfig, SharedTable
+from dejima.database.interface import Database
 from dejima.database.scans import InlineScan, MigrationVerdict, MigrationView, Result, Scan, Snapshot
 
 CallLater = Callable[[Callable[[], None]], None]
@@ -19,7 +20,8 @@ class _DelayedScan(Generic[Result]):
 
         def open_snapshot() -> None:
             if not self._is_closed:
-                scan = InlineScan(job, database)
+                scan = InlineScan[Result]()
+                scan.run_job(job, database)
                 call_later(lambda: setattr(self, "_scan", scan))
 
         call_later(open_snapshot)
@@ -32,12 +34,15 @@ class _DelayedScan(Generic[Result]):
 
 
 class SimulatedScanRunner:
-    def __init__(self, database: Snapshot, call_later: CallLater) -> None:
+    def __init__(self, database: Database, call_later: CallLater) -> None:
         self._database = database
         self._call_later = call_later
 
-    def start_scan(self, job: Callable[[Snapshot], Iterator[Result]]) -> Scan[Result]:
+    def start_scan(self, job: Callable[[Snapshot], Iterator[Result]], is_idle: bool = False) -> Scan[Result]:
         return _DelayedScan(job, self._database, self._call_later)
+
+    def describe_shared_table(self, group: str, table: str) -> tuple[str, SharedTable]:
+        return self._database.describe_shared_table(group, table)
 
     def start_migration_check(
         self, alliance: Alliance, config: PeerConfig, views: list[MigrationView]

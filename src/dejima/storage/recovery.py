@@ -4,7 +4,7 @@ import logging
 from collections.abc import Callable
 from pathlib import Path
 
-from dejima.database.interface import Database
+from dejima.database.interface import CommitStore
 from dejima.errors import LogGapError, StorageError
 from dejima.storage.files import create_directory, replace_file, sync_path
 from dejima.storage.interface import LogCopy, Mirror
@@ -16,8 +16,11 @@ logger = logging.getLogger(__name__)
 
 
 def recover_database(
-    local: LogCopy, mirror: Mirror | None, database_path: Path | None, open_database: Callable[[], Database]
-) -> Database:
+    local: LogCopy,
+    mirror: Mirror | None,
+    database_path: Path | None,
+    open_database: Callable[[], CommitStore],
+) -> CommitStore:
     """Repair whichever part is old, empty or corrupt, and return a database that the last segment continues.
 
     `database_path` is None unless the database is a SQLite file. A crash at any point loses nothing.
@@ -54,7 +57,9 @@ def resynchronize_mirror(local: LogCopy, mirror: Mirror, database_path: Path | N
     _refresh_snapshot(mirror, database_path, mirror_frame_lag)
 
 
-def _open_and_replay(open_database: Callable[[], Database], copy: LogCopy, min_position: int = 0) -> Database:
+def _open_and_replay(
+    open_database: Callable[[], CommitStore], copy: LogCopy, min_position: int = 0
+) -> CommitStore:
     database = open_database()
     try:
         if database.get_applied_position() < min_position:

@@ -1,5 +1,6 @@
 """The HTTP routes that need the state of the peer process."""
 
+import asyncio
 from urllib.parse import unquote_to_bytes
 
 from dejima.api.console import page as console
@@ -28,6 +29,7 @@ class PeerRouter(Router):
     def __init__(self, context: ApiContext) -> None:
         super().__init__(context, context.monitor)
         self._context = context
+        self._lookups: set[asyncio.Task[None]] = set()
         self._routes |= {
             b"/health": (b"GET", NO_ACCESS, self._send_health),
             OUTCOME_PREFIX: (b"GET", READ_ACCESS, self._send_stored_outcome),
@@ -45,7 +47,12 @@ class PeerRouter(Router):
         idempotency_key = decode_idempotency_key(unquote_to_bytes(quoted_key))
         if not self._service.is_ready():
             return connection.send_refusal(self._context.queries.not_ready)
-        outcome = self._service.get_outcome(idempotency_key)
+        task = asyncio.create_task(self._look_up_outcome(connection, idempotency_key))
+        self._lookups.add(task)
+        task.add_done_callback(self._lookups.discard)
+
+    async def _look_up_outcome(self, connection: Responder, idempotency_key: str) -> None:
+        outcome = await self._service.get_outcome(idempotency_key)
         if outcome is None:
             message = "no outcome is stored for this idempotency key"
             return self._send_error(connection, NOT_FOUND_HEAD, "unknown_idempotency_key", message)

@@ -176,7 +176,7 @@ async def _get_outcome(transactions: TransactionManager, idempotency_key: str) -
     context = transactions.context
     if not context.service.is_ready():
         raise convert_refusal(context.queries.not_ready)
-    outcome = context.service.get_outcome(unquote_string(idempotency_key))
+    outcome = await context.service.get_outcome(unquote_string(idempotency_key))
     return outcome.status.value if outcome else None
 
 

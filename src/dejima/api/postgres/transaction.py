@@ -224,7 +224,7 @@ class TransactionManager:
             execution.result = result
 
     async def _commit_session(self, session_id: int) -> None:
-        await self._wait_for_commit(partial(self._service.commit_session, session_id, self._get_key()))
+        await self._wait_for_commit(partial(self._service.commit_session, session_id, None, self._get_key()))
 
     async def _wait_for_commit(self, start: Callable[[Callable[[Outcome], None]], None]) -> Outcome:
         self._may_write = True

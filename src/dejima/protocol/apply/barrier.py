@@ -43,14 +43,15 @@ class SnapshotBarrier:
         self.inbox.append((sender, message))
 
     def read_clock(self) -> int:
-        return max(self._order.clock + 1, self._order.create_timestamp())
+        return max(self._order.released_timestamp + 1, self._order.create_timestamp())
 
     def hold_commits(self, timestamp: int) -> bool:
         """Apply no commit at or above `timestamp`. Return False if this peer may already have applied one."""
         order = self._order
-        if order.clock >= timestamp or not self._fencing.is_current:
+        if order.released_timestamp >= timestamp or not self._fencing.is_current:
             return False
-        order.clock = order.barrier = timestamp
+        order.barrier = timestamp
+        order.skip_commits(timestamp)
         self._required_position = None
         return True
 

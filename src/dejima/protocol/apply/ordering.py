@@ -1,8 +1,8 @@
-"""The global commit order: Skeen's timestamp agreement, with floors.
+"""The global commit order: Skeen's timestamp agreement, with floors and leads.
 
-Safety needs that a proposal exceeds every decided timestamp that its peer has seen, and is not below that of
-an earlier revision. The rest makes timestamps predict the order in which decisions arrive, so that few
-commits wait (journal/ordering-waits.md).
+Safety needs that a proposal exceeds every timestamp that its peer has released for apply, and those of its
+pipelined predecessors, and is not below that of an earlier revision. The rest makes timestamps predict the
+order in which decisions arrive, so that few commits wait (journal/ordering-waits.md, journal/leads.md).
 """
 
 import heapq
@@ -15,6 +15,8 @@ from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Floor, FloorRequest
 from dejima.protocol.outbox import Outbox
 
+_LEAD_FACTOR = 1.1
+_MAX_LEAD_SECONDS = 1.5
 _SLOW_FACTOR = 1.25
 _SLOW_MARGIN_SECONDS = 0.002
 _FLOOR_RETRY_SECONDS = 0.1
@@ -32,7 +34,7 @@ class TimestampOrder:
         self._clock = clock
         self._outbox = outbox
         self._detector = detector
-        self.clock = last_timestamp
+        self.released_timestamp = 0
         """Every later proposal is above it."""
         self._last_created = 0
         self._skew = 0
@@ -40,47 +42,64 @@ class TimestampOrder:
         self._lower_bounds: dict[AttemptId, int] = {}
         self._decided: list[tuple[int, AttemptId]] = []
         self._vote_times: dict[AttemptId, float] = {}
+        self._leading: set[AttemptId] = set()
         self._floor_requests: dict[AttemptId, tuple[float, int]] = {}
         """The time and the floor of each request that has not been granted."""
         self._has_new_blockers = False
-        self.floor_deadline = math.inf
+        self._alarm = clock.create_alarm()
         self.barrier: float = math.inf
         """No attempt at or above this timestamp is released."""
+        self.skip_commits(last_timestamp)
 
-    def create_timestamp(self) -> int:
-        """Return the alliance's time in microseconds, above any earlier result."""
-        self._last_created = max(self._last_created + 1, self._read_time(0.0))
-        return self._last_created
-
-    def observe_timestamp(self, timestamp: int) -> None:
-        """Catch up with a result of another peer's `create_timestamp`."""
-        self._skew = max(self._skew, timestamp - int(self._clock.now * 1e6))
-
-    def create_proposal(self, start_timestamp: int) -> int:
-        """Propose the attempt's start, as its other participants do, unless it has arrived late."""
-        return max(self.clock + 1, start_timestamp, self._read_time(-self._clock.typical_seconds / 2))
-
-    def _read_time(self, offset_seconds: float) -> int:
+    def read_clock(self, offset_seconds: float = 0.0) -> int:
+        """Return the alliance's time in microseconds."""
         return int((self._clock.now + offset_seconds) * 1e6) + self._skew
 
-    def add_proposal(self, attempt_id: AttemptId, proposal: int) -> None:
+    def create_timestamp(self) -> int:
+        """Like `read_clock`, but above any earlier result."""
+        self._last_created = max(self._last_created + 1, self.read_clock())
+        return self._last_created
+
+    def observe_clock(self, timestamp: int) -> None:
+        """Catch up with a result of another peer's `read_clock`."""
+        if (skew := timestamp - int(self._clock.now * 1e6)) > self._skew:
+            self._skew, self._has_new_blockers = skew, True
+
+    def create_proposal(self, start_timestamp: int, lead_seconds: float) -> int:
+        """Propose the attempt's start, as its other participants do, unless it has arrived late.
+
+        An attempt whose decision will take `lead_seconds` gets that time, so that later attempts precede it.
+        """
+        self.observe_clock(start_timestamp)
+        offset_seconds = (
+            min(_LEAD_FACTOR * lead_seconds, _MAX_LEAD_SECONDS) or -self._clock.typical_seconds / 2
+        )
+        return max(self.released_timestamp + 1, start_timestamp, self.read_clock(offset_seconds))
+
+    def add_proposal(self, attempt_id: AttemptId, proposal: int, has_lead: bool = False) -> None:
         """Record a vote. The first revision's proposal stays the bound, since any revision may commit."""
         if attempt_id not in self._lower_bounds:
             self._lower_bounds[attempt_id] = proposal
             self._vote_times[attempt_id] = self._clock.now
+        if has_lead:
+            self._leading.add(attempt_id)
+            self._outbox.counters["leads"] += 1
 
     def remove_proposal(self, attempt_id: AttemptId) -> None:
         del self._lower_bounds[attempt_id], self._vote_times[attempt_id]
         self._floor_requests.pop(attempt_id, None)
+        self._leading.discard(attempt_id)
 
     def skip_commits(self, timestamp: int) -> None:
-        """Continue after `timestamp`, up to which a resynchronization has copied the commits' effects."""
-        self.clock = max(self.clock, timestamp)
+        """Make later proposals exceed `timestamp`, without making their commits wait for that time."""
+        self.released_timestamp = max(self.released_timestamp, timestamp)
+        self.observe_clock(timestamp)
 
     def add_decision(self, attempt_id: AttemptId, timestamp: int) -> None:
-        self._clock.record_decision_time(self._clock.now - self._vote_times[attempt_id])
+        if attempt_id not in self._leading:
+            self._clock.record_decision_time(self._clock.now - self._vote_times[attempt_id])
         self.remove_proposal(attempt_id)
-        self.clock = max(self.clock, timestamp)
+        self.observe_clock(timestamp - int(_MAX_LEAD_SECONDS * 1e6))
         heapq.heappush(self._decided, (timestamp, attempt_id))
         self._has_new_blockers = True
 
@@ -102,19 +121,28 @@ class TimestampOrder:
         decided = self._decided
         if not decided:
             return ready
-        lowest_bound = min((self.barrier, *self._lower_bounds.values()))
+        # An earlier release would pass the lead on to every later proposal.
+        due_timestamp = self.read_clock(self._clock.typical_seconds)
+        lowest_bound = min((self.barrier, due_timestamp + 1, *self._lower_bounds.values()))
         while decided and decided[0][0] < lowest_bound:
             ready.append(heapq.heappop(decided))
+        if ready:
+            self.released_timestamp = max(self.released_timestamp, ready[-1][0])
         if not decided:
-            self.floor_deadline = math.inf
-        elif self._has_new_blockers or self._clock.now >= self.floor_deadline:
-            self._request_floors(max(decided)[0])
+            self._alarm.time = math.inf
+        elif self._has_new_blockers or self._clock.now >= self._alarm.time:
+            next_timestamp = min(
+                (entry[0] for entry in decided if entry[0] > due_timestamp), default=math.inf
+            )
+            self._alarm.time = self._clock.now + (next_timestamp - due_timestamp) / 1e6
+            self._has_new_blockers = False
+            if decided[0][0] <= due_timestamp:
+                self._request_floors(max(entry[0] for entry in decided if entry[0] <= due_timestamp))
         return ready
 
     def _request_floors(self, blocked_timestamp: int) -> None:
         """Ask only about slow blockers. The others are decided sooner than a request would be answered."""
         now, slow_seconds = self._clock.now, _SLOW_FACTOR * self._clock.typical_seconds + _SLOW_MARGIN_SECONDS
-        self.floor_deadline, self._has_new_blockers = math.inf, False
         for attempt_id, lower_bound in self._lower_bounds.items():
             if lower_bound > blocked_timestamp:
                 continue
@@ -124,10 +152,10 @@ class TimestampOrder:
             else:
                 due_time = now if coordinator == self._roster.name else slow_time
             if now < due_time:
-                self.floor_deadline = min(self.floor_deadline, due_time)
+                self._alarm.time = min(self._alarm.time, due_time)
                 continue
             lead_seconds = min(now - slow_time - slow_seconds / 2, _MAX_FLOOR_LEAD_SECONDS)
-            floor = max(blocked_timestamp + 1, self._read_time(lead_seconds))
+            floor = max(blocked_timestamp + 1, self.read_clock(lead_seconds))
             self._floor_requests[attempt_id] = now, floor
             self._outbox.send(coordinator, FloorRequest(attempt_id[1], floor))
             if coordinator != self._roster.name:

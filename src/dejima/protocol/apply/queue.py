@@ -1,102 +1,167 @@
-"""Numbers a peer's commits, logs them and stores them in its database in batches."""
+"""Numbers a peer's commits, logs them, and has the database apply and sync them in batches."""
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
 from functools import partial
+from typing import Protocol
 
-from dejima.database.interface import Commit, Database
+from msgspec import structs
+
+from dejima.changes import LockSet, RowChange
+from dejima.database.interface import Commit, OpenCommit
+from dejima.database.jobs import Apply, Procedure, Sync
+from dejima.protocol.apply.history import CommitHistory
 from dejima.protocol.clock import Clock
+from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import Applied, Prepared, Written
 from dejima.protocol.witness_messages import CommitRecord
 
-_CHUNKS_PER_DELAY_TICK = 50
-_MAX_DELAY_TICKS = 15
+ViewChanges = dict[str, list[RowChange]]
 
 
+class ApplyLatch:
+    """Keeps the apply of a commit apart from the trials that replay its operations as their base."""
+
+    __slots__ = ("is_closed", "trial_count")
+
+    def __init__(self) -> None:
+        self.trial_count = 0
+        self.is_closed = False
+        """The apply is due, so no further trial may start."""
+
+
+@dataclass(slots=True, eq=False)
+class QueuedCommit:
+    commit: Commit
+    locks: LockSet
+    on_applied: Callable[[], None] | None = None
+    """The commit is visible, so its locks may be released."""
+    on_synced: Callable[[], None] | None = None
+    """The database has it durably, so it may be reported."""
+    view_changes: ViewChanges | None = None
+    """Known only while a reconfiguration tracks the views."""
+    latch: ApplyLatch | None = None
+    connection_id: int | None = None
+    record_count: int = 0
+    """This many log records must be durable first."""
+
+
+class CommitObserver(Protocol):
+    def observe_commits(self, entries: list[QueuedCommit], position: int) -> Procedure[None]:
+        """Runs after `entries` are applied, and before their locks are released."""
+
+
+@dataclass(eq=False)
 class ApplyQueue:
-    """A commit is durable in the log and the mirror before it is visible, so the database needs no sync."""
+    """A commit is durable in the log and the mirror before it is visible."""
 
-    def __init__(self, clock: Clock, outbox: Outbox, database: Database, position: int) -> None:
-        self._clock = clock
-        self._outbox = outbox
-        self._database = database
-        self.position = position
-        self.queue: deque[tuple[int, Commit, Callable[[], None]]] = deque()
-        """Each commit with the record count that must be durable first, and its callback."""
-        self._running_commits: list[Commit] = []
-        """The first commits of `queue`, while a database server applies them."""
-        self._has_task = False
-        self._task_tick: int | None = None
+    _clock: Clock
+    _outbox: Outbox
+    _jobs: JobQueue
+    _history: CommitHistory
+
+    def __post_init__(self) -> None:
+        self.queue: deque[QueuedCommit] = deque()
+        """The commits after `position`, including those that the database is applying."""
+        self.observer: CommitObserver | None = None
+        self._unsynced: list[QueuedCommit] = []
+        self._is_applying = self._is_syncing = False
+        self._released_position = self._history.position
+
+    @property
+    def position(self) -> int:
+        return self._history.position
+
+    @property
+    def synced_position(self) -> int:
+        return self._history.position - len(self._unsynced)
 
     def enqueue_shared(
-        self, prepared: Prepared, timestamp: int, record: CommitRecord | None, on_applied: Callable[[], None]
+        self, entry: QueuedCommit, prepared: Prepared, timestamp: int, record: CommitRecord | None
     ) -> None:
-        position = self.position + len(self.queue) + 1
+        position = self._history.position + len(self.queue) + 1
         self._outbox.log(Applied(position, prepared.attempt_id, prepared.revision, timestamp, record))
-        self.queue.append((self._outbox.request_sync(), prepared.commit, on_applied))
+        entry.record_count = self._outbox.request_sync()
+        self.queue.append(entry)
 
-    def enqueue_local(self, commit: Commit, on_applied: Callable[[], None]) -> None:
-        self._outbox.log(Written(self.position + len(self.queue) + 1, commit))
-        self.queue.append((self._outbox.request_sync(), commit, on_applied))
+    def enqueue_local(self, entry: QueuedCommit) -> None:
+        self._outbox.log(Written(self._history.position + len(self.queue) + 1, entry.commit))
+        entry.record_count = self._outbox.request_sync()
+        self.queue.append(entry)
 
     def apply_ready(self) -> None:
-        """Store every durable commit, in one database transaction."""
-        queue, database = self.queue, self._database
-        if commits := self._running_commits:
-            if database.is_apply_running():
-                return
-            self._running_commits = []
-            self._apply_commits(commits)
-        if not queue or queue[0][0] > self._outbox.durable_count:
-            return
-        commits, may_overlap = [], True
-        for record_count, commit, _ in queue:
-            if record_count > self._outbox.durable_count:
+        """Start one database transaction for the durable commits, unless one is running."""
+        if not self._is_applying and (entries := self._select_batch()):
+            self._jobs.run_procedure(self._apply_batch(entries))
+
+    def list_unsynced(self) -> list[Written]:
+        """Return the records of the commits after `synced_position`, up to `position`."""
+        return [Written(*pair) for pair in enumerate(_list_commits(self._unsynced), self.synced_position + 1)]
+
+    def list_unapplied(self) -> list[Written]:
+        return [Written(*pair) for pair in enumerate(_list_commits(self.queue), self.position + 1)]
+
+    def _select_batch(self) -> list[QueuedCommit]:
+        entries: list[QueuedCommit] = []
+        for entry in self.queue:
+            commit = entry.commit
+            is_alone = commit.chunks or commit.configuration or entry.connection_id is not None
+            if entry.record_count > self._outbox.durable_count or (is_alone and entries):
                 break
-            if commit.chunks or commit.configuration or commit.migration:
-                may_overlap = False
-            if commit.chunks:
-                self._start_task(commit)
+            if (latch := entry.latch) is not None:
+                latch.is_closed = True
+                if latch.trial_count:
+                    break
+            entries.append(entry)
+            if is_alone:
                 break
-            commits.append(commit)
-        if may_overlap and database.start_apply(commits, self.position + len(commits), self._clock.wall_time):
-            self._running_commits = commits
-        elif commits:
-            self._apply_commits(commits)
+        return entries
 
-    def _apply_commits(self, commits: list[Commit]) -> None:
-        callbacks = [self.queue.popleft()[2] for _ in commits]
-        self.position += len(commits)
-        self._database.apply_commits(commits, self.position, self._clock.wall_time)
+    def _apply_batch(self, entries: list[QueuedCommit]) -> Procedure[None]:
+        history, commits = self._history, _list_commits(entries)
+        if (connection_id := entries[0].connection_id) is not None:
+            commits = [OpenCommit(**structs.asdict(commits[0]), connection_id=connection_id)]
+        self._is_applying = True
+        needs_sync = yield Apply(commits, history.position + len(commits), self._clock.wall_time)
+        transaction_count = 0
+        for commit in commits:
+            history.add_commit(self.queue.popleft().locks)
+            transaction_count += len(commit.step_sizes or ()) or bool(commit.operations or commit.chunks)
+        self._outbox.counters["applied_transactions"] += transaction_count
         self._outbox.counters["database_commits"] += 1
-        for on_applied in callbacks:
-            on_applied()
+        if needs_sync:
+            self._unsynced += entries
+        if self.observer is not None:
+            yield from self.observer.observe_commits(entries, history.position)
+        self._is_applying = False
+        for entry in entries:
+            if entry.on_applied is not None:
+                entry.on_applied()
+        if needs_sync:
+            self._released_position = history.position
+            self._start_sync()
+        else:
+            _report_synced(entries)
 
-    def _start_task(self, commit: Commit) -> None:
-        """Apply the large commit at the head of the queue. It stays there meanwhile, for checkpoints.
+    def _start_sync(self) -> None:
+        if not self._is_syncing and (commit_count := self._released_position - self.synced_position) > 0:
+            self._is_syncing = True
+            self._jobs.submit_job(Sync(), partial(self._finish_sync, commit_count))
 
-        A short delay lets the attempts in flight be decided. One that waited for this peer's task could keep
-        another peer from starting its own, and their stalls would add up.
-        """
-        if self._task_tick is None:
-            delay_ticks = min(len(commit.chunks) // _CHUNKS_PER_DELAY_TICK, _MAX_DELAY_TICKS)
-            self._task_tick = self._clock.tick + delay_ticks
-        if not self._has_task and self._clock.tick >= self._task_tick:
-            self._has_task = True
-            self._outbox.start_task(partial(self._apply_large_commit, commit), self._finish_task)
+    def _finish_sync(self, commit_count: int, _: None) -> None:
+        entries, self._unsynced = self._unsynced[:commit_count], self._unsynced[commit_count:]
+        self._is_syncing = False
+        _report_synced(entries)
+        self._start_sync()
 
-    def _apply_large_commit(self, commit: Commit) -> None:
-        self._database.apply_commits([commit], self.position + 1, self._clock.wall_time)
-        self._database.sync_commits()  # The next checkpoint would do this within a poll.
 
-    def _finish_task(self, _: None) -> None:
-        self._has_task, self._task_tick = False, None
-        self.position += 1
-        self._outbox.counters["database_commits"] += 1
-        self.queue.popleft()[2]()
+def _list_commits(entries: Iterable[QueuedCommit]) -> list[Commit]:
+    return [entry.commit for entry in entries]
 
-    def create_checkpoint(self) -> list[Written]:
-        """Make the applied commits durable in the database, and return the records of the others."""
-        self._database.sync_commits()
-        return [Written(position, entry[1]) for position, entry in enumerate(self.queue, self.position + 1)]
+
+def _report_synced(entries: list[QueuedCommit]) -> None:
+    for entry in entries:
+        if entry.on_synced is not None:
+            entry.on_synced()

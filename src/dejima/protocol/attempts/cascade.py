@@ -8,12 +8,15 @@ from collections.abc import Container, Iterable, Iterator
 from typing import NamedTuple
 
 from dejima.changes import RowChange
+from dejima.database.chunks import expand_changes, get_chunks
 from dejima.database.interface import Step, StepResult
 from dejima.protocol.messages import Delta
 
 StepChanges = dict[int, list[RowChange]]
 """One group's changes, by step index."""
 Results = dict[int, StepResult]
+
+_PACKED_ROWS_PER_ROW = 8
 
 
 class _Input(NamedTuple):
@@ -44,31 +47,39 @@ def list_withdrawn(outputs: Iterable[Output], results: Results) -> list[tuple[st
 
 
 class Cascade:
+    """A large transaction's changes stay packed, as one entry per delta, while they have a single cause."""
+
     __slots__ = (
         "_inputs",
         "_propagated_changes",
         "_received",
         "checksums",
         "is_packed",
-        "needs_trial",
+        "may_stay_packed",
         "outputs",
+        "pending_deltas",
     )
 
     def __init__(self) -> None:
         self.checksums: dict[str, int] = {}
-        self.needs_trial = True
-        self.is_packed = False
-        """See `PackedCascade`."""
         self.outputs: list[Output] = []
+        self.pending_deltas: list[Delta] = []
+        """They are in `checksums`, but become inputs only between two trials."""
+        self.is_packed = False
+        self.may_stay_packed = True
         self._inputs: list[_Input] = []
-        self._received: dict[tuple[str, int], Delta] = {}
+        self._received: set[tuple[str, int]] = set()
         self._propagated_changes: set[tuple[str, int, RowChange]] = set()
 
-    def get_row_count(self) -> int:
-        return len(self._propagated_changes)
+    @property
+    def input_count(self) -> int:
+        return len(self._inputs)
 
-    def list_deltas(self) -> list[Delta]:
-        return list(self._received.values())
+    def get_row_count(self) -> int:
+        """Packed rows count less than others, because the peer answers pings while it runs them."""
+        entries = self._propagated_changes
+        packed_count: int = self.is_packed and sum(change[1][0] for _, _, change in entries if not change[0])
+        return len(entries) + packed_count // _PACKED_ROWS_PER_ROW
 
     def is_contradicted(self) -> bool:
         """Return whether some group was told two different changes of one row."""
@@ -80,22 +91,53 @@ class Cascade:
         return [index for index, (_, _, tags) in enumerate(self._inputs) if tag in tags]
 
     def add_delta(self, delta: Delta) -> bool:
-        """Consume `delta`, or return False for a duplicate. Changes that its group knows are no input."""
-        group, told = delta.group, self._propagated_changes
-        if (group, delta.tag) in self._received:
+        """Make `delta` pending, or return False for a duplicate."""
+        if (key := (delta.group, delta.tag)) in self._received:
             return False
-        self._received[group, delta.tag] = delta
-        self.checksums[group] = self.checksums.get(group, 0) ^ delta.tag
-        new_steps: StepChanges = {}
-        for index, changes in delta.steps.items():
-            for change in changes:
-                if (entry := (group, index, change)) not in told:
-                    told.add(entry)
-                    new_steps.setdefault(index, []).append(change)
-        if new_steps:
-            self._inputs.append(_Input(group, new_steps, (delta.tag, *delta.ancestors)))
-            self.needs_trial = True
+        self._received.add(key)
+        self.checksums[delta.group] = self.checksums.get(delta.group, 0) ^ delta.tag
+        self.pending_deltas.append(delta)
         return True
+
+    def consume_deltas(self) -> bool:
+        """Turn pending deltas into inputs, and return whether there is a new one.
+
+        Changes that their group knows are no input. The deltas after a packed input stay pending until this
+        peer has sent its own, which in a cycle usually equal them.
+        """
+        input_count = len(self._inputs)
+        while self.pending_deltas and not (self.is_packed and len(self._inputs) > input_count):
+            delta = self.pending_deltas.pop(0)
+            steps = delta.steps
+            if self.is_packed or (len(steps) == 1 and get_chunks(steps.get(0, ()))):
+                steps = self._match_packing(delta)
+            propagated, group = self._propagated_changes, delta.group
+            new_steps: StepChanges = {}
+            for index, changes in steps.items():
+                for change in changes:
+                    if (entry := (group, index, change)) not in propagated:
+                        propagated.add(entry)
+                        new_steps.setdefault(index, []).append(change)
+            if new_steps:
+                self._inputs.append(_Input(group, new_steps, (delta.tag, *delta.ancestors)))
+        return len(self._inputs) > input_count
+
+    def _match_packing(self, delta: Delta) -> StepChanges:
+        """Return the steps of `delta`. If it is a second cause, expand them and all earlier entries."""
+        if self.may_stay_packed and not (self._inputs or self.outputs):
+            self.is_packed = True
+            return delta.steps
+        entries = ((delta.group, index, change) for index in delta.steps for change in delta.steps[index])
+        if self._propagated_changes.issuperset(entries):
+            return delta.steps
+        if self.is_packed:
+            self.is_packed = False
+            for _, changes in (candidates := self.list_candidates()):
+                changes[:] = expand_changes(changes)
+            self._propagated_changes = {
+                (group, 0, change) for group, changes in candidates for change in changes
+            }
+        return {index: expand_changes(changes) for index, changes in delta.steps.items()}
 
     def list_candidates(self) -> list[tuple[str, list[RowChange]]]:
         """Return (group, changes) for the inputs of an attempt with one step, and then for its outputs.

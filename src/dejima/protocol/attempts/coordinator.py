@@ -1,21 +1,37 @@
 """The coordinator role: collects votes until an attempt is quiescent, and proposes its commit."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass, field
-from typing import NamedTuple, Protocol
+from dataclasses import dataclass
 
-from dejima.protocol.attempts.executor import create_non_convergence_refusal, create_witness_refusal
+from dejima.database.interface import Trial
+from dejima.protocol.apply.ordering import TimestampOrder
+from dejima.protocol.attempts.coordinator_state import (
+    AbortReason,
+    BatchPolicy,
+    Conflict,
+    CoordinatorPhase,
+    CoordinatorState,
+    Diverted,
+    Failed,
+    Interrupted,
+    NeedsHints,
+    StepsRefused,
+    Yielded,
+)
+from dejima.protocol.attempts.executor import Executor
 from dejima.protocol.attempts.participant import Participant
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.attempts.table import AttemptTable
-from dejima.protocol.clock import Clock, get_size_allowance
+from dejima.protocol.clock import TICK_SECONDS, Clock, get_size_allowance
 from dejima.protocol.decision.consensus import Consensus
 from dejima.protocol.decision.delivery import Delivery
 from dejima.protocol.decision.fencing import Fencing
 from dejima.protocol.decision.witness_view import WitnessView
-from dejima.protocol.identifiers import AttemptId
+from dejima.protocol.identifiers import BOOT_SHIFT, PRIVATE_BIT, AttemptId
 from dejima.protocol.interface import ProtocolViolationError
-from dejima.protocol.liveness import FailureDetector, create_unreachable_refusal
+from dejima.protocol.links import LinkMonitor
+from dejima.protocol.liveness import FailureDetector
+from dejima.protocol.locks import LockTable
 from dejima.protocol.membership.labels import GroupsByLabel, get_group_name
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import (
@@ -25,7 +41,6 @@ from dejima.protocol.messages import (
     Floor,
     FloorRequest,
     Header,
-    Hint,
     Proceed,
     Progress,
     Query,
@@ -37,10 +52,14 @@ from dejima.protocol.messages import (
     Wound,
 )
 from dejima.protocol.outbox import Outbox
+from dejima.protocol.refusals import (
+    create_non_convergence_refusal,
+    create_unreachable_refusal,
+    create_witness_refusal,
+)
 from dejima.protocol.transactions.hot_keys import HotKeys
-from dejima.protocol.transactions.table import Transaction
+from dejima.protocol.transactions.transaction import Transaction
 from dejima.protocol.witness_messages import CommitRecord
-from dejima.transactions import Refusal
 
 _MAX_HINT_REPETITIONS = 3
 _PROBE_TICKS = 4
@@ -49,57 +68,8 @@ _VOTE_TIMEOUT_MARGIN_TICKS = 15
 """The vote deadline exceeds the unreachable timeout by this much, so that it catches only lost messages."""
 
 
-class Abort(NamedTuple):
-    """Why an attempt ended without a commit. With no field set, another attempt may well succeed."""
-
-    is_withdrawn: bool = False
-    """It involved no other peer, and its writes have been dealt with."""
-    failure: Refusal | None = None
-    """Applies to the attempt as a whole."""
-    failed_steps: tuple[int, ...] = ()
-    """The steps that would meet `failure` by themselves too."""
-    refusals: dict[int, Refusal] | None = None
-    """By step index, at quiescence."""
-    hints: tuple[Hint, ...] = ()
-    suspect: str = ""
-    """Another attempt is useless until this peer answers."""
-
-
-class AttemptListener(Protocol):
-    def handle_proposal(self, attempt: "CoordinatorState") -> None:
-        """All votes are yes, and the commit record is on its way to the witnesses."""
-
-    def handle_commit(self, attempt: "CoordinatorState") -> None: ...
-
-    def handle_abort(self, attempt: "CoordinatorState", abort: Abort) -> None: ...
-
-
-@dataclass(slots=True, eq=False)
-class CoordinatorState:
-    participation: ParticipantState
-    listener: AttemptListener
-    votes: dict[str, Vote] = field(default_factory=dict)
-    non_yes_votes: dict[str, VoteType] = field(default_factory=dict)
-    """Peers whose latest vote is not yes."""
-    unbalanced_groups: dict[str, None] = field(default_factory=dict)
-    """Groups whose members have not all reported the same checksum."""
-    floor: int = 0
-    row_count: int = 0
-    progress_tick: int = 0
-    is_wounded: bool = False
-    may_yield: bool = False
-    """Whether to abort, for the sake of the transactions that it blocks, when a peer is only suspected."""
-    is_blocking: bool = False
-    is_rechecking: bool = False
-    proceeded: tuple[str, ...] = ()
-    """Peers that were told to stop withholding changes."""
-
-    def collect_refusals(self) -> dict[int, Refusal]:
-        """Return one refusal per refused step, preferring the peer with the lowest name."""
-        refusals: dict[int, Refusal] = {}
-        for peer in sorted(self.votes, reverse=True):
-            refusals.update(self.votes[peer].refusals or {})
-        return refusals
+def _get_allowance(attempt: CoordinatorState) -> int:
+    return get_size_allowance(attempt.participation.cascade.get_row_count())
 
 
 @dataclass(eq=False)
@@ -108,11 +78,15 @@ class Coordinator:
     _clock: Clock
     _outbox: Outbox
     _detector: FailureDetector
+    _links: LinkMonitor
     _view: WitnessView
     _fencing: Fencing
     _consensus: Consensus
+    _locks: LockTable
+    _order: TimestampOrder
     _hot_keys: HotKeys
     _attempts: AttemptTable
+    _executor: Executor
     _participant: Participant
     _delivery: Delivery
 
@@ -121,26 +95,65 @@ class Coordinator:
         self.collecting: dict[int, CoordinatorState] = {}
         """Attempts that this peer may still abort, or promise a floor for."""
         self._proposed: dict[int, CoordinatorState] = {}
+        self.slow_commit_time = 0.0
+        """When an attempt that needed a slow node last committed."""
+        self._private_count = 0
         self._clock.add_timer(self._handle_tick)
 
-    def start_attempt(
-        self,
-        requests: list[Transaction],
-        priority: int,
-        listener: AttemptListener,
-        hints: tuple[Hint, ...] = (),
-        batch: Batch | None = None,
+    def create_attempt(
+        self, transactions: list[Transaction], priority: int, policy: BatchPolicy, batch: Batch | None = None
     ) -> CoordinatorState:
-        incarnations = self._view.incarnations[self._view.home_set]
-        number = self._fencing.create_identifier()
+        """Open a private attempt with one step for each of `transactions`, without evaluating it."""
+        self._private_count += 1
+        number = self._fencing.boot << BOOT_SHIFT | PRIVATE_BIT | self._private_count
         header = Header(
-            self._roster.name, number, priority, incarnations, hints, batch, self._attempts.create_timestamp()
+            self._roster.name,
+            number,
+            priority,
+            self._view.incarnations[self._view.home_set],
+            transactions[0].hints if transactions and batch is None else (),
+            batch,
         )
-        participation = self._participant.join_attempt(header, dict(enumerate(requests)))
-        for request in requests:
-            request.attempt_id = participation.attempt_id
-        attempt = self.collecting[number] = CoordinatorState(participation, listener)
+        participation = self._participant.join_attempt(header, dict(enumerate(transactions)))
+        for transaction in transactions:
+            transaction.attempt_id = participation.attempt_id
+            if transaction.session is not None and transaction.captured is not None:
+                self._locks.transfer(transaction.session, participation)
+                participation.connection_id = transaction.captured.connection_id
+        attempt = self.collecting[number] = CoordinatorState(participation, policy)
         return attempt
+
+    def start_attempt(
+        self, transactions: list[Transaction], priority: int, policy: BatchPolicy, batch: Batch | None = None
+    ) -> CoordinatorState:
+        attempt = self.create_attempt(transactions, priority, policy, batch)
+        attempt.participation.origin = self
+        self._executor.start_evaluation(attempt.participation)
+        return attempt
+
+    def accept_trial(self, participation: ParticipantState, trial: Trial) -> bool:
+        attempt = self.collecting[participation.header.number]
+        if (reason := attempt.policy.check_trial(attempt, trial)) is not None:
+            self.abort_attempt(attempt, reason)
+        return reason is None
+
+    def publish_attempt(self, participation: ParticipantState) -> None:
+        """Give the attempt its final number, so that the numbers that others see count no private write."""
+        header, number = participation.header, self._fencing.create_identifier()
+        attempt = self.collecting[number] = self.collecting.pop(header.number)
+        attempt.enter_phase(CoordinatorPhase.COLLECTING)
+        self._attempts.renumber_attempt(participation, number)
+        header.timestamp, header.round_trip_ms = self._order.read_clock(), self._links.own_round_trip_ms
+        participation.start_tick = self._clock.tick
+
+    def withdraw_attempt(self, participation: ParticipantState) -> None:
+        attempt = self.collecting.pop(participation.header.number)
+        attempt.enter_phase(CoordinatorPhase.ENDED)
+        attempt.policy.handle_local_commit(attempt)
+
+    def validate_state(self) -> None:
+        for attempt in (self.collecting | self._proposed).values():
+            attempt.validate_state()
 
     def handle_vote(self, sender: str, vote: Vote) -> None:
         attempt = self.collecting.get(vote.number)
@@ -153,13 +166,13 @@ class Coordinator:
         previous = attempt.votes.get(sender)
         if previous is not None and previous.sequence >= vote.sequence:
             return
-        if vote.verdict is VoteType.ABORTED:
+        if vote.vote_type is VoteType.ABORTED:
             attempt.votes[sender] = vote  # The sender keeps its locks until it is told of the abort.
             self.abort_attempt(
-                attempt, Abort(failure=(vote.refusals or {}).get(0), failed_steps=vote.failed_steps)
+                attempt, Failed(vote.refusals[0], vote.failed_steps) if vote.refusals else Interrupted()
             )
         elif previous is not None and not previous.checksums.keys() <= vote.checksums.keys():
-            self.abort_attempt(attempt, Abort())  # The participant restarted and forgot deltas.
+            self.abort_attempt(attempt, Interrupted())  # The participant restarted and forgot deltas.
         else:
             self._record_vote(attempt, sender, vote)
             self._evaluate(attempt)
@@ -193,80 +206,68 @@ class Coordinator:
     def handle_floor_request(self, sender: str, request: FloorRequest) -> None:
         if (attempt := self.collecting.get(request.number)) is not None:
             attempt.floor = max(attempt.floor, request.timestamp)
+            if seconds := self._get_slowest_round_trip(attempt):
+                start_timestamp = attempt.participation.header.timestamp
+                attempt.floor = max(attempt.floor, start_timestamp + int(seconds * 1e6))
         elif (attempt := self._proposed.get(request.number)) is None:
             self._delivery.answer_query(sender, request.number)
             return
         self._outbox.send(sender, Floor(request.number, attempt.floor))
 
     def _handle_tick(self) -> None:
-        tick = self._clock.tick
+        clock = self._clock
         for attempt in list(self.collecting.values()):
-            participation = attempt.participation
-            if not participation.cascade.checksums:
-                participation.start_tick = tick  # It waits for a local lock, and no message can be lost.
-            age_ticks = tick - participation.start_tick - self._clock.slack_ticks
-            if age_ticks < _PROBE_TICKS:
+            age_ticks = clock.tick - attempt.participation.start_tick - clock.slack_ticks
+            if attempt.phase is not CoordinatorPhase.COLLECTING or age_ticks < _PROBE_TICKS:
                 continue
             for peer in self._list_awaited_peers(attempt):
                 self._detector.probe_node(peer)
-            timeout_ticks = (
-                self._detector.timeout_ticks + self._clock.slack_ticks + _VOTE_TIMEOUT_MARGIN_TICKS
-            )
-            timeout_ticks += get_size_allowance(attempt.row_count)
-            if not attempt.is_wounded:  # An older transaction must not wait for a lengthened deadline.
-                timeout_ticks *= 1 + min(
-                    (entry.vote_timeout_count for entry in participation.requests.values()), default=0
-                )
-            is_expired = min(age_ticks, tick - attempt.progress_tick) > timeout_ticks
-            if not (self._abort_if_unreachable(attempt) or self._yield_if_suspected(attempt)) and is_expired:
+            if self._abort_if_unreachable(attempt) or self._yield_if_suspected(attempt):
+                continue
+            if min(age_ticks, clock.tick - attempt.progress_tick) > self._compute_vote_timeout(attempt):
                 self._outbox.counters["vote_timeouts"] += 1
-                for request in participation.requests.values():
-                    request.vote_timeout_count += 1
-                self.abort_attempt(attempt, Abort())
+                self.abort_attempt(attempt, Interrupted(is_vote_timeout=True))
 
-    def abort_attempt(self, attempt: CoordinatorState, abort: Abort) -> None:
-        participation = attempt.participation
-        number = participation.header.number
-        del self.collecting[number]
-        if participation.is_decided:
-            attempt.listener.handle_abort(attempt, Abort(is_withdrawn=True))
-        else:
+    def _compute_vote_timeout(self, attempt: CoordinatorState) -> float:
+        ticks = self._detector.timeout_ticks + self._clock.slack_ticks + _VOTE_TIMEOUT_MARGIN_TICKS
+        ticks += _get_allowance(attempt) + int(2 * self._get_slowest_round_trip(attempt) / TICK_SECONDS)
+        if attempt.is_wounded:  # An older transaction must not wait for a lengthened deadline.
+            return ticks
+        transactions = attempt.participation.transactions.values()
+        return ticks * (1 + min((entry.vote_timeout_count for entry in transactions), default=0))
+
+    def _get_slowest_round_trip(self, attempt: CoordinatorState) -> float:
+        """Return the round-trip time of the slowest awaited peer that counts as slow, or 0.0."""
+        slow_nodes = self._links.slow_nodes
+        peers = self._list_awaited_peers(attempt) if slow_nodes else ()
+        return max((slow_nodes.get(peer, 0.0) for peer in peers), default=0.0)
+
+    def abort_attempt(self, attempt: CoordinatorState, reason: AbortReason) -> None:
+        """End an attempt that has not been proposed."""
+        del self.collecting[attempt.participation.header.number]
+        if not isinstance(reason, Diverted):
             self._outbox.counters["aborted_attempts"] += 1
-            self._announce_abort(attempt, abort)
+        self._announce_abort(attempt, reason)
 
-    def _announce_abort(self, attempt: CoordinatorState, abort: Abort) -> None:
+    def _announce_abort(self, attempt: CoordinatorState, reason: AbortReason) -> None:
         participation = attempt.participation
-        self._attempts.discard_attempt(participation)
+        attempt.enter_phase(CoordinatorPhase.ENDED)
+        if not participation.is_decided:
+            self._attempts.discard_attempt(participation)
         labels = [self._roster.group_labels[group] for group in participation.cascade.checksums]
         if groups := [*labels, *attempt.unbalanced_groups]:
             members = (member for group in groups for member in self._groups[group].members)
             for peer in dict.fromkeys([*attempt.votes, *members]):
                 self._outbox.send(peer, Finished(participation.header.number))
             self._delivery.schedule_trim()
-        attempt.listener.handle_abort(attempt, abort)
+        attempt.policy.handle_abort(attempt, reason)
 
     def _record_vote(self, attempt: CoordinatorState, sender: str, vote: Vote) -> None:
-        votes = attempt.votes
-        votes[sender] = vote
-        attempt.row_count = max(attempt.row_count, vote.row_count)
-        if vote.verdict is not VoteType.YES:
-            is_remote_conflict = vote.verdict is VoteType.BLOCKED and sender != self._roster.name
-            if (
-                is_remote_conflict
-                and not attempt.non_yes_votes
-                and attempt.participation.header.batch is None
-            ):
-                self._hot_keys.record_conflict(attempt.participation.held_locks)
-            attempt.non_yes_votes[sender] = vote.verdict
-        elif attempt.non_yes_votes:
-            attempt.non_yes_votes.pop(sender, None)
-        for group, checksum in vote.checksums.items():
-            for member in self._groups[group].members:
-                if member not in votes or votes[member].checksums.get(group) != checksum:
-                    attempt.unbalanced_groups[group] = None
-                    break
-            else:
-                attempt.unbalanced_groups.pop(group, None)
+        is_remote_conflict = vote.vote_type is VoteType.BLOCKED and sender != self._roster.name
+        if is_remote_conflict and not attempt.non_yes_votes and attempt.participation.header.batch is None:
+            self._hot_keys.record_conflict(attempt.participation.held_locks)
+        self._order.observe_clock(vote.clock)
+        attempt.record_vote(sender, vote, self._groups)
 
     def _evaluate(self, attempt: CoordinatorState) -> None:
         if self._detector.unreachable and self._abort_if_unreachable(attempt):
@@ -275,7 +276,7 @@ class Coordinator:
             # A wounded attempt that waits for nothing is about to finish, so it cannot be in a deadlock.
             if attempt.is_wounded:
                 self._outbox.counters["wounded_attempts"] += 1
-                self.abort_attempt(attempt, Abort())
+                self.abort_attempt(attempt, Conflict())
         elif not attempt.unbalanced_groups and self._roster.name in attempt.votes:
             if attempt.non_yes_votes:
                 self._resolve_dissent(attempt)
@@ -289,28 +290,20 @@ class Coordinator:
         limits = dict.fromkeys(attempt.proceeded, _MAX_HINT_REPETITIONS)
         hints = [hint for peer, _ in non_yes_votes for hint in attempt.votes[peer].hints]
         if new_hints := tuple(hint for hint in hints if header.hints.count(hint) < limits.get(hint[0], 1)):
-            self.abort_attempt(attempt, Abort(hints=new_hints))
-        elif waiting := [peer for peer, verdict in non_yes_votes if verdict is VoteType.WAITING]:
+            self.abort_attempt(attempt, NeedsHints(new_hints))
+        elif waiting := [peer for peer, vote_type in non_yes_votes if vote_type is VoteType.WAITING]:
             if set(waiting).isdisjoint(attempt.proceeded):
-                # A repeated hint shows that an earlier attempt released its peer too soon.
-                peer = min(
-                    waiting,
-                    key=lambda name: max(
-                        header.hints.count(hint) for hint in header.hints if hint[0] == name
-                    ),
-                )
+                peer = attempt.select_waiting_peer(waiting)
                 attempt.proceeded += (peer,)
                 self._outbox.send(peer, Proceed(header.number))
-        elif retracting := [peer for peer, verdict in non_yes_votes if verdict is VoteType.RETRACTED]:
+        elif retracting := [peer for peer, vote_type in non_yes_votes if vote_type is VoteType.RETRACTED]:
             if self._recheck_votes(attempt):
                 groups = {
                     get_group_name(group) for peer in retracting for group in attempt.votes[peer].checksums
                 }
-                self.abort_attempt(
-                    attempt, Abort(failure=create_non_convergence_refusal(retracting[0], groups))
-                )
+                self.abort_attempt(attempt, Failed(create_non_convergence_refusal(retracting[0], groups)))
         elif self._recheck_votes(attempt):
-            self.abort_attempt(attempt, Abort(refusals=attempt.collect_refusals()))
+            self.abort_attempt(attempt, StepsRefused(attempt.collect_refusals()))
 
     def _recheck_votes(self, attempt: CoordinatorState) -> bool:
         """Return whether all participants held their locks at one time. If that is unknown, ask them.
@@ -335,9 +328,10 @@ class Coordinator:
         header = participation.header
         if not self._view.has_home_quorum(header.incarnations):
             is_outdated = header.incarnations != self._view.incarnations[self._view.home_set]
-            failure = None if is_outdated else create_witness_refusal(self._roster.name)
-            self.abort_attempt(attempt, Abort(failure=failure))
+            reason = Interrupted() if is_outdated else Failed(create_witness_refusal(self._roster.name))
+            self.abort_attempt(attempt, reason)
             return
+        attempt.enter_phase(CoordinatorPhase.PROPOSED)
         self._proposed[header.number] = self.collecting.pop(header.number)
         attempt.floor = max(attempt.floor, *[vote.proposal for vote in votes.values()])
         record = CommitRecord(attempt.floor, {peer: vote.revision for peer, vote in votes.items()})
@@ -349,18 +343,23 @@ class Coordinator:
             if host := self._hot_keys.select_host(participation.held_locks, groups):
                 for peer in votes:
                     self._outbox.send(peer, QueueHost(header.number, host))
-        attempt.listener.handle_proposal(attempt)
+        attempt.policy.handle_proposal(attempt)
 
     def _handle_decided(self, attempt_id: AttemptId, record: CommitRecord | None) -> None:
         attempt = self._proposed.pop(attempt_id[1])
         if record is None:
             self._outbox.counters["sealed_attempts"] += 1
-            self._announce_abort(attempt, Abort())
+            self._announce_abort(attempt, Interrupted())
             return
+        attempt.enter_phase(CoordinatorPhase.ENDED)
         self._outbox.counters["committed_attempts"] += 1
+        if self._links.slow_nodes and not self._links.slow_nodes.keys().isdisjoint(attempt.votes):
+            self.slow_commit_time = self._clock.now
+            for transaction in attempt.participation.transactions.values():
+                transaction.needs_slow_node = True
         origins = [peer for peer, vote in attempt.votes.items() if vote.has_clients]
         self._delivery.deliver_commit(attempt_id, record, origins)
-        attempt.listener.handle_commit(attempt)
+        attempt.policy.handle_commit(attempt)
 
     def _list_awaited_peers(self, attempt: CoordinatorState) -> Iterator[str]:
         yield from attempt.non_yes_votes
@@ -379,16 +378,16 @@ class Coordinator:
 
     def _yield_if_suspected(self, attempt: CoordinatorState) -> bool:
         for peer in self._list_awaited_peers(attempt) if attempt.is_blocking and attempt.may_yield else ():
-            if self._detector.is_suspected(peer, get_size_allowance(attempt.row_count)):
+            if self._detector.is_suspected(peer, _get_allowance(attempt)):
                 self._outbox.counters["yielded_attempts"] += 1
-                self.abort_attempt(attempt, Abort(suspect=peer))
+                self.abort_attempt(attempt, Yielded(peer))
                 return True
         return False
 
     def _abort_if_unreachable(self, attempt: CoordinatorState) -> bool:
-        detector, allowance = self._detector, get_size_allowance(attempt.row_count)
+        detector, allowance = self._detector, _get_allowance(attempt)
         for peer in self._list_awaited_peers(attempt):
             if detector.is_unreachable(peer, allowance) and not self._awaits_neighbour_report(attempt, peer):
-                self.abort_attempt(attempt, Abort(failure=create_unreachable_refusal(peer)))
+                self.abort_attempt(attempt, Failed(create_unreachable_refusal(peer)))
                 return True
         return False

@@ -1,29 +1,44 @@
 """The participant role: consumes deltas, votes, and resolves attempts whose coordinator is silent."""
 
 from dataclasses import dataclass
-from functools import partial
 
-from dejima.protocol.attempts.executor import Executor, create_witness_refusal
-from dejima.protocol.attempts.participant_state import ParticipantState
+from dejima.protocol.apply.ordering import TimestampOrder
+from dejima.protocol.attempts.executor import Executor
+from dejima.protocol.attempts.participant_state import Failure, ParticipantState, Phase
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock, get_size_allowance
-from dejima.protocol.decision.consensus import Consensus, DecisionCallback
+from dejima.protocol.decision.consensus import Consensus
+from dejima.protocol.decision.delivery import Delivery
 from dejima.protocol.decision.fencing import Fencing
-from dejima.protocol.identifiers import AttemptId
+from dejima.protocol.identifiers import BOOT_SHIFT, AttemptId
 from dejima.protocol.interface import ProtocolViolationError
-from dejima.protocol.large.cascade import PackedCascade, PackedDelta, expand_delta
-from dejima.protocol.liveness import FailureDetector, create_unreachable_refusal
+from dejima.protocol.links import LinkMonitor
+from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.roster import Roster
-from dejima.protocol.messages import Blocking, Delta, Header, Proceed, Query, Recheck, Stalled, Vote, VoteType
+from dejima.protocol.messages import (
+    Blocking,
+    Delta,
+    Header,
+    Proceed,
+    Progress,
+    Query,
+    Recheck,
+    Stalled,
+    Vote,
+    VoteType,
+)
 from dejima.protocol.outbox import Outbox
-from dejima.protocol.transactions.table import Transaction, TransactionTable, remove_detail
+from dejima.protocol.refusals import create_unreachable_refusal, remove_detail
+from dejima.protocol.transactions.table import TransactionTable
+from dejima.protocol.transactions.transaction import Transaction
 from dejima.protocol.witness_messages import CommitRecord
 from dejima.transactions import Refusal
 
 _COORDINATOR_PROBE_TICKS = 3
 _NEIGHBOUR_PROBE_TICKS = 4
 _QUERY_INTERVAL_TICKS = 15
+_PROGRESS_INTERVAL_TICKS = 5
 
 
 @dataclass(eq=False)
@@ -32,27 +47,30 @@ class Participant:
     _clock: Clock
     _outbox: Outbox
     _detector: FailureDetector
+    _links: LinkMonitor
     _fencing: Fencing
     _consensus: Consensus
     _groups: Groups
-    _requests: TransactionTable
+    _order: TimestampOrder
+    _transactions: TransactionTable
     _attempts: AttemptTable
     _executor: Executor
-    _on_own_attempt_sealed: DecisionCallback
+    _delivery: Delivery
 
     def __post_init__(self) -> None:
-        self.drain_refusal: Refusal | None = None
-        """A stopping peer's answer to new attempts, which would otherwise stay pending until its restart."""
+        self.refusal: Refusal | None = None
+        """The answer to new attempts of a peer that is stopping, or that cannot apply commits."""
         self._clock.add_timer(
-            self._handle_tick, lambda: self._attempts.participations or self._requests.unacknowledged
+            self._handle_tick, lambda: self._attempts.participations or self._transactions.unacknowledged
         )
 
-    def join_attempt(self, header: Header, requests: dict[int, Transaction]) -> ParticipantState:
-        participation = ParticipantState(header, requests, self._clock)
+    def join_attempt(self, header: Header, transactions: dict[int, Transaction]) -> ParticipantState:
+        """The caller starts the evaluation."""
+        participation = ParticipantState(header, transactions, self._clock)
         if header.hints:
             participation.awaited_hints = tuple(hint for hint in header.hints if hint[0] == self._roster.name)
-        self._attempts.participations[participation.attempt_id] = participation
-        self._attempts.runnable[participation] = None
+            participation.cascade.may_stay_packed = not participation.awaited_hints
+        self._attempts.add_attempt(participation)
         return participation
 
     def handle_delta(self, sender: str, delta: Delta) -> None:
@@ -60,6 +78,7 @@ class Participant:
         is_acceptable = group.is_started and delta.fingerprint == group.fingerprint
         if not is_acceptable and self._groups.defer_delta(sender, delta):
             return
+        refusal = None if is_acceptable else self._groups.create_refusal(delta.group)
         attempt_id = (header.coordinator, header.number)
         participation = self._attempts.participations.get(attempt_id)
         if participation is None:
@@ -67,142 +86,150 @@ class Participant:
                 raise ProtocolViolationError(f"{sender} names the unknown coordinator {header.coordinator!r}")
             if header.coordinator == self._roster.name or self._attempts.finished.get(attempt_id):
                 return
-            participation = self.join_attempt(header, {})
-            if self.drain_refusal is not None:
-                self._abort(participation, self.drain_refusal)
-                return
-        elif participation.is_decided or attempt_id in self._fencing.unresolved:
+            if seconds := self._links.slow_nodes.get(header.coordinator):
+                header.round_trip_ms = max(header.round_trip_ms, round(seconds * 1000))
+            participation, refusal = self.join_attempt(header, {}), self.refusal or refusal
+            self._executor.start_evaluation(participation)
+        elif participation.is_decided or participation.phase is Phase.RECOVERED:
             return
-        if not is_acceptable:
-            self._abort(participation, self._groups.create_refusal(delta.group))
-            return
-        if type(delta) is PackedDelta and not participation.cascade.is_packed:
-            if not (participation.cascade.checksums or participation.awaited_hints):
-                participation.cascade = PackedCascade([delta])
-                return
-            delta = expand_delta(delta)
-        if participation.cascade.add_delta(delta):
-            self._attempts.runnable[participation] = None
+        if refusal is not None:
+            self._attempts.fail_attempt(participation, Failure(refusal))
+        elif participation.cascade.add_delta(delta) and participation.phase is not Phase.EVALUATING:
+            if participation.phase is not Phase.FAILED and participation.cascade.consume_deltas():
+                self._executor.start_evaluation(participation)
+            else:
+                self._attempts.pending_voters[participation] = None
 
     def handle_proceed(self, sender: str, message: Proceed) -> None:
         participation = self._attempts.participations.get((sender, message.number))
-        if participation is not None and participation.awaited_hints:
-            participation.awaited_hints, participation.cascade.needs_trial = (), True
-            self._attempts.runnable[participation] = None
+        if participation is not None and participation.may_withhold:
+            participation.may_withhold = False
+            if participation.phase in (Phase.EXECUTED, Phase.PREPARED):
+                self._executor.start_evaluation(participation)
 
     def handle_recheck(self, sender: str, message: Recheck) -> None:
         attempt_id = (sender, message.number)
         if self._is_decided(attempt_id) or attempt_id in self._fencing.unresolved:
-            self._outbox.send(
-                sender, Vote(message.number, self._fencing.create_identifier(), VoteType.ABORTED, {})
-            )
+            last_sequence = ((self._fencing.boot + 1) << BOOT_SHIFT) - 1
+            self._outbox.send(sender, Vote(message.number, last_sequence, VoteType.ABORTED, {}))
         else:
             participation = self._attempts.participations[attempt_id]
             participation.is_rechecked = True
-            self._schedule(participation)
+            self._attempts.pending_voters[participation] = None
 
     def handle_stalled(self, sender: str, message: Stalled) -> None:
         attempt_id = (sender, message.number)
         if self._fencing.is_registered and not self._is_decided(attempt_id):
             self._seal_attempt(self._attempts.participations[attempt_id])
 
-    def advance_attempt(self, participation: ParticipantState) -> None:
-        """Bring a runnable participation up to date with its inputs, and vote."""
-        cascade = participation.cascade
-        if cascade.needs_trial and participation.verdict is not VoteType.ABORTED:
-            witness_set = self._roster.alliance.peers[participation.header.coordinator]
-            if cascade.checksums and not self._fencing.is_current:
-                self._abort(participation, create_witness_refusal(self._roster.name))
-                return
-            if witness_set not in self._fencing.enlisted_sets:
-                self._fencing.enlist(witness_set, partial(self._schedule, participation))
-                return
-            self._executor.execute_attempt(participation)
-        self._send_vote(participation)
+    def send_vote(self, participation: ParticipantState, is_overdue: bool = False) -> None:
+        """Tell the coordinator the state of `participation`, unless it is about to change anyway."""
+        vote_type, execution = participation.get_vote_type(), participation.execution
+        coordinator, number = participation.attempt_id
+        if vote_type is VoteType.BLOCKED and not (participation.blockers or is_overdue):
+            return  # It waits for a trial or a predecessor. That matters only to resolve a deadlock.
+        checksums = {}
+        for group, checksum in participation.cascade.checksums.items():
+            checksums[self._roster.group_labels[group]] = checksum
+        participation.vote_count += 1
+        vote = Vote(number, self._fencing.boot << BOOT_SHIFT | participation.vote_count, vote_type, checksums)
+        vote.hints, vote.answers_recheck = participation.hints, participation.is_rechecked
+        if execution is not None:
+            vote.refusals, vote.awaited_peers = execution.refusals or None, execution.awaited_peers
+        elif participation.failure is not None and participation.failure.refusal is not None:
+            vote.refusals, vote.failed_steps = {0: participation.failure.refusal}, participation.failure.steps
+        if vote.refusals and coordinator != self._roster.name:
+            vote.refusals = {index: remove_detail(refusal) for index, refusal in vote.refusals.items()}
+        if vote_type is VoteType.YES:
+            self._send_yes_vote(participation, vote)
+        else:
+            self._outbox.send(coordinator, vote)
+
+    def _send_yes_vote(self, participation: ParticipantState, vote: Vote) -> None:
+        header = participation.header
+        if participation.revision is None:
+            may_lead = header.round_trip_ms or self._links.slow_nodes
+            self._attempts.prepare_revision(
+                participation, self._compute_lead(participation) if may_lead else 0.0
+            )
+        assert participation.revision is not None and participation.execution is not None
+        record, outcomes, _ = participation.revision
+        vote.revision, vote.proposal, vote.has_clients = record.revision, record.proposal, bool(outcomes)
+        vote.clock = self._order.read_clock()
+        if header.batch is not None and not header.batch.host:
+            vote.step_mask = sum([1 << index for index in participation.execution.results])
+        participation.vote_record_count = self._outbox.record_count
+        self._outbox.call_when_durable(self._outbox.send, header.coordinator, vote)
+
+    def _compute_lead(self, participation: ParticipantState) -> float:
+        """Return the expected time until the decision if the attempt needs a slow link, and else 0.0."""
+        header, slow_nodes = participation.header, self._links.slow_nodes
+        round_trip_seconds = header.round_trip_ms / 1000
+        # The vote and the decision each take half a round trip, and the witnesses one.
+        delay_seconds = 2 * round_trip_seconds if round_trip_seconds > self._links.threshold_seconds else 0.0
+        for group in participation.cascade.checksums.keys() & self._groups.states.keys():
+            for member in self._groups.states[group].others:
+                delay_seconds = max(delay_seconds, slow_nodes.get(member, 0.0))
+        return delay_seconds and delay_seconds + self._clock.typical_seconds
 
     def _handle_tick(self) -> None:
+        clock = self._clock
         if not self._fencing.is_registered:
             return
         for attempt_id, participation in list(self._attempts.participations.items()):
-            age_ticks = self._clock.tick - participation.start_tick - self._clock.slack_ticks
-            if participation.is_decided:
+            age_ticks = clock.tick - participation.start_tick - clock.slack_ticks
+            if participation.is_decided or (participation.origin and not participation.predecessors):
                 continue
-            if attempt_id in self._fencing.unresolved:
+            if participation.phase is Phase.RECOVERED:
                 self._seal_attempt(participation)
             elif age_ticks >= _COORDINATOR_PROBE_TICKS:
                 self._check_slow_attempt(participation, age_ticks)
             if age_ticks > 0 and age_ticks % _QUERY_INTERVAL_TICKS == _QUERY_INTERVAL_TICKS - 1:
                 self._outbox.send(attempt_id[0], Query(attempt_id[1]))
         for attempt_id in [attempt for attempt in self._consensus.instances if self._is_decided(attempt)]:
-            if attempt_id[0] in self._roster.listed_peers or attempt_id not in self._requests.unacknowledged:
+            if (
+                attempt_id[0] in self._roster.listed_peers
+                or attempt_id not in self._transactions.unacknowledged
+            ):
                 del self._consensus.instances[attempt_id]
-        if self._clock.tick % _QUERY_INTERVAL_TICKS == 0:
-            for coordinator, number in self._requests.unacknowledged:
+        if clock.tick % _QUERY_INTERVAL_TICKS == 0:
+            for coordinator, number in self._transactions.unacknowledged:
                 self._outbox.send(coordinator, Query(number))
 
-    def _schedule(self, participation: ParticipantState) -> None:
-        self._attempts.runnable[participation] = None
-
-    def _abort(self, participation: ParticipantState, refusal: Refusal) -> None:
-        participation.verdict, participation.refusals = VoteType.ABORTED, {0: refusal}
-        self._schedule(participation)
-
-    def _send_vote(self, participation: ParticipantState, is_overdue: bool = False) -> None:
-        cascade, verdict = participation.cascade, participation.verdict
-        coordinator, number = participation.attempt_id
-        if participation.is_decided:
-            verdict = VoteType.ABORTED
-        elif participation.predecessors and participation.is_speculative():
-            if coordinator != self._roster.name and not is_overdue:
-                return  # This vote matters only to resolve a deadlock.
-            verdict = VoteType.BLOCKED
-        if verdict is VoteType.YES and participation.revision is None:
-            self._attempts.prepare_revision(participation)
-        checksums = {}
-        for group, checksum in cascade.checksums.items():
-            checksums[self._roster.group_labels[group]] = checksum
-        vote = Vote(number, self._fencing.create_identifier(), verdict, checksums)
-        vote.row_count = cascade.get_row_count()
-        vote.hints, vote.answers_recheck = participation.hints, participation.is_rechecked
-        if refusals := participation.refusals:
-            is_own = coordinator == self._roster.name
-            vote.refusals = (
-                refusals if is_own else {index: remove_detail(refusals[index]) for index in refusals}
-            )
-        if verdict is not VoteType.YES:
-            vote.failed_steps = participation.failed_steps
-            self._outbox.send(coordinator, vote)
-            return
-        assert participation.revision is not None
-        record, outcomes = participation.revision
-        vote.revision, vote.proposal, vote.has_clients = record.revision, record.proposal, bool(outcomes)
-        if (batch := participation.header.batch) is not None and not batch.host:
-            assert participation.execution is not None
-            vote.step_mask = sum([1 << index for index in participation.execution.results])
-        self._outbox.call_when_durable(self._outbox.send, coordinator, vote)
-
     def _check_slow_attempt(self, participation: ParticipantState, age_ticks: int) -> None:
-        coordinator = participation.header.coordinator
+        coordinator, number = participation.attempt_id
         allowance = get_size_allowance(participation.cascade.get_row_count())
         if participation.is_speculative():
-            self._send_vote(participation, is_overdue=True)
-        if participation.waiters and participation.header.batch is None and not participation.is_blocking:
+            self.send_vote(participation, is_overdue=True)
+        elif self._clock.tick % _PROGRESS_INTERVAL_TICKS == 0 and self._is_working(participation):
+            self._outbox.send(coordinator, Progress(number))
+        is_awaited = participation.waiters or participation.successors
+        if is_awaited and participation.header.batch is None and not participation.is_blocking:
             participation.is_blocking = True
-            self._outbox.send(coordinator, Blocking(participation.header.number))
+            self._outbox.send(coordinator, Blocking(number))
         if coordinator != self._roster.name and self._detector.is_suspected(coordinator, allowance):
             self._seal_attempt(participation)
-        elif age_ticks >= _NEIGHBOUR_PROBE_TICKS and participation.verdict is not VoteType.ABORTED:
+        elif age_ticks >= _NEIGHBOUR_PROBE_TICKS and participation.phase is not Phase.FAILED:
             self._check_receivers(participation, allowance)
+
+    def _is_working(self, participation: ParticipantState) -> bool:
+        """Return whether the next vote waits only for this peer's database or log."""
+        is_syncing = participation.vote_record_count > self._outbox.durable_count
+        return is_syncing or (self._executor.is_evaluating(participation) and not participation.blockers)
 
     def _check_receivers(self, participation: ParticipantState, allowance_ticks: int) -> None:
         """The coordinator cannot see a broken link between two participants."""
-        outputs = participation.cascade.outputs
-        for group, steps in (entry for output in outputs for entry in output.groups.items()):
+        refusal, failed_steps = None, []
+        for group, steps in (
+            entry for output in participation.cascade.outputs for entry in output.groups.items()
+        ):
             for member in self._groups.states[group].others:
                 self._detector.probe_node(member)
                 if self._detector.is_unreachable(member, allowance_ticks):
-                    participation.failed_steps += tuple(steps)
-                    self._abort(participation, create_unreachable_refusal(member))
+                    refusal = create_unreachable_refusal(member)
+                    failed_steps += list(steps)
+        if refusal is not None:
+            self._attempts.fail_attempt(participation, Failure(refusal, tuple(failed_steps)))
 
     def _seal_attempt(self, participation: ParticipantState) -> None:
         attempt_id = participation.attempt_id
@@ -216,16 +243,14 @@ class Participant:
     def _handle_sealed(self, attempt_id: AttemptId, record: CommitRecord | None) -> None:
         if self._is_decided(attempt_id):
             return
-        participation = self._attempts.participations[attempt_id]
-        if attempt_id[0] == self._roster.name:
-            self._on_own_attempt_sealed(attempt_id, record)
+        participation, name = self._attempts.participations[attempt_id], self._roster.name
+        if attempt_id[0] == name:
+            self._delivery.handle_sealed(attempt_id, record)
         elif record is not None:
-            name = self._roster.name
             self._attempts.commit_revision(participation, record.timestamp, record.revisions.get(name))
         else:
             self._attempts.discard_attempt(participation)
-            participation.refusals = None
-            self._send_vote(participation)
+            self.send_vote(participation)
 
     def _is_decided(self, attempt_id: AttemptId) -> bool:
         participation = self._attempts.participations.get(attempt_id)

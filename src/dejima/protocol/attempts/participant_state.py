@@ -1,24 +1,73 @@
-"""The state of one attempt at one participant."""
+"""The state of one attempt at one participant, and its legal transitions."""
 
-from typing import NamedTuple
+from enum import Enum, auto
+from typing import NamedTuple, Protocol
 
-from dejima.database.interface import Accepted, Operations, StepResult
+from msgspec import Struct
+
+from dejima.database.interface import Accepted, Operations, StepResult, Trial
+from dejima.protocol.apply.queue import ApplyLatch, ViewChanges
 from dejima.protocol.attempts.cascade import Cascade
 from dejima.protocol.clock import Clock
+from dejima.protocol.interface import InvalidStateError, check_invariants
 from dejima.protocol.locks import LockOwner
 from dejima.protocol.messages import Header, Hint, VoteType
 from dejima.protocol.records import Prepared
-from dejima.protocol.transactions.table import Transaction
+from dejima.protocol.transactions.transaction import Transaction
 from dejima.protocol.witness_messages import CommitRecord
 from dejima.transactions import Outcome, Refusal
 
 
-class Execution(NamedTuple):
-    """A trial whose locks were granted."""
+class Phase(Enum):
+    EVALUATING = auto()
+    """Waits for a trial of its inputs, or for locks."""
+    EXECUTED = auto()
+    """Has a valid trial of all its inputs, and holds its locks."""
+    PREPARED = auto()
+    """Has logged that execution as a revision."""
+    FAILED = auto()
+    """Will not vote yes again. An earlier revision may still commit."""
+    RECOVERED = auto()
+    """An earlier boot prepared it."""
+    COMMITTED = auto()
+    APPLIED = auto()
+    DISCARDED = auto()
+
+    __hash__ = object.__hash__
+
+
+_DECISIONS = (Phase.COMMITTED, Phase.DISCARDED)
+_TRANSITIONS: dict[Phase, tuple[Phase, ...]] = {
+    Phase.EVALUATING: (Phase.EXECUTED, Phase.FAILED, *_DECISIONS),
+    Phase.EXECUTED: (Phase.PREPARED, Phase.EVALUATING, Phase.FAILED, *_DECISIONS),
+    Phase.PREPARED: (*_DECISIONS, Phase.EVALUATING, Phase.FAILED),
+    Phase.FAILED: _DECISIONS,
+    Phase.RECOVERED: _DECISIONS,
+    Phase.COMMITTED: (Phase.APPLIED,),
+    Phase.APPLIED: (),
+    Phase.DISCARDED: (),
+}
+
+
+class Execution(Struct, gc=False):
+    """A valid trial whose locks were granted, and the vote that follows from it."""
 
     results: dict[int, StepResult]
     operations: Operations
     chunks: tuple[bytes, ...] = ()
+    view_changes: ViewChanges | None = None
+    refusals: dict[int, Refusal] = {}
+    vote_type: VoteType = VoteType.YES
+    awaited_peers: tuple[str, ...] = ()
+    configuration: bytes = b""
+    """What a switch commits in place of operations."""
+
+
+class Failure(NamedTuple):
+    refusal: Refusal | None = None
+    """None if another attempt may well succeed."""
+    steps: tuple[int, ...] = ()
+    """The steps that would meet `refusal` by themselves too."""
 
 
 class Revision(NamedTuple):
@@ -26,65 +75,167 @@ class Revision(NamedTuple):
 
     record: Prepared
     outcomes: dict[Transaction, Outcome]
+    view_changes: ViewChanges | None = None
+
+
+class Origin(Protocol):
+    """The coordinator of an attempt that no other peer knows yet."""
+
+    def accept_trial(self, participation: "ParticipantState", trial: Trial) -> bool:
+        """Return whether the attempt may lock `trial`. If not, it has been aborted."""
+
+    def publish_attempt(self, participation: "ParticipantState") -> None:
+        """The attempt is about to send its first delta."""
+
+    def withdraw_attempt(self, participation: "ParticipantState") -> None:
+        """The attempt changes no shared table, and has committed locally."""
 
 
 class ParticipantState(LockOwner):
+    """The only owner of this peer's vote and locks in one attempt."""
+
     __slots__ = (
         "attempt_id",
         "awaited_hints",
         "cascade",
         "client_result",
         "commit_record",
+        "connection_id",
         "execution",
-        "failed_steps",
+        "failure",
         "header",
         "hints",
-        "is_applied",
         "is_blocking",
         "is_decided",
         "is_rechecked",
+        "latch",
+        "may_follow",
+        "may_withhold",
+        "origin",
+        "phase",
         "predecessors",
-        "refusals",
-        "requests",
         "revision",
         "revisions",
         "start_tick",
         "start_time",
-        "verdict",
+        "successors",
+        "timestamp",
+        "transactions",
+        "vote_count",
+        "vote_record_count",
     )
 
-    def __init__(self, header: Header, requests: dict[int, Transaction], clock: Clock) -> None:
+    def __init__(
+        self,
+        header: Header,
+        transactions: dict[int, Transaction],
+        clock: Clock,
+        phase: Phase = Phase.EVALUATING,
+    ) -> None:
         super().__init__((header.priority, header.coordinator, header.number))
         self.header = header
         self.attempt_id = (header.coordinator, header.number)
-        self.requests = requests
+        self.transactions = transactions
         """The writes that this peer runs in the attempt, by step index."""
+        self.origin: Origin | None = None
+        self.connection_id: int | None = None
+        """See `Captured.connection_id`."""
         self.start_tick = clock.tick
         self.start_time = clock.now
         self.cascade = Cascade()
-        self.awaited_hints: tuple[Hint, ...] = ()
-        self.predecessors: tuple[ParticipantState, ...] = ()
-        """The pipelined attempts whose undecided results the execution read."""
 
+        self.phase = phase
+        self.is_decided = False
         self.execution: Execution | None = None
+        """Of all inputs. After a commit it remains only if it is what committed."""
+        self.failure: Failure | None = None
+        self.revisions: dict[int, Revision] = {}
+        self.revision: Revision | None = None
+        """Of `execution`, once it is prepared. After the decision, the one that committed."""
+        self.timestamp = 0
+        self.commit_record: CommitRecord | None = None
         self.client_result: Accepted | None = None
-        """The first run of step 0's SQL, once later revisions replay it."""
-        self.verdict = VoteType.BLOCKED
-        self.refusals: dict[int, Refusal] | None = None
-        self.failed_steps: tuple[int, ...] = ()
+        """The first run of step 0's SQL, which later revisions replay."""
+
+        self.predecessors: tuple[ParticipantState, ...] = ()
+        """The pipelined attempts whose locks it shares, in execution order."""
+        self.successors: tuple[ParticipantState, ...] = ()
+        self.may_follow = False
+        """It waits for locks, and would rather execute on top of their holders."""
+        self.latch = ApplyLatch()
+
+        self.may_withhold = True
+        self.awaited_hints: tuple[Hint, ...] = ()
         self.hints: tuple[Hint, ...] = ()
+        self.vote_count = 0
+        self.vote_record_count = 0
+        """The latest vote leaves once this many log records are durable."""
         self.is_rechecked = False
         self.is_blocking = False
 
-        self.revisions: dict[int, Revision] = {}
-        self.revision: Revision | None = None
-        """Of the current execution, once it is prepared. After the decision, the one that committed."""
-        self.commit_record: CommitRecord | None = None
-        self.is_decided = False
-        self.is_applied = False
+    def finish_evaluation(self, execution: Execution) -> None:
+        self._enter_phase(Phase.EXECUTED)
+        self.execution = execution
+
+    def restart_evaluation(self) -> None:
+        self._enter_phase(Phase.EVALUATING)
+        self.execution = self.revision = None
+
+    def add_revision(self, revision: Revision) -> None:
+        self._enter_phase(Phase.PREPARED)
+        self.revision = self.revisions[revision.record.revision] = revision
+
+    def record_failure(self, failure: Failure) -> None:
+        self._enter_phase(Phase.FAILED)
+        self.failure, self.execution, self.revision = failure, None, None
+
+    def record_commit(self, revision: Revision | None, timestamp: int) -> None:
+        """`revision` is None for a local commit."""
+        self._enter_phase(Phase.COMMITTED)
+        if revision is not self.revision:
+            self.execution, self.revision = None, revision
+        self.is_decided, self.timestamp = True, timestamp
+
+    def record_apply(self) -> None:
+        self._enter_phase(Phase.APPLIED)
+
+    def record_abort(self) -> None:
+        self._enter_phase(Phase.DISCARDED)
+        self.is_decided, self.execution = True, None
+
+    def get_vote_type(self) -> VoteType:
+        if self.is_decided or self.phase is Phase.FAILED:
+            return VoteType.ABORTED
+        if self.execution is None or (self.predecessors and self.is_speculative()):
+            return VoteType.BLOCKED
+        return self.execution.vote_type
 
     def is_speculative(self) -> bool:
-        """Return whether the verdict depends on an attempt that is still undecided."""
-        return self.verdict is not VoteType.ABORTED and not all(
-            other.is_decided for other in self.predecessors
+        """Return whether the vote depends on an attempt that is still undecided."""
+        return self.phase is not Phase.FAILED and not all(other.is_decided for other in self.predecessors)
+
+    def validate_state(self) -> None:
+        phase, execution = self.phase, self.execution
+        is_executed, is_prepared = phase in (Phase.EXECUTED, Phase.PREPARED), phase is Phase.PREPARED
+        check_invariants(
+            f"attempt {self.attempt_id} in phase {phase.name}",
+            decision_matches_phase=self.is_decided == (phase in (*_DECISIONS, Phase.APPLIED)),
+            execution_matches_phase=self.is_decided or is_executed == (execution is not None),
+            revision_matches_phase=self.is_decided or is_prepared == (self.revision is not None),
+            execution_covers_all_deltas=not (is_executed and self.cascade.pending_deltas),
+            execution_awaits_no_lock=not (is_executed and self.blockers),
+            revision_is_a_yes_vote=not is_prepared or self.get_vote_type() is VoteType.YES,
+            predecessors_are_valid=self.is_decided
+            or phase is Phase.FAILED
+            or all(other.execution is not None for other in self.predecessors),
+            predecessors_cannot_deadlock=all(
+                other.is_decided or other.rank < self.rank for other in self.predecessors
+            ),
         )
+
+    def _enter_phase(self, phase: Phase) -> None:
+        if phase not in _TRANSITIONS[self.phase]:
+            raise InvalidStateError(
+                f"a participant of attempt {self.attempt_id} cannot go from {self.phase.name} to {phase.name}"
+            )
+        self.phase = phase

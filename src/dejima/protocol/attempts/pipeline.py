@@ -1,16 +1,23 @@
-"""Pipelining: a turn executes and propagates on the undecided results of earlier turns of its queue.
+"""Pipelining: an attempt executes and propagates on the unapplied results of the attempts that it follows.
 
 The dependency never leaves the participant. It withholds its vote until every predecessor has committed
-exactly the execution that was read, so the commit protocol needs no knowledge of it, and the proposal is
-above the predecessors' timestamps.
+exactly the execution that was read, and proposes a later timestamp, so the commit protocol is unchanged.
 """
 
+from collections.abc import Iterable
+
 from dejima.database.interface import Operations
-from dejima.protocol.attempts.participant_state import ParticipantState
+from dejima.protocol.attempts.participant_state import ParticipantState, Phase
+from dejima.protocol.locks import LockOwner
 from dejima.protocol.messages import VoteType
 
+Predecessors = tuple[ParticipantState, ...]
 
-def concatenate_operations(predecessors: tuple[ParticipantState, ...]) -> Operations:
+_MAX_PREDECESSOR_COUNT = 8
+"""Each trial replays all of them, and the abort of one aborts all after it."""
+
+
+def concatenate_operations(predecessors: Predecessors) -> Operations:
     operations: Operations = []
     for predecessor in predecessors:
         assert predecessor.execution is not None
@@ -18,40 +25,37 @@ def concatenate_operations(predecessors: tuple[ParticipantState, ...]) -> Operat
     return operations
 
 
-class Pipeline:
-    def __init__(self, runnable: dict[ParticipantState, None]) -> None:
-        self._runnable = runnable
-        self._hosts: dict[ParticipantState, str] = {}
-        """The executed and unapplied batches in execution order, with their queue hosts."""
+def list_unapplied(predecessors: Predecessors) -> Predecessors:
+    return tuple([other for other in predecessors if other.phase is not Phase.APPLIED])
 
-    def select_predecessors(self, participation: ParticipantState, host: str) -> tuple[ParticipantState, ...]:
-        """Return the attempts to execute on top of. They are older, so waiting for them cannot deadlock."""
-        if participation.execution is not None:
-            return tuple(other for other in participation.predecessors if not other.is_applied)
-        earlier = tuple(other for other, other_host in self._hosts.items() if other_host == host)
-        if all(other.verdict is VoteType.YES and other.rank < participation.rank for other in earlier):
-            return earlier
-        return ()
 
-    def handle_execution(self, participation: ParticipantState, host: str) -> None:
-        """Record a new execution, which invalidates whatever read the previous one."""
-        self._abort_successors(participation)
-        self._hosts[participation] = host
+def extend_predecessors(participation: ParticipantState, owners: Iterable[LockOwner]) -> Predecessors | None:
+    """Return the predecessors with which `participation` follows all `owners`, or None if it cannot."""
+    selected = dict.fromkeys(list_unapplied(participation.predecessors))
+    for owner in owners:
+        if not isinstance(owner, ParticipantState) or not _may_follow(participation, owner):
+            return None
+        selected.update(dict.fromkeys((*list_unapplied(owner.predecessors), owner)))
+    return tuple(selected) if len(selected) <= _MAX_PREDECESSOR_COUNT else None
 
-    def handle_decision(self, participation: ParticipantState, is_execution_committed: bool) -> None:
-        if not is_execution_committed:
-            participation.verdict = VoteType.ABORTED
-            self._abort_successors(participation)
-        self._runnable.update(dict.fromkeys(self._list_successors(participation)))
 
-    def remove_attempt(self, participation: ParticipantState) -> None:
-        self._hosts.pop(participation, None)
-        participation.predecessors = ()
+def link_attempts(participation: ParticipantState, predecessors: Predecessors) -> None:
+    """Record that `participation` shares the locks of `predecessors`, so it fails if they do."""
+    for predecessor in predecessors:
+        if participation not in predecessor.successors:
+            predecessor.successors += (participation,)
+    participation.predecessors = predecessors
 
-    def _list_successors(self, participation: ParticipantState) -> list[ParticipantState]:
-        return [other for other in self._hosts if participation in other.predecessors]
 
-    def _abort_successors(self, participation: ParticipantState) -> None:
-        for successor in self._list_successors(participation):
-            successor.verdict, successor.refusals = VoteType.ABORTED, None
-            self._runnable[successor] = None
+def _may_follow(participation: ParticipantState, other: ParticipantState) -> bool:
+    """An undecided predecessor must be older, so that waiting for its decision cannot deadlock."""
+    execution = other.execution
+    return (
+        execution is not None
+        and execution.vote_type is VoteType.YES
+        and (other.is_decided or other.rank < participation.rank)
+        and bool(other.cascade.checksums)  # A local commit is not final before it is durable.
+        and not (execution.chunks or execution.configuration)
+        and other.connection_id is None
+        and participation.connection_id is None
+    )

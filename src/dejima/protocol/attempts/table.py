@@ -1,16 +1,15 @@
-"""A participant's attempts from prepare to apply: prepare records, decisions and the release of locks."""
+"""A participant's open attempts, and the effects of their transitions: records, order and locks."""
 
 from dataclasses import dataclass
 from functools import partial
+from itertools import takewhile
 
 import msgspec
 
-from dejima.database.chunks import iterate_operations
-from dejima.database.interface import Commit, Database, Refused
+from dejima.database.interface import Commit, Refused
 from dejima.protocol.apply.ordering import TimestampOrder
-from dejima.protocol.apply.queue import ApplyQueue
-from dejima.protocol.attempts.participant_state import ParticipantState, Revision
-from dejima.protocol.attempts.pipeline import Pipeline
+from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
+from dejima.protocol.attempts.participant_state import Execution, Failure, ParticipantState, Phase, Revision
 from dejima.protocol.clock import Clock
 from dejima.protocol.decision.fencing import Fencing
 from dejima.protocol.identifiers import AttemptId, format_attempt_id
@@ -19,7 +18,10 @@ from dejima.protocol.messages import Confirm, Decision, Finished, Header
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.recent import RecentMap
 from dejima.protocol.records import Discarded, Prepared
-from dejima.protocol.transactions.table import StoredResult, Transaction, TransactionTable, decode_result
+from dejima.protocol.transactions.results import StoredResult, decode_result
+from dejima.protocol.transactions.table import TransactionTable
+from dejima.protocol.transactions.transaction import Transaction
+from dejima.protocol.trial_runner import TrialRunner
 from dejima.transactions import Outcome, Status
 
 
@@ -29,69 +31,115 @@ class AttemptTable:
     _outbox: Outbox
     _fencing: Fencing
     _locks: LockTable
+    _runner: TrialRunner
     _order: TimestampOrder
     _apply_queue: ApplyQueue
-    _requests: TransactionTable
+    _transactions: TransactionTable
 
     def __post_init__(self) -> None:
-        self.create_timestamp = self._order.create_timestamp
         self.participations: dict[AttemptId, ParticipantState] = {}
+        """From the first delta until the attempt is discarded, or applied and synced."""
         self.finished: RecentMap[AttemptId, bool] = RecentMap(4096)
         """Saves running a late delta of a finished attempt, which its coordinator would only discard."""
-        self.runnable: dict[ParticipantState, None] = {}
+        self.pending_voters: dict[ParticipantState, None] = {}
         """Participations that owe their coordinator a new vote."""
-        self.pipeline = Pipeline(self.runnable)
+        self._turn_hosts: dict[ParticipantState, str] = {}
 
-    def restore_attempt(self, records: dict[int, Prepared], database: Database) -> None:
-        """Take back the locks, keys and proposals of an attempt that an earlier boot prepared."""
+    def add_attempt(self, participation: ParticipantState) -> None:
+        self.participations[participation.attempt_id] = participation
+        if (batch := participation.header.batch) is not None and batch.host:
+            self._turn_hosts[participation] = batch.host
+
+    def restore_attempt(self, records: dict[int, Prepared]) -> None:
+        """Take back the locks and proposals of an attempt that an earlier boot prepared."""
         first = next(iter(records.values()))
-        participation = ParticipantState(Header(*first.attempt_id, 0, first.incarnations), {}, self._clock)
-        self.participations[first.attempt_id] = participation
+        header = Header(*first.attempt_id, 0, first.incarnations)
+        self.add_attempt(participation := ParticipantState(header, {}, self._clock, Phase.RECOVERED))
         for record in records.values():
             outcomes = {}
             for key, encoded in record.commit.results:
                 stored = decode_result(encoded)
-                request = self._requests.by_key.get(key)
-                if request is None:
-                    request = self._requests.restore_request(key, stored)
-                    participation.requests[len(participation.requests)] = request
-                outcomes[request] = stored.outcome
+                transaction = self._transactions.by_key.get(key)
+                if transaction is None:
+                    transaction = self._transactions.restore_transaction(key, stored)
+                    participation.transactions[len(participation.transactions)] = transaction
+                outcomes[transaction] = stored.outcome
             participation.revisions[record.revision] = Revision(record, outcomes)
             self._locks.grant(participation, record.locks)
             self._order.add_proposal(record.attempt_id, record.proposal)
-            for operations in iterate_operations(record.commit):
-                database.reserve_keys(operations)
 
-    def prepare_revision(self, participation: ParticipantState) -> None:
+    def renumber_attempt(self, participation: ParticipantState, number: int) -> None:
+        del self.participations[participation.attempt_id]
+        participation.header.number = number
+        attempt_id = participation.attempt_id = (participation.header.coordinator, number)
+        self.participations[attempt_id] = participation
+        for transaction in participation.transactions.values():
+            transaction.attempt_id = attempt_id
+
+    def list_earlier_turns(self, participation: ParticipantState, host: str) -> list[ParticipantState]:
+        """Return the unapplied shared turns of `host` that reached this peer before `participation`."""
+        earlier = takewhile(lambda other: other is not participation, self._turn_hosts)
+        return [other for other in earlier if self._turn_hosts[other] == host and other.cascade.checksums]
+
+    def record_execution(self, participation: ParticipantState, execution: Execution) -> None:
+        participation.finish_evaluation(execution)
+        self.pending_voters[participation] = None
+        self._offer_pipelining(participation)
+
+    def discard_execution(self, participation: ParticipantState) -> None:
+        participation.restart_evaluation()
+        self._fail_successors(participation)
+
+    def fail_attempt(self, participation: ParticipantState, failure: Failure) -> None:
+        """Vote to abort. The locks stay until the decision, since an earlier revision may commit."""
+        if participation.phase is not Phase.FAILED and not participation.is_decided:
+            participation.record_failure(failure)
+            self._runner.cancel_evaluation(participation)
+            self.pending_voters[participation] = None
+            self._fail_successors(participation)
+
+    def prepare_revision(self, participation: ParticipantState, lead_seconds: float) -> None:
         """Log the current execution. The vote must wait until the record is durable."""
-        attempt_id = participation.attempt_id
-        self._order.observe_timestamp(participation.header.timestamp)
-        commit, outcomes = self._build_commit(participation, attempt_id)
-        proposal = self._order.create_proposal(participation.header.timestamp)
-        for earlier in participation.revisions.values():
-            proposal = max(proposal, earlier.record.proposal)  # Commits below it may have been released.
-        record = Prepared(
-            attempt_id,
-            self._fencing.create_identifier(),
-            proposal,
-            participation.header.incarnations,
-            participation.held_locks,
-            commit,
+        attempt_id, header, execution = (
+            participation.attempt_id,
+            participation.header,
+            participation.execution,
         )
-        participation.revision = participation.revisions[record.revision] = Revision(record, outcomes)
-        self._order.add_proposal(attempt_id, record.proposal)
+        assert execution is not None
+        commit, outcomes = _build_commit(participation, execution, attempt_id)
+        proposal = self._order.create_proposal(header.timestamp, lead_seconds)
+        if participation.revisions or participation.predecessors:
+            proposal = max(proposal, self._get_min_proposal(participation))
+        revision_id = self._fencing.create_identifier()
+        record = Prepared(
+            attempt_id, revision_id, proposal, header.incarnations, participation.held_locks, commit
+        )
+        participation.add_revision(Revision(record, outcomes, execution.view_changes))
+        self._order.add_proposal(attempt_id, proposal, has_lead=lead_seconds > 0)
         self._outbox.log(record)
 
-    def commit_locally(self, participation: ParticipantState) -> None:
+    def _get_min_proposal(self, participation: ParticipantState) -> int:
+        """Commits below an earlier revision's proposal may have been released."""
+        proposals = [revision.record.proposal for revision in participation.revisions.values()]
+        return max(proposals + [other.timestamp + 1 for other in participation.predecessors])
+
+    def commit_locally(self, participation: ParticipantState, execution: Execution) -> None:
         """Finish an attempt that changes no shared table, without any other node."""
-        participation.is_decided = True
-        commit, outcomes = self._build_commit(participation, None)
-        for request, outcome in outcomes.items():
-            request.outcome = outcome
-        if commit.operations or commit.results or commit.chunks:
-            self._apply_queue.enqueue_local(commit, partial(self._report_local, participation))
+        participation.finish_evaluation(execution)
+        participation.record_commit(None, 0)
+        commit, outcomes = _build_commit(participation, execution, None)
+        for transaction, outcome in outcomes.items():
+            transaction.outcome = outcome
+        release = partial(self._release_applied, participation)
+        report = partial(self._report_local, participation, execution)
+        has_effect = commit.operations or commit.results or commit.chunks
+        if has_effect or (outcomes and participation.connection_id is not None):
+            entry = QueuedCommit(commit, participation.held_locks, release, report, execution.view_changes)
+            entry.connection_id = participation.connection_id
+            self._apply_queue.enqueue_local(entry)
         else:
-            self._report_local(participation)
+            release()
+            report()
 
     def commit_revision(
         self, participation: ParticipantState, timestamp: int, revision_id: int | None
@@ -101,40 +149,54 @@ class AttemptTable:
         if revision is None:
             self.discard_attempt(participation)
             return
-        if participation.header.batch is not None:
-            self.pipeline.handle_decision(participation, revision is participation.revision)
-        participation.is_decided = True
-        participation.revision = revision
+        participation.record_commit(revision, timestamp)
+        if participation.execution is None:
+            self._runner.cancel_evaluation(participation)
+            self._fail_successors(participation)
+        else:
+            for successor in participation.successors:
+                self.pending_voters[successor] = None
+            self._offer_pipelining(participation)
         self._order.add_decision(participation.attempt_id, timestamp)
-        for request in participation.requests.values():
-            request.outcome = revision.outcomes.get(request, request.outcome)
-            if request.outcome is None:
-                self._unbind_request(participation, request)
+        for transaction in participation.transactions.values():
+            transaction.outcome = revision.outcomes.get(transaction, transaction.outcome)
+            if transaction.outcome is None:
+                self._unbind_transaction(participation, transaction)
         if revision.outcomes:
-            for request, outcome in revision.outcomes.items():
-                outcome.timeline = (request.arrival_time, participation.start_time, self._clock.now)
-            self._requests.unacknowledged[participation.attempt_id] = list(revision.outcomes)
+            for transaction, outcome in revision.outcomes.items():
+                outcome.timeline = (transaction.arrival_time, participation.start_time, self._clock.now)
+            self._transactions.unacknowledged[participation.attempt_id] = list(revision.outcomes)
 
     def discard_attempt(self, participation: ParticipantState) -> None:
-        participation.is_decided = True
+        participation.record_abort()
+        self._runner.cancel_evaluation(participation)
+        self._fail_successors(participation)
         if participation.revisions:
             self._order.remove_proposal(participation.attempt_id)
             self._outbox.log(Discarded(participation.attempt_id))
-        if participation.header.batch is not None:
-            self.pipeline.handle_decision(participation, False)
-        for request in participation.requests.values():
-            self._unbind_request(participation, request)
-        self._remove(participation)
+        for transaction in participation.transactions.values():
+            self._unbind_transaction(participation, transaction)
+        self._release_locks(participation)
+        self._remove_attempt(participation)
 
     def apply_decided(self) -> None:
         for timestamp, attempt_id in self._order.take_ready():
             participation = self.participations[attempt_id]
             assert participation.revision is not None
-            record = participation.revision.record
+            record, _, view_changes = participation.revision
             participation.revisions = {}
-            on_applied = partial(self._confirm_applied, participation)
-            self._apply_queue.enqueue_shared(record, timestamp, participation.commit_record, on_applied)
-        self._apply_queue.apply_ready()
+            entry = QueuedCommit(
+                record.commit,
+                participation.held_locks,
+                partial(self._release_applied, participation),
+                partial(self._confirm_synced, participation),
+                view_changes,
+                participation.latch,
+                participation.connection_id,
+            )
+            self._apply_queue.enqueue_shared(entry, record, timestamp, participation.commit_record)
+        if self._apply_queue.queue:
+            self._apply_queue.apply_ready()
 
     def handle_decision(self, sender: str, decision: Decision) -> None:
         if not self._fencing.is_registered:
@@ -144,6 +206,7 @@ class AttemptTable:
             if self._fencing.verify_revision(sender, decision.revision):
                 self._send_confirmation(sender, decision.number)
         elif not participation.is_decided:
+            self._order.observe_clock(decision.clock)
             self.commit_revision(participation, decision.timestamp, decision.revision)
 
     def handle_finished(self, sender: str, message: Finished) -> None:
@@ -151,9 +214,9 @@ class AttemptTable:
         participation = self.participations.get(attempt_id)
         if participation is None:
             self.finished.put(attempt_id, True)
-            self._requests.acknowledge_attempt(attempt_id)
+            self._transactions.acknowledge_attempt(attempt_id)
         # An earlier boot may have applied and confirmed it on a disk that is now lost: ask the witnesses.
-        elif not participation.is_decided and attempt_id not in self._fencing.unresolved:
+        elif not participation.is_decided and participation.phase is not Phase.RECOVERED:
             self.discard_attempt(participation)
 
     def list_prepared(self) -> list[Prepared]:
@@ -163,53 +226,49 @@ class AttemptTable:
             for revision in participation.revisions.values()
         ]
 
-    def _build_commit(
-        self, participation: ParticipantState, shared_attempt_id: AttemptId | None
-    ) -> tuple[Commit, dict[Transaction, Outcome]]:
-        assert participation.execution is not None
-        results, operations, chunks = participation.execution
-        batch = participation.header.batch
-        commit = Commit(format_attempt_id(participation.attempt_id), operations, [], chunks=chunks)
-        if batch is not None:
-            commit.step_sizes = {
-                index: len(result.operations) for index, result in results.items() if result.operations
-            }
-        outcomes = {}
-        for index, request in participation.requests.items():
-            if isinstance(result := results[index], Refused) or (batch is not None and index in batch.probes):
-                continue
-            transaction_id = commit.format_step_id(index)
-            result = (participation.client_result if index == 0 else None) or result
-            outcome = outcomes[request] = Outcome(Status.COMMITTED, transaction_id, result.results)
-            if request.key is not None:
-                stored = StoredResult(request.fingerprint, shared_attempt_id, outcome)
-                commit.results.append((request.key, msgspec.msgpack.encode(stored)))
-        return commit, outcomes
+    def _offer_pipelining(self, participation: ParticipantState) -> None:
+        """Let the attempts that wait for `participation` check whether they can follow it."""
+        for waiter in participation.waiters:
+            if isinstance(waiter, ParticipantState) and waiter.may_follow:
+                self._runner.resume_evaluation(waiter)
 
-    def _unbind_request(self, participation: ParticipantState, request: Transaction) -> None:
-        """Let a write that this attempt does not commit run again. Its scheduler decides how."""
-        if request.attempt_id == participation.attempt_id:
-            request.attempt_id = None
+    def _fail_successors(self, participation: ParticipantState) -> None:
+        successors, participation.successors = participation.successors, ()
+        for successor in successors:
+            self.fail_attempt(successor, Failure())
+
+    def _unbind_transaction(self, participation: ParticipantState, transaction: Transaction) -> None:
+        """Let a write that this attempt does not commit run again. `RetryTable` decides how."""
+        if transaction.attempt_id == participation.attempt_id:
+            transaction.attempt_id = None
             if participation.attempt_id in self._fencing.unresolved:
-                self._requests.runnable.append(request)
+                self._transactions.runnable.append(transaction)
 
-    def _report_local(self, participation: ParticipantState) -> None:
-        self._remove(participation)
-        refusals = participation.refusals or {}
-        for index, request in participation.requests.items():
-            if index in refusals:
-                self._requests.refuse_request(request, refusals[index])
-            elif request.outcome is None:
-                self._requests.schedule_unbatched(request)
+    def _report_local(self, participation: ParticipantState, execution: Execution) -> None:
+        del self.participations[participation.attempt_id]
+        for index, transaction in participation.transactions.items():
+            if index in execution.refusals:
+                self._transactions.refuse_transaction(transaction, execution.refusals[index])
+            elif transaction.outcome is None:
+                self._transactions.schedule_unbatched(transaction)
             else:
-                self._requests.finish_request(request)
+                self._transactions.finish_transaction(transaction)
 
-    def _confirm_applied(self, participation: ParticipantState) -> None:
+    def _release_applied(self, participation: ParticipantState) -> None:
+        participation.record_apply()
+        self._release_locks(participation)
+
+    def _release_locks(self, participation: ParticipantState) -> None:
+        self._locks.release(participation)
+        participation.predecessors = participation.successors = ()
+        if participation.header.batch is not None:
+            self._turn_hosts.pop(participation, None)
+
+    def _confirm_synced(self, participation: ParticipantState) -> None:
         assert participation.revision is not None
         for outcome in participation.revision.outcomes.values():
             outcome.timeline += (self._clock.now,)
-        participation.is_applied = True
-        self._remove(participation)
+        self._remove_attempt(participation)
         self._send_confirmation(*participation.attempt_id)
 
     def _send_confirmation(self, coordinator: str, number: int) -> None:
@@ -220,11 +279,32 @@ class AttemptTable:
                 coordinator, Confirm(number, self._apply_queue.position + fencing.position_offset)
             )
 
-    def _remove(self, participation: ParticipantState) -> None:
+    def _remove_attempt(self, participation: ParticipantState) -> None:
         del self.participations[participation.attempt_id]
         self.finished.put(participation.attempt_id, True)
         if self._fencing.unresolved:
             self._fencing.resolve_attempt(participation.attempt_id)
-        self._locks.release(participation)
-        if participation.header.batch is not None:
-            self.pipeline.remove_attempt(participation)
+
+
+def _build_commit(
+    participation: ParticipantState, execution: Execution, shared_attempt_id: AttemptId | None
+) -> tuple[Commit, dict[Transaction, Outcome]]:
+    results, batch = execution.results, participation.header.batch
+    commit = Commit(format_attempt_id(participation.attempt_id), execution.operations, [])
+    commit.chunks, commit.configuration = execution.chunks, execution.configuration
+    if batch is not None:
+        commit.step_sizes = {
+            index: len(result.operations) for index, result in results.items() if result.operations
+        }
+    outcomes = {}
+    for index, transaction in participation.transactions.items():
+        if isinstance(result := results[index], Refused) or (batch is not None and index in batch.probes):
+            continue
+        source = transaction.captured or (participation.client_result if index == 0 else None) or result
+        outcome = outcomes[transaction] = Outcome(
+            Status.COMMITTED, commit.format_step_id(index), source.results
+        )
+        if transaction.key is not None:
+            stored = StoredResult(transaction.fingerprint, shared_attempt_id, outcome)
+            commit.results.append((transaction.key, msgspec.msgpack.encode(stored)))
+    return commit, outcomes

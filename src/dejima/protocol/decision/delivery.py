@@ -5,11 +5,12 @@ from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from random import Random
 
+from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
 from dejima.protocol.decision.fencing import Fencing
 from dejima.protocol.decision.witness_view import WitnessView
-from dejima.protocol.identifiers import AttemptId
+from dejima.protocol.identifiers import PRIVATE_BIT, AttemptId
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Confirm, Decision, Finished
@@ -43,6 +44,7 @@ class Delivery:
         detector: FailureDetector,
         view: WitnessView,
         fencing: Fencing,
+        order: TimestampOrder,
         attempts: AttemptTable,
         recovered: RecoveredState,
     ) -> None:
@@ -53,6 +55,7 @@ class Delivery:
         self._detector = detector
         self._view = view
         self._fencing = fencing
+        self._order = order
         self._attempts = attempts
         self.unconfirmed = {
             number: _Committed(record, dict(record.revisions), [roster.name], 0)
@@ -102,9 +105,10 @@ class Delivery:
         name, number = attempt_id
         retry_tick = self._clock.tick + _RETRY_TICKS + self._clock.slack_ticks
         self.unconfirmed[number] = _Committed(record, record.revisions.copy(), origins, retry_tick)
+        clock = self._order.read_clock()
         for peer, revision in record.revisions.items():
             if peer != name:
-                self._outbox.send(peer, Decision(number, record.timestamp, revision))
+                self._outbox.send(peer, Decision(number, record.timestamp, revision, clock))
         participation = self._attempts.participations[attempt_id]
         participation.commit_record = record
         self._attempts.commit_revision(participation, record.timestamp, record.revisions[name])
@@ -115,7 +119,7 @@ class Delivery:
         if committed is not None:
             record = committed.record
             revision = record.revisions.get(sender, 0)
-            self._outbox.send(sender, Decision(number, record.timestamp, revision))
+            self._outbox.send(sender, Decision(number, record.timestamp, revision, self._order.read_clock()))
         elif self._fencing.is_registered and (self._roster.name, number) not in self._attempts.participations:
             self._outbox.send(sender, Finished(number))
 
@@ -164,7 +168,7 @@ class Delivery:
             return
         name = self._roster.name
         undecided = [number for coordinator, number in self._attempts.participations if coordinator == name]
-        retained = frozenset([*undecided, *self.unconfirmed])
+        retained = frozenset(number for number in (*undecided, *self.unconfirmed) if not number & PRIVATE_BIT)
         self._watermark = self._fencing.create_identifier()
         trim = Trim(self._watermark, retained, self._positions.copy())
         # A witness that has trimmed may lose its disk, and copy the records of one that has not.

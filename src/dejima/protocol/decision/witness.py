@@ -11,7 +11,7 @@ from dejima.protocol import messages, witness_messages
 from dejima.protocol.clock import Clock
 from dejima.protocol.decision.witness_store import WitnessStore, is_forgotten
 from dejima.protocol.identifiers import BOOT_SHIFT
-from dejima.protocol.interface import Effects, ProtocolViolationError
+from dejima.protocol.interface import Effects, ProtocolViolationError, ResultCallback
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Message
 from dejima.protocol.outbox import Outbox
@@ -93,6 +93,9 @@ class Witness:
 
     def handle_durable(self, record_count: int, now: float) -> None:
         self._outbox.handle_durable(record_count)
+
+    def handle_result(self, callback: ResultCallback, result: Any, now: float) -> None:
+        """A witness has no database, so it emits no jobs."""
 
     def handle_unreachable(self, node: str, now: float) -> None:
         self._notified_peers.add(node)
@@ -190,7 +193,7 @@ class Witness:
 
     def _handle_ping(self, sender: str, ping: messages.Ping) -> None:
         self._outbox.send(sender, self._stamp)
-        self._outbox.send(sender, messages.Pong())
+        self._outbox.send(sender, messages.Pong(ping.send_time))
 
     # Recovery.
 

@@ -1,36 +1,47 @@
 """Makes this member's view show another member's rows, through its putbacks, one chunk at a time."""
 
-from functools import partial
+from collections.abc import Callable
+from dataclasses import dataclass
 from random import Random
 
 from msgspec.structs import replace
 
-from dejima.changes import READ, Row, RowChange
-from dejima.database.interface import Commit, Database, Step, Trial
+from dejima.changes import READ, LockSet, Row
+from dejima.database.interface import Commit, Step, Trial, TrialRequest
+from dejima.database.jobs import Procedure, ReadSharedRows, RunTrials
 from dejima.database.scans import ScanRunner, TableKey
-from dejima.protocol.apply.queue import ApplyQueue
+from dejima.protocol.apply.history import CommitHistory
+from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
 from dejima.protocol.clock import Clock
 from dejima.protocol.identifiers import AttemptId
+from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.locks import PEER_LOCK, LockOwner, LockTable
 from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT, KeyQueue
 from dejima.protocol.membership.roster import Roster
-from dejima.protocol.membership.tracking import COPY_ID, TrackedCopy
+from dejima.protocol.membership.tracking import COPY_ID, TrackedCopy, Tracker
 from dejima.protocol.messages import CopyChunk, CopyRequest, CopyState
 from dejima.protocol.outbox import Outbox
-from dejima.transactions import RefusalError
 
 _RETRY_TICKS = 10
 
 
+@dataclass(eq=False)
 class RowWriter:
     """Commits received rows as local writes. It skips a refused row, which may depend on a later one."""
 
-    def __init__(self, roster: Roster, database: Database, locks: LockTable, apply_queue: ApplyQueue) -> None:
-        self._database = database
-        self._locks = locks
-        self._apply_queue = apply_queue
-        self._owner = LockOwner((2**63, roster.name, 0))
-        self._is_committing = False
+    _roster: Roster
+    _jobs: JobQueue
+    _history: CommitHistory
+    _locks: LockTable
+    _apply_queue: ApplyQueue
+    _tracker: Tracker
+
+    def __post_init__(self) -> None:
+        self._owner = LockOwner((2**63, self._roster.name, 0))
+        self._is_busy = False
+        self._row_count = CHUNK_ROW_COUNT
+        self._is_blocked = False
+        self.is_stopped = False
         self.rows: list[tuple[str, Row, Row | None]] = []
         self.written_count = 0
         self.refused_count = 0
@@ -40,45 +51,54 @@ class RowWriter:
 
     def write_rows(self, view: str, *, may_change_groups: bool, has_peer_lock: bool) -> bool:
         """Continue with `rows`, and return whether all are applied or refused."""
-        count = CHUNK_ROW_COUNT
-        while self.rows and not self._is_committing:
-            try:
-                changes = self._list_changes(view, count)
-            except RefusalError:
-                return False
-            trial = self._database.run_trial([Step(replay=[], incoming=[(view, changes)])])
-            if refusal := _describe_refusal(trial, may_change_groups):
-                if count > 1:
-                    count = max(min(count, len(self.rows)) // 2, 1)
-                    continue
-                self.refused_keys = [*self.refused_keys[1 - CHUNK_ROW_COUNT :], self.rows[0][:2]]
-                self.refused_count += 1
-                self.refusal_cause = refusal
-            elif changes:
-                if not self._commit_trial(trial, has_peer_lock):
-                    return False
-                self.written_count += len(changes)
-            del self.rows[:count]
-        return not self._is_committing
+        if self._is_blocked:
+            self._is_blocked = False  # The next event may have released the locks.
+        elif self.rows and not self._is_busy:
+            self._is_busy = True
+            self._jobs.run_procedure(self._write_chunk(view, may_change_groups, has_peer_lock))
+        return not (self.rows or self._is_busy)
 
-    def _list_changes(self, view: str, count: int) -> list[RowChange]:
-        rows = self.rows[:count]
-        own_rows = self._database.read_shared_rows(view, [row[:2] for row in rows])
-        pairs = zip(rows, own_rows, strict=True)
-        return [(table, key, own_row, row) for (table, key, row), own_row in pairs if own_row != row]
+    def _write_chunk(self, view: str, may_change_groups: bool, has_peer_lock: bool) -> Procedure[None]:
+        rows, position = self.rows[: self._row_count], self._history.position
+        lock_holders = self._locks.list_peer_lock_holders() if has_peer_lock else []
+        own_rows = yield ReadSharedRows(view, [row[:2] for row in rows])
+        pairs = zip(rows, own_rows or (), strict=False)
+        changes = [(table, key, own_row, row) for (table, key, row), own_row in pairs if own_row != row]
+        step = Step(replay=[], incoming=[(view, changes)])
+        [trial] = yield RunTrials([TrialRequest([step])])
+        view_changes = self._tracker.extract_changes([step], trial)
+        is_valid = not (
+            own_rows is None or self.is_stopped or self._history.is_stale(trial.locks, position, {})
+        )
+        if not (is_valid and self._acquire_locks(trial.locks, lock_holders)):
+            self._is_blocked = True
+        elif refusal := _describe_refusal(trial, may_change_groups):
+            self._handle_refusal(len(rows), refusal)
+        else:
+            del self.rows[: len(rows)]
+            self._row_count = min(2 * self._row_count, CHUNK_ROW_COUNT)
+            self.written_count += len(changes)
+            if changes:
+                commit = Commit(COPY_ID, trial.operations, [])
+                entry = QueuedCommit(commit, trial.locks, self._finish_chunk, None, view_changes)
+                return self._apply_queue.enqueue_local(entry)
+        self._finish_chunk()
 
-    def _commit_trial(self, trial: Trial, has_peer_lock: bool) -> bool:
-        if has_peer_lock:
-            self._locks.grant(self._owner, trial.locks | {PEER_LOCK: READ})
-        elif not self._locks.acquire(self._owner, trial.locks):
-            self._locks.release(self._owner)
-            return False
-        self._is_committing = True
-        self._apply_queue.enqueue_local(Commit(COPY_ID, trial.operations, []), self._finish_commit)
-        return True
+    def _acquire_locks(self, locks: LockSet, peer_lock_holders: list[LockOwner]) -> bool:
+        if any(holder.held_locks for holder in peer_lock_holders):
+            self._locks.grant(self._owner, locks | {PEER_LOCK: READ})
+            return True
+        return self._locks.acquire(self._owner, locks)
 
-    def _finish_commit(self) -> None:
-        self._is_committing = False
+    def _handle_refusal(self, row_count: int, cause: str) -> None:
+        self._row_count = max(row_count // 2, 1)
+        if row_count == 1:
+            self.refused_keys = [*self.refused_keys[1 - CHUNK_ROW_COUNT :], self.rows.pop(0)[:2]]
+            self.refused_count += 1
+            self.refusal_cause = cause
+
+    def _finish_chunk(self) -> None:
+        self._is_busy = False
         self._locks.release(self._owner)
 
 
@@ -161,26 +181,17 @@ class CopyReceiver:
         self._outbox.send(self.source, request)
 
 
+@dataclass(eq=False)
 class Receivers:
     """At most one running copy per group."""
 
-    def __init__(
-        self,
-        roster: Roster,
-        clock: Clock,
-        outbox: Outbox,
-        random: Random,
-        database: Database,
-        scans: ScanRunner,
-        locks: LockTable,
-        apply_queue: ApplyQueue,
-    ) -> None:
-        self._roster = roster
-        self._clock = clock
-        self._outbox = outbox
-        self._random = random
-        self._scans = scans
-        self._create_writer = partial(RowWriter, roster, database, locks, apply_queue)
+    _clock: Clock
+    _outbox: Outbox
+    _random: Random
+    _scans: ScanRunner
+    _create_writer: Callable[[], RowWriter]
+
+    def __post_init__(self) -> None:
         self.by_group: dict[str, CopyReceiver] = {}
 
     def start_copy(
@@ -196,6 +207,7 @@ class Receivers:
     def stop_copy(self, group: str) -> None:
         if (receiver := self.by_group.pop(group, None)) is not None:
             receiver.queue.close()
+            receiver.writer.is_stopped = True
 
     def handle_chunk(self, sender: str, chunk: CopyChunk) -> None:
         if chunk.group in self.by_group:

@@ -2,22 +2,24 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 from msgspec import msgpack
 
-from dejima.database.interface import Database
+from dejima.changes import Row
+from dejima.database.jobs import ReadSharedRows
 from dejima.database.ranges import SUBRANGE_COUNT, KeyRanges, list_different_residues
-from dejima.database.scans import ScanRunner
+from dejima.database.scans import ScanRunner, TableKey
 from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
 from dejima.protocol.identifiers import AttemptId
+from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.key_queue import KeyQueue
 from dejima.protocol.membership.tracking import TrackedCopy
 from dejima.protocol.messages import CopyChunk, CopyRequest, CopyState
 from dejima.protocol.outbox import Outbox
-from dejima.transactions import RefusalError
 
 _SESSION_TIMEOUT_TICKS = 250
 _MAX_CHUNK_BYTES = 1 << 20
@@ -31,6 +33,9 @@ class _Session:
     queue: KeyQueue | None = None
     chunk: CopyChunk | None = None
     """The answer to `request`."""
+    is_reading: bool = False
+    rows: list[tuple[str, Row, Row | None]] | None = None
+    """Read for the next chunk."""
 
 
 class CopySource:
@@ -38,7 +43,7 @@ class CopySource:
         self,
         clock: Clock,
         outbox: Outbox,
-        database: Database,
+        jobs: JobQueue,
         scans: ScanRunner,
         groups: Groups,
         order: TimestampOrder,
@@ -48,7 +53,7 @@ class CopySource:
         """`find_copy` returns None unless the sender of the request may have those rows."""
         self._clock = clock
         self._outbox = outbox
-        self._database = database
+        self._jobs = jobs
         self._scans = scans
         self._groups = groups
         self._order = order
@@ -86,9 +91,9 @@ class CopySource:
             if is_abandoned or (session.queue is not None and session.queue.has_failed):
                 self._end_session(sender, session.request, CopyState.EXPIRED)
             elif session.chunk is None and (queue := session.queue or self._open_queue(sender, session)):
-                session.chunk = self._read_chunk(session.request, queue)
+                session.chunk = self._read_chunk(session, queue)
                 if session.chunk is not None:
-                    session.chunk.switch, session.chunk.timestamp = switch, self._order.clock
+                    session.chunk.switch, session.chunk.timestamp = switch, self._order.released_timestamp
                     self._outbox.send(sender, session.chunk)
 
     def _open_queue(self, sender: str, session: _Session) -> KeyQueue | None:
@@ -104,9 +109,10 @@ class CopySource:
         session.queue = KeyQueue(copy)
         return session.queue
 
-    def _read_chunk(self, request: CopyRequest, queue: KeyQueue) -> CopyChunk | None:
+    def _read_chunk(self, session: _Session, queue: KeyQueue) -> CopyChunk | None:
+        request = session.request
         chunk = CopyChunk(request.group, request.session, request.sequence, CopyState.RUNNING)
-        if queue.copy.digests is None:
+        if queue.copy.digests is None or session.is_reading:
             return None
         if request.sequence == 0:
             for table, digests in queue.copy.digests.items():
@@ -114,22 +120,27 @@ class CopySource:
                     chunk.ranges[table] = KeyRanges(SUBRANGE_COUNT, frozenset(residues))
             queue.add_ranges(self._scans, chunk.ranges)
             return chunk
-        self._add_rows(chunk, queue)
+        if session.rows is None and (keys := queue.take_keys()):
+            session.is_reading = True
+            self._jobs.submit_job(
+                ReadSharedRows(queue.copy.view, keys), partial(self._add_rows, session, queue, keys)
+            )
+            return None
+        chunk.rows, session.rows = session.rows or [], None
         if queue.is_drained():
             chunk.state = CopyState.DRAINED
         return chunk if chunk.rows or queue.is_drained() else None
 
-    def _add_rows(self, chunk: CopyChunk, queue: KeyQueue) -> None:
-        keys, byte_count = queue.take_keys(), 0
-        try:
-            rows = self._database.read_shared_rows(queue.copy.view, keys) if keys else []
-        except RefusalError:
-            rows, queue.has_read_error = [], True
-        for key, row in zip(keys, rows, strict=False):
+    def _add_rows(
+        self, session: _Session, queue: KeyQueue, keys: list[TableKey], rows: list[Row | None] | None
+    ) -> None:
+        session.is_reading, session.rows, byte_count = False, [], 0
+        queue.has_read_error |= rows is None
+        for key, row in zip(keys, rows or (), strict=False):
             if byte_count < _MAX_CHUNK_BYTES:
-                chunk.rows.append((*key, row))
+                session.rows.append((*key, row))
                 byte_count += len(msgpack.encode(row))
-        queue.keys.update(dict.fromkeys(keys[len(chunk.rows) :]))
+        queue.keys.update(dict.fromkeys(keys[len(session.rows) :]))
 
     def _end_session(self, sender: str, request: CopyRequest, state: CopyState) -> None:
         session = self.sessions.pop((sender, request.session), None)

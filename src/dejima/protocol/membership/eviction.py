@@ -24,7 +24,7 @@ class Evictions:
     _outbox: Outbox
     _groups: Groups
     _consensus: Consensus
-    _requests: TransactionTable
+    _transactions: TransactionTable
     _attempts: AttemptTable
     _delivery: Delivery
 
@@ -34,7 +34,7 @@ class Evictions:
         self._awaited: dict[tuple[AttemptId, tuple[str, ...]], list[str]] = {}
 
     def request_releases(self) -> None:
-        listed, unacknowledged = self._roster.listed_peers, self._requests.unacknowledged
+        listed, unacknowledged = self._roster.listed_peers, self._transactions.unacknowledged
         self._orphans = {key: record for key, record in self._orphans.items() if key in unacknowledged}
         for attempt_id in unacknowledged:
             if attempt_id[0] not in listed and not (
@@ -56,7 +56,7 @@ class Evictions:
     def _adopt_orphan(self, attempt_id: AttemptId, record: CommitRecord | None) -> None:
         """The attempt committed, so the witnesses lack its record only if every participant confirmed it."""
         if record is None:
-            self._requests.acknowledge_attempt(attempt_id)
+            self._transactions.acknowledge_attempt(attempt_id)
         else:
             self._orphans[attempt_id] = record
 
@@ -74,7 +74,7 @@ class Evictions:
             return
         awaited.remove(sender)
         if not awaited and reply.attempt_id in self._orphans:
-            self._requests.acknowledge_attempt(reply.attempt_id)
+            self._transactions.acknowledge_attempt(reply.attempt_id)
         elif not awaited:
             for peer in reply.evicted:
                 self._delivery.handle_confirm(peer, Confirm(reply.attempt_id[1], 0))

@@ -11,11 +11,12 @@ from msgspec.structs import replace
 from dejima.config.alliance import ALLIANCE_FILE_NAME
 from dejima.config.model import Alliance
 from dejima.database.interface import Commit
-from dejima.database.managed import ManagedDatabase
+from dejima.database.jobs import InstallShares, Procedure
 from dejima.database.scans import MigrationVerdict, MigrationView, Scan, ScanError
 from dejima.errors import ConfigurationError
-from dejima.protocol.apply.queue import ApplyQueue
+from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
 from dejima.protocol.clock import Clock
+from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.locks import LockOwner, LockTable
 from dejima.protocol.membership import plan
 from dejima.protocol.membership.groups import MEMBER_STAGES, Groups
@@ -25,6 +26,7 @@ from dejima.protocol.membership.tracking import Tracker
 from dejima.protocol.messages import Stage
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import GroupRecord, Installed
+from dejima.protocol.trial_runner import TrialRunner
 
 _LOCK_WAIT_TICKS = 25
 _LOCK_RETRY_TICKS = 100
@@ -48,7 +50,8 @@ class Installer:
     _roster: Roster
     _clock: Clock
     _outbox: Outbox
-    _database: ManagedDatabase
+    _jobs: JobQueue
+    _runner: TrialRunner
     _groups: Groups
     _tracker: Tracker
     _locks: LockTable
@@ -66,13 +69,13 @@ class Installer:
         self.error = ""
         """Why the latest files are not in use."""
 
-    def install_at_start(self, files: Files, installed: Installed | None) -> None:
+    def install_at_start(self, files: Files, installed: Installed | None) -> Procedure[None]:
         """At the first start, schema.sql or the existing database already includes the migration."""
         self.record = installed or Installed({}, {}, _list_migration_digests(files))
         self._record_nodes(files.alliance)
         if self._needs_migration(files):
             self.pending, files = files, plan.describe_records(self._groups.records, files)
-        self.install_files(files, Stage.JOINING if installed else Stage.INITIAL)
+        yield from self.install_files(files, Stage.JOINING if installed else Stage.INITIAL)
         self._outbox.log(self.record)
 
     def request_installation(self, files: Files) -> None:
@@ -85,16 +88,15 @@ class Installer:
             self.pending = files
             self._update_alliance()
 
-    def install_files(self, files: Files, new_stage: Stage = Stage.JOINING) -> None:
+    def install_files(self, files: Files, new_stage: Stage = Stage.JOINING) -> Procedure[None]:
         """Compile the shares in effect and the proposed ones. No transaction may hold a lock."""
         records = plan.plan_records(self._groups.records, files, new_stage)
-        try:
-            self._database.install_shares(*plan.combine_shares(records, files))
-        except ConfigurationError:
-            if self._can_compile(plan.describe_records(records, files)):
-                raise
+        error: ConfigurationError | None = yield InstallShares(*plan.combine_shares(records, files))
+        if error is not None and (yield InstallShares(*plan.describe_records(records, files))) is not None:
             records = plan.suspend_changed_groups(records, files)
-            self._database.install_shares(*plan.combine_shares(records, files))
+            error = yield InstallShares(*plan.combine_shares(records, files))
+        if error is not None:
+            raise error
         for name, record in records.items():
             if record != self._groups.records.get(name):
                 self._groups.set_record(record)
@@ -104,16 +106,9 @@ class Installer:
         self._groups.targets = {name: files.create_target(name, record) for name, record in records.items()}
         self._update_alliance()
 
-    def _can_compile(self, files: Files) -> bool:
-        try:
-            self._database.install_shares(*files)
-        except ConfigurationError:
-            return False
-        return True
-
     def reserve_view(self, name: str) -> bool:
         """Begin to refuse local writes to the view that a copy will fill. None may still be in flight."""
-        if any(name in self._tracker.list_changed_views(commit) for _, commit, _ in self._apply_queue.queue):
+        if any(name in (entry.view_changes or ()) for entry in self._apply_queue.queue):
             return False
         self._groups.set_stage(name, Stage.COPYING)
         return True
@@ -131,12 +126,12 @@ class Installer:
                 self._locks.release(self._owner)
                 self._lock_tick = self._clock.tick + _LOCK_RETRY_TICKS
         elif self._needs_migration(self.pending):
-            self._migrating, self._tracker.skips_trials = self.pending, True
+            self._migrating, self._runner.is_paused = self.pending, True
             self._check = self._tracker.scans.start_migration_check(
                 *self.pending, self._list_views(self.pending)
             )
         else:
-            self._finish_installation(self.pending)
+            self._jobs.run_procedure(self._finish_installation(self.pending))
 
     def _load_checker(self, files: Files) -> bool:
         """Check an empty script first, so that writes do not wait for the checking process to start."""
@@ -146,19 +141,19 @@ class Installer:
         self._is_checker_loaded = self._is_checker_loaded or _take_verdict(self._empty_check) is not None
         return self._is_checker_loaded
 
-    def _finish_installation(self, files: Files, error: str = "") -> None:
+    def _finish_installation(self, files: Files, error: str = "") -> Procedure[None]:
         if not error:
             try:
-                self.install_files(files)
+                yield from self.install_files(files)
             except ConfigurationError as configuration_error:
                 error = str(configuration_error).replace(plan.PROPOSED_SUFFIX, "")
-                self.install_files(self.files)
+                yield from self.install_files(self.files)
         if self.pending is files:
             self.pending, self.error = None, error
         if self._empty_check is not None:
             self._empty_check.close()
         self._migrating = self._empty_check = None
-        self._tracker.skips_trials = self._is_checker_loaded = False
+        self._runner.is_paused = self._is_checker_loaded = False
         self._on_installed()
         self._locks.release(self._owner)
 
@@ -172,7 +167,7 @@ class Installer:
             target = files.create_target(name, record)
             edited = {share.table: share.view for share in target.shares}
             for table in record.definition.tables if record.stage in MEMBER_STAGES else ():
-                sql, definition = self._database.adapter.describe_shared_table(name, table)
+                sql, definition = self._tracker.scans.describe_shared_table(name, table)
                 is_same_table = repr(definition) == repr(target.definition.tables.get(table))
                 views.append(
                     MigrationView(name, table, definition, sql, edited.get(table) if is_same_table else None)
@@ -185,7 +180,8 @@ class Installer:
         self._check.close()
         self._check = None
         if verdict.refusal:
-            self._finish_installation(files, f"migration.sql was not applied: {verdict.refusal}")
+            error = f"migration.sql was not applied: {verdict.refusal}"
+            self._jobs.run_procedure(self._finish_installation(files, error))
             return
         records: dict[str, GroupRecord] = {}
         for share in files.config.shares:
@@ -197,7 +193,8 @@ class Installer:
         configuration = msgpack.encode([replace(self.record, migration_digests=digests), *records.values()])
         commit = Commit("migration", [], [], configuration, files.config.migration_sql or "")
         self.record = replace(self.record, migration_digests=digests)
-        self._apply_queue.enqueue_local(commit, partial(self._finish_installation, files))
+        on_applied = partial(self._jobs.run_procedure, self._finish_installation(files))
+        self._apply_queue.enqueue_local(QueuedCommit(commit, {}, on_applied))
 
     def _record_nodes(self, alliance: Alliance) -> None:
         """Refuse to look for a decision at other witnesses than those that may hold it."""

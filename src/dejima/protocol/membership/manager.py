@@ -1,15 +1,16 @@
 """Brings the configuration in effect in line with a member's files. Without a difference it is inactive."""
 
 from collections.abc import Callable
+from functools import partial
 from random import Random
 from typing import Any
 
 from dejima.database.interface import Commit
-from dejima.database.managed import ManagedDatabase
-from dejima.database.scans import ScanRunner
+from dejima.database.jobs import Procedure, ReserveKeys
 from dejima.protocol import messages
+from dejima.protocol.apply.history import CommitHistory
 from dejima.protocol.apply.ordering import TimestampOrder
-from dejima.protocol.apply.queue import ApplyQueue
+from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
 from dejima.protocol.attempts.coordinator import Coordinator
 from dejima.protocol.attempts.participant import Participant
 from dejima.protocol.attempts.table import AttemptTable
@@ -18,9 +19,10 @@ from dejima.protocol.decision.consensus import Consensus
 from dejima.protocol.decision.delivery import Delivery
 from dejima.protocol.decision.fencing import Fencing
 from dejima.protocol.interface import PeerStatus
+from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.locks import LockTable
-from dejima.protocol.membership.copy_receiver import Receivers
+from dejima.protocol.membership.copy_receiver import Receivers, RowWriter
 from dejima.protocol.membership.copy_source import CopySource
 from dejima.protocol.membership.eviction import Evictions
 from dejima.protocol.membership.groups import Groups
@@ -36,6 +38,7 @@ from dejima.protocol.messages import CopyRequest, Stage, SwitchRequest, VerifyRe
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import GroupRecord, Installed, Record, decode_configuration
 from dejima.protocol.transactions.table import TransactionTable
+from dejima.protocol.trial_runner import TrialRunner
 
 _RELEASE_INTERVAL_TICKS = 10
 
@@ -49,8 +52,10 @@ class Reconfiguration:
         clock: Clock,
         outbox: Outbox,
         random: Random,
-        database: ManagedDatabase,
-        scans: ScanRunner,
+        jobs: JobQueue,
+        history: CommitHistory,
+        runner: TrialRunner,
+        tracker: Tracker,
         detector: FailureDetector,
         fencing: Fencing,
         consensus: Consensus,
@@ -58,45 +63,33 @@ class Reconfiguration:
         locks: LockTable,
         order: TimestampOrder,
         apply_queue: ApplyQueue,
-        requests: TransactionTable,
+        transactions: TransactionTable,
         attempts: AttemptTable,
         delivery: Delivery,
         participant: Participant,
         coordinator: Coordinator,
     ) -> None:
-        self._roster = roster
         self._clock = clock
-        self._outbox = outbox
-        self._random = random
-        self._database = handle = database.handle
+        self._jobs = jobs
+        self._runner = runner
         self._fencing = fencing
         self._groups = groups
         self._attempts = attempts
         self._participant = participant
-        self._tracker = tracker = Tracker(clock, database, groups, scans, self._apply_configuration)
-        self._installer = Installer(
-            roster, clock, outbox, database, groups, tracker, locks, apply_queue, self._restart_proposals
+        self._tracker, scans = tracker, tracker.scans
+        self._installer = installer = Installer(
+            roster, clock, outbox, jobs, runner, groups, tracker, locks, apply_queue, self._restart_proposals
         )
-        self._receivers = receivers = Receivers(
-            roster, clock, outbox, random, handle, scans, locks, apply_queue
-        )
-        self._source = CopySource(clock, outbox, handle, scans, groups, order, attempts, self._find_copy)
-        self._switches = Switches(
+        create_writer = partial(RowWriter, roster, jobs, history, locks, apply_queue, tracker)
+        self._receivers = receivers = Receivers(clock, outbox, random, scans, create_writer)
+        self._source = CopySource(clock, outbox, jobs, scans, groups, order, attempts, self._find_copy)
+        self._switches = switches = Switches(
             roster, clock, outbox, fencing, groups, locks, attempts, participant, coordinator, receivers
         )
         self._negotiator = Negotiator(
-            roster,
-            clock,
-            outbox,
-            random,
-            fencing,
-            groups,
-            self._installer,
-            tracker,
-            receivers,
-            self._switches,
+            roster, clock, outbox, random, fencing, groups, installer, tracker, receivers, switches
         )
-        self._evictions = Evictions(roster, outbox, groups, consensus, requests, attempts, delivery)
+        self._evictions = Evictions(roster, outbox, groups, consensus, transactions, attempts, delivery)
         self._resynchronizer = Resynchronizer(
             roster,
             outbox,
@@ -110,6 +103,7 @@ class Reconfiguration:
             tracker,
             receivers,
         )
+        apply_queue.observer = self
         self.proposals = self._negotiator.proposals
         self.listeners: list[Callable[[], None]] = []
         """Called after the groups or the compiled shares may have changed."""
@@ -117,11 +111,9 @@ class Reconfiguration:
         """Whether `advance_changes` has anything to do."""
         self._clock.add_timer(self._handle_tick, lambda: self.is_active)
 
-    def install_at_start(self, files: Files, installed: Installed | None) -> None:
-        self._tracker.set_enabled(True)
-        self._installer.install_at_start(files, installed)
-        for prepared in self._attempts.list_prepared():
-            self._database.reserve_keys(prepared.commit.operations)
+    def install_at_start(self, files: Files, installed: Installed | None) -> Procedure[None]:
+        yield from self._installer.install_at_start(files, installed)
+        yield ReserveKeys([prepared.commit for prepared in self._attempts.list_prepared()])
         self._restart_proposals()
 
     def reload_files(self, files: Files) -> None:
@@ -174,7 +166,9 @@ class Reconfiguration:
 
     def advance_changes(self) -> None:
         fencing, tracker = self._fencing, self._tracker
-        tracker.set_enabled(True)
+        tracker.is_enabled = True
+        if self._jobs.is_reopening():
+            return
         if fencing.is_resynchronizing:
             if fencing.is_approved:
                 tracker.advance_scans()
@@ -183,11 +177,11 @@ class Reconfiguration:
             return
         if fencing.is_current:
             self._installer.advance_installation()
-        if fencing.is_current and not tracker.skips_trials:
+        if fencing.is_current and not self._runner.is_paused:
             tracker.advance_scans()
             self._negotiator.advance_proposals()
         self._switches.advance_switches(self.proposals)
-        if not tracker.skips_trials:
+        if not self._runner.is_paused:
             self._source.answer_requests(self._switches.find_lock_holder())
         self._resume_deltas()
         copies = [proposal.copy for proposal in self.proposals.values() if proposal.copy]
@@ -195,7 +189,7 @@ class Reconfiguration:
         self.is_active = bool(
             self.proposals or self._switches.running or self._source.sessions or self._installer.pending
         )
-        tracker.set_enabled(self.is_active)
+        tracker.is_enabled = self.is_active
 
     def _resume_deltas(self) -> None:
         deferred = self._groups.deferred_deltas
@@ -212,8 +206,14 @@ class Reconfiguration:
         for listener in self.listeners:
             listener()
 
-    def _apply_configuration(self, commit: Commit) -> None:
-        """Runs after `commit` is applied, before its peer lock is released."""
+    def observe_commits(self, entries: list[QueuedCommit], position: int) -> Procedure[None]:
+        for entry in entries if self._tracker.is_enabled else ():
+            if entry.commit.configuration:
+                yield from self._apply_configuration(entry.commit)
+            else:
+                self._tracker.add_commit(entry, position)
+
+    def _apply_configuration(self, commit: Commit) -> Procedure[None]:
         groups = self._groups
         for record in decode_configuration(commit):
             if not isinstance(record, GroupRecord):
@@ -224,9 +224,10 @@ class Reconfiguration:
                 continue
             for participation in list(self._attempts.participations.values()):
                 # Its delta is of the old definition, so its sender dropped it before the switch.
-                if name in participation.cascade.checksums and previous != groups.states.get(name):
+                is_outdated = name in participation.cascade.checksums and previous != groups.states.get(name)
+                if is_outdated and not participation.is_decided:
                     self._attempts.discard_attempt(participation)
-            self._installer.install_files(self._installer.files)
+            yield from self._installer.install_files(self._installer.files)
             self._source.end_sessions(name)
             self._negotiator.finish_proposal(name)
             for listener in self.listeners:
@@ -262,7 +263,7 @@ class Reconfiguration:
         status.groups = dict.fromkeys(self._groups.states, "")
         if installer.pending or installer.error:
             status.changes["peer.toml"] = installer.error or (
-                "migrating" if self._tracker.skips_trials else "installing"
+                "migrating" if self._runner.is_paused else "installing"
             )
             status.refused_changes += ["peer.toml"] * bool(installer.error)
         for name, proposal in self.proposals.items():

@@ -141,6 +141,8 @@ class Resynchronizer:
         for name in self._list_groups():
             self._groups.set_stage(name, Stage.STARTED, self._get_copy(name).compute_checksum())
         unreleased = self._delivery.list_unreleased()
-        self._outbox.log(PeerCheckpoint(self._apply_queue.position, self._order.clock, unreleased, []))
+        self._outbox.log(
+            PeerCheckpoint(self._apply_queue.position, self._order.released_timestamp, unreleased, [])
+        )
         self._fencing.complete_registration()
         self._delivery.schedule_trim()

@@ -1,6 +1,26 @@
 """Who a node is, and which other nodes exist."""
 
-from dejima.config.model import Alliance
+from collections import deque
+from collections.abc import Iterable
+
+from dejima.config.model import Alliance, Group
+
+
+def compute_distances(groups: Iterable[Group], start: str) -> dict[str, int]:
+    """Return the hop count from `start` to each peer that `groups` connect it to."""
+    neighbours: dict[str, list[str]] = {}
+    for group in groups:
+        for member in group.members:
+            neighbours.setdefault(member, []).extend(group.members)
+    distances = {start: 0}
+    frontier = deque([start])
+    while frontier:
+        peer = frontier.popleft()
+        for neighbour in neighbours.get(peer, ()):
+            if neighbour not in distances:
+                distances[neighbour] = distances[peer] + 1
+                frontier.append(neighbour)
+    return distances
 
 
 class Roster:
@@ -15,4 +35,4 @@ class Roster:
         """The peers in alliance.toml. All others are evicted, including those that `alliance` remembers."""
         settings = alliance.settings
         self.max_inline_rows = min(settings.large_transaction_rows, settings.max_changed_rows)
-        """A trial within a poll stops at this many rows, and then runs as a large one."""
+        """An ordinary trial stops at this many rows, and then runs as a large one."""

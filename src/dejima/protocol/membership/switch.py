@@ -8,9 +8,10 @@ from dataclasses import dataclass
 
 from msgspec import msgpack
 
-from dejima.protocol.attempts.coordinator import Abort, Coordinator, CoordinatorState
+from dejima.protocol.attempts.coordinator import Coordinator
+from dejima.protocol.attempts.coordinator_state import AbortReason, BatchPolicy, CoordinatorState, Interrupted
 from dejima.protocol.attempts.participant import Participant
-from dejima.protocol.attempts.participant_state import Execution, ParticipantState
+from dejima.protocol.attempts.participant_state import Execution, Failure, ParticipantState, Phase
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
 from dejima.protocol.decision.fencing import Fencing
@@ -21,7 +22,7 @@ from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.labels import format_label
 from dejima.protocol.membership.proposal import Proposal
 from dejima.protocol.membership.roster import Roster
-from dejima.protocol.messages import SwitchRequest, VoteType
+from dejima.protocol.messages import SwitchRequest
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import GroupRecord, decode_configuration
 
@@ -49,7 +50,7 @@ class _Switch:
 
 
 @dataclass(eq=False)
-class Switches:
+class Switches(BatchPolicy):
     _roster: Roster
     _clock: Clock
     _outbox: Outbox
@@ -83,7 +84,8 @@ class Switches:
         return next((key for key, switch in self.running.items() if switch.participation.held_locks), None)
 
     def start_switch(self, proposal: Proposal) -> None:
-        attempt = self._coordinator.start_attempt([], _PRIORITY, self)
+        attempt = self._coordinator.create_attempt([], _PRIORITY, self)
+        self._coordinator.publish_attempt(attempt.participation)
         switch = self._join_switch(attempt.participation, proposal, proposal.parties)
         switch.attempt, switch.nonces = attempt, proposal.collect_nonces()
 
@@ -98,22 +100,22 @@ class Switches:
             and proposal.offer.is_ready
             and proposal.offer.fingerprint == request.fingerprint
             and set(proposal.parties) <= set(request.parties)
-            and self._participant.drain_refusal is None
+            and self._participant.refusal is None
             and not self.is_switching(request.group)
         ):
             self._join_switch(participation, proposal, request.parties)
         else:
-            participation.verdict = VoteType.ABORTED
+            self._attempts.fail_attempt(participation, Failure())
 
     def _join_switch(
         self, participation: ParticipantState, proposal: Proposal, parties: tuple[str, ...]
     ) -> _Switch:
-        participation.cascade.needs_trial = False
         self._add_checksum(participation, format_label(f"{proposal.target.group}.parties", parties), 0)
         witness_set = self._roster.alliance.peers[participation.header.coordinator]
         if witness_set not in self._fencing.enlisted_sets:
             self._fencing.enlist(witness_set, lambda: None)
         switch = self.running[participation.attempt_id] = _Switch(participation, proposal.target, proposal)
+        self._participant.send_vote(participation, is_overdue=True)
         return switch
 
     def advance_switches(self, proposals: dict[str, Proposal]) -> None:
@@ -123,7 +125,7 @@ class Switches:
                 del self.running[attempt_id]
                 self._groups.expected.pop(switch.target.group, None)
             elif proposal is not None and not participation.is_decided:
-                if participation.verdict is VoteType.BLOCKED:
+                if participation.phase is Phase.EVALUATING:
                     self._update_verdict(switch, proposal, proposals.get(switch.target.group) is proposal)
                 if switch.attempt is not None and attempt_id[1] in self._coordinator.collecting:
                     self._collect_votes(switch, switch.attempt, proposal)
@@ -133,7 +135,7 @@ class Switches:
         receiver = self._receivers.by_group.get(switch.target.group)
         witness_set = self._roster.alliance.peers[participation.header.coordinator]
         if not is_still_proposed or (copy and copy.digests is None) or (receiver and receiver.has_ended()):
-            participation.verdict = VoteType.ABORTED
+            self._attempts.fail_attempt(participation, Failure())
         elif (
             witness_set in self._fencing.enlisted_sets
             and self._locks.acquire_peer_lock(participation)
@@ -141,14 +143,10 @@ class Switches:
         ):
             if copy is not None:
                 self._add_checksum(participation, switch.copy_label, copy.compute_checksum() or 0)
-            participation.verdict, participation.execution = VoteType.YES, Execution({}, [])
-            self._attempts.prepare_revision(participation)
-            assert participation.revision is not None
-            participation.revision.record.commit.configuration = msgpack.encode([switch.target])
+            self._attempts.record_execution(
+                participation, Execution({}, [], configuration=msgpack.encode([switch.target]))
+            )
             self._groups.expected[switch.target.group] = switch.target
-        else:
-            return
-        self._attempts.runnable[participation] = None
 
     def _add_checksum(self, participation: ParticipantState, label: str, checksum: int) -> None:
         self._roster.group_labels[label], participation.cascade.checksums[label] = label, checksum
@@ -156,7 +154,7 @@ class Switches:
     def _collect_votes(self, switch: _Switch, attempt: CoordinatorState, proposal: Proposal) -> None:
         if len({vote.checksums.get(switch.copy_label) for vote in attempt.votes.values()} - {None}) > 1:
             proposal.refused_nonces = switch.nonces or {}
-            self._coordinator.abort_attempt(attempt, Abort())
+            self._coordinator.abort_attempt(attempt, Interrupted())
         elif self._clock.tick >= switch.send_tick:
             switch.send_tick = self._clock.tick + _RESEND_TICKS
             header, offer = attempt.participation.header, proposal.offer
@@ -166,13 +164,10 @@ class Switches:
                         party, SwitchRequest(header, offer.group, offer.fingerprint, proposal.parties)
                     )
 
-    def handle_proposal(self, attempt: CoordinatorState) -> None:
-        """The configuration takes effect when the commit is applied."""
-
     def handle_commit(self, attempt: CoordinatorState) -> None:
         self._outbox.counters["switches"] += 1
 
-    def handle_abort(self, attempt: CoordinatorState, abort: Abort) -> None:
+    def handle_abort(self, attempt: CoordinatorState, reason: AbortReason) -> None:
         switch = self.running.get(attempt.participation.attempt_id)
         if switch is not None and (proposal := switch.proposal) is not None:
             delay_ticks = min(_MIN_RETRY_TICKS << proposal.switch_count, _MAX_RETRY_TICKS)

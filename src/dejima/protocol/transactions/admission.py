@@ -1,10 +1,11 @@
-"""Limits an origin's open writes to what the alliance can commit without a standing queue."""
+"""Limits an origin's open writes, and the size of its batches, so that no standing queue forms."""
 
 import math
 
 from dejima.config.model import Settings
 
 _WINDOW_SECONDS = 0.1
+_MAX_BATCH_SECONDS = 0.2
 _MIN_LIMIT = 8
 _DECREASE_FACTOR = 0.85
 _INCREASE_FACTOR = 1.1
@@ -52,3 +53,24 @@ class AdmissionLimit:
         elif self._was_queueing:
             self._limit = max(min(self._limit, open_count) * _DECREASE_FACTOR, _MIN_LIMIT)
         self._limit, self._was_queueing = min(self._limit, self._max_limit), is_queueing
+
+
+class BatchSizeLimit:
+    """Keeps the time that the steps add to a batch below its fixed time or `_MAX_BATCH_SECONDS`."""
+
+    def __init__(self, max_step_count: int) -> None:
+        self.step_count = self._max_step_count = max_step_count
+        self._fixed_seconds = math.inf
+        self._last_sample_seconds = 0.0
+        """One slow batch may be a stall, so the limit follows the faster of the last two."""
+
+    def record_batch(self, step_count: int, seconds: float) -> None:
+        if step_count == 1 or self.step_count == _MIN_LIMIT or seconds < self._fixed_seconds:
+            self._fixed_seconds = seconds
+        sample_seconds = (seconds - self._fixed_seconds) / step_count
+        step_seconds, self._last_sample_seconds = (
+            min(sample_seconds, self._last_sample_seconds),
+            sample_seconds,
+        )
+        limit = max(_MAX_BATCH_SECONDS, self._fixed_seconds) / step_seconds if step_seconds else math.inf
+        self.step_count = int(min(max(limit, _MIN_LIMIT), 2 * self.step_count, self._max_step_count))

@@ -7,19 +7,22 @@ origin can take it back at any time before voting for it.
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from random import Random
 
-from dejima.database.interface import Database
+from dejima.changes import RowUpdate
+from dejima.database.jobs import PredictUpdates
 from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.clock import Clock
 from dejima.protocol.interface import ProtocolViolationError
+from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.groups import Groups
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.roster import Roster, compute_distances
 from dejima.protocol.messages import Delegate, DelegateReply, TurnGrant
 from dejima.protocol.outbox import Outbox
-from dejima.protocol.transactions.hot_keys import compute_distances
-from dejima.protocol.transactions.table import Transaction, TransactionTable
+from dejima.protocol.transactions.table import TransactionTable
+from dejima.protocol.transactions.transaction import Transaction
 from dejima.protocol.transactions.turn_queue import TurnQueue
 
 _PROBE_TICKS = 4
@@ -28,7 +31,7 @@ _RESEND_TICKS = 50
 
 @dataclass(slots=True)
 class _Delegation:
-    request: Transaction
+    transaction: Transaction
     delegate: str
     message: Delegate
     start_tick: int
@@ -41,11 +44,11 @@ class ContentionRouter:
     _clock: Clock
     _outbox: Outbox
     _random: Random
-    _database: Database
+    _jobs: JobQueue
     _detector: FailureDetector
     _groups: Groups
     _order: TimestampOrder
-    _requests: TransactionTable
+    _transactions: TransactionTable
     _create_queue: Callable[[str], TurnQueue]
 
     def __post_init__(self) -> None:
@@ -54,9 +57,26 @@ class ContentionRouter:
         self._next_hops: dict[str, dict[str, str]] = {}
         self._clock.add_timer(self._handle_tick)
 
-    def route_request(self, request: Transaction, host: str) -> None:
-        if not (request.may_delegate and self._delegate_request(request, host)):
-            self._get_queue(host).add_request(request)
+    def route_contended(self) -> None:
+        """Take the transactions that need a hot key. One database job predicts those that may travel."""
+        contended, candidates, job = self._transactions.contended, [], PredictUpdates([])
+        while contended:
+            transaction, host = contended.popleft()
+            if transaction.may_delegate and (next_hops := self._get_next_hops(host)):
+                candidates.append((transaction, host))
+                source = transaction.source.update if transaction.source else transaction.statements
+                job.sources.append((source, list(next_hops)))
+            else:
+                self._get_queue(host).add_transaction(transaction)
+        if candidates:
+            self._jobs.submit_job(job, partial(self._handle_predictions, candidates))
+
+    def _handle_predictions(
+        self, candidates: list[tuple[Transaction, str]], predictions: list[list[RowUpdate]]
+    ) -> None:
+        for (transaction, host), updates in zip(candidates, predictions, strict=True):
+            if transaction.outcome is None and not self._delegate_transaction(transaction, host, updates):
+                self._get_queue(host).add_transaction(transaction)
 
     def clear_routes(self) -> None:
         self._next_hops.clear()
@@ -65,22 +85,22 @@ class ContentionRouter:
         self._get_queue(sender).handle_grant(grant)
 
     def handle_delegate(self, sender: str, message: Delegate) -> None:
-        requests = self._requests
+        transactions = self._transactions
         group = self._groups.get_common_group(message.update.group, sender)
         if message.path[-1:] != (sender,) or message.host not in self._roster.alliance.peers:
             raise ProtocolViolationError(f"{sender} delegates a write with a wrong path or host")
-        if message.ticket in requests.by_ticket:
+        if message.ticket in transactions.by_ticket:
             return
         if not group.is_started:
             self._outbox.send(sender, DelegateReply(message.ticket, None))
             return
-        request = Transaction(
+        transaction = Transaction(
             [], self._order.create_timestamp(), self._clock.now, source=message, ticket=message.ticket
         )
-        requests.add_request(request)
-        requests.by_ticket[message.ticket] = request
-        if not requests.refuse_if_full(request):
-            requests.contended.append((request, message.host))
+        transactions.add_transaction(transaction)
+        transactions.by_ticket[message.ticket] = transaction
+        if not transactions.refuse_if_full(transaction):
+            transactions.contended.append((transaction, message.host))
 
     def handle_reply(self, sender: str, reply: DelegateReply) -> None:
         delegation = self._delegations.get(reply.ticket)
@@ -95,7 +115,7 @@ class ContentionRouter:
             0 if self._detector.unreachable else _PROBE_TICKS + self._clock.slack_ticks
         )
         for ticket, delegation in list(self._delegations.items()):
-            if delegation.request.outcome is not None:
+            if delegation.transaction.outcome is not None:
                 del self._delegations[ticket]
             elif delegation.reply is not None:
                 self._revoke_delegation(ticket)
@@ -121,21 +141,18 @@ class ContentionRouter:
             }
         return self._next_hops[host]
 
-    def _delegate_request(self, request: Transaction, host: str) -> bool:
-        source = request.source
+    def _delegate_transaction(self, transaction: Transaction, host: str, updates: list[RowUpdate]) -> bool:
+        source = transaction.source
         next_hops = self._get_next_hops(host)
-        if not next_hops:
-            return False
-        updates = self._database.predict_updates(source.update if source else request.statements, next_hops)
         update = next((update for update in updates if update.group in next_hops), None)
         if update is None:
             return False
         delegate = next_hops[update.group]
-        request.ticket = ticket = source.ticket if source else self._random.getrandbits(63)
-        request.forwarded_update = update
-        self._requests.by_ticket[ticket] = request
+        transaction.ticket = ticket = source.ticket if source else self._random.getrandbits(63)
+        transaction.forwarded_update = update
+        self._transactions.by_ticket[ticket] = transaction
         message = Delegate(ticket, (*(source.path if source else ()), self._roster.name), host, update)
-        self._delegations[ticket] = _Delegation(request, delegate, message, self._clock.tick)
+        self._delegations[ticket] = _Delegation(transaction, delegate, message, self._clock.tick)
         self._outbox.counters["delegated_writes"] += 1
         self._outbox.send(delegate, message)
         return True
@@ -149,24 +166,24 @@ class ContentionRouter:
                 self._detector.probe_node(node)
         if self._detector.unreachable and any(map(self._detector.is_unreachable, nodes)):
             self._revoke_delegation(ticket)
-        elif age_ticks >= _RESEND_TICKS and delegation.request.attempt_id is None:
+        elif age_ticks >= _RESEND_TICKS and delegation.transaction.attempt_id is None:
             delegation.start_tick = self._clock.tick
             self._outbox.send(delegation.delegate, delegation.message)
 
     def _revoke_delegation(self, ticket: int) -> None:
         """Take a write back, unless an attempt that may commit it is still undecided here."""
         delegation = self._delegations[ticket]
-        request, reply = delegation.request, delegation.reply
-        if request.attempt_id is not None or request.outcome is not None:
+        transaction, reply = delegation.transaction, delegation.reply
+        if transaction.attempt_id is not None or transaction.outcome is not None:
             return
         del self._delegations[ticket]
-        self._requests.drop_ticket(request)
+        self._transactions.drop_ticket(transaction)
         if reply is not None and reply.refusal is not None:
-            self._requests.refuse_request(request, reply.refusal)
+            self._transactions.refuse_transaction(transaction, reply.refusal)
         elif reply is None:
-            self._get_queue(delegation.message.host).add_request(request)
-        elif request.source is not None:
-            self._requests.schedule_unbatched(request)
+            self._get_queue(delegation.message.host).add_transaction(transaction)
+        elif transaction.source is not None:
+            self._transactions.schedule_unbatched(transaction)
         else:
-            request.may_delegate = False
-            self._requests.runnable.appendleft(request)
+            transaction.may_delegate = False
+            self._transactions.runnable.appendleft(transaction)

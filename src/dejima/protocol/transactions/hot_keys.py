@@ -1,35 +1,18 @@
 """Detects contended locks, and picks the peer that hosts the queue for each."""
 
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Iterable
 from itertools import islice
 
 from dejima.changes import EXCLUSIVE, LockKey, LockSet
 from dejima.config.model import Group
 from dejima.protocol.clock import Clock
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.roster import Roster, compute_distances
 from dejima.protocol.recent import RecentMap
 
 _CONFLICTS_PER_SECOND = 4
 _HOT_SECONDS = 10.0
 _MAX_INSPECTED_LOCKS = 256
-
-
-def compute_distances(groups: Iterable[Group], start: str) -> dict[str, int]:
-    """Return the hop count from `start` to each peer that `groups` connect it to."""
-    neighbours: dict[str, list[str]] = {}
-    for group in groups:
-        for member in group.members:
-            neighbours.setdefault(member, []).extend(group.members)
-    distances = {start: 0}
-    frontier = deque([start])
-    while frontier:
-        peer = frontier.popleft()
-        for neighbour in neighbours.get(peer, ()):
-            if neighbour not in distances:
-                distances[neighbour] = distances[peer] + 1
-                frontier.append(neighbour)
-    return distances
 
 
 def _find_center(groups: list[Group]) -> str:

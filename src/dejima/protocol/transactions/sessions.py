@@ -1,143 +1,262 @@
-"""Interactive transactions: operations and locks accumulate here, and propagate at commit."""
+"""Interactive transactions. Each takes locks statement by statement, and commits as an ordinary step."""
 
 from dataclasses import dataclass
-from functools import partial
+from itertools import count
+from typing import NamedTuple
 
-from dejima.database.interface import Database, Operations, Step, Trial
-from dejima.database.refusals import TRANSACTION_TOO_LARGE
+from dejima.changes import LockSet
+from dejima.database.interface import Operations, Step, Trial, TrialRequest
+from dejima.database.jobs import RunTrials
+from dejima.database.refusals import build_row_limit_error
+from dejima.protocol.apply.history import CommitHistory
 from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.clock import TICK_SECONDS, Clock, get_size_allowance
-from dejima.protocol.decision.fencing import Fencing
-from dejima.protocol.interface import ReplyCallback
+from dejima.protocol.interface import Captured, ReplyCallback
+from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.locks import LockOwner, LockTable, Rank
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.outbox import Outbox
-from dejima.protocol.transactions.scheduler import CONFLICT_MESSAGE, Scheduler
-from dejima.protocol.transactions.table import Transaction
+from dejima.protocol.refusals import create_conflict_refusal
+from dejima.protocol.transactions.clients import ClientRequests
+from dejima.protocol.transactions.transaction import Transaction
+from dejima.protocol.trial_runner import Evaluation, TrialRunner
 from dejima.transactions import Outcome, Refusal, Statement, Status
 
 _MAX_BLOCKING_TICKS = 10
-"""A session that keeps another transaction waiting this long loses the conflict, whatever its age."""
+"""A session that keeps an attempt waiting this long loses the conflict, whatever its age."""
 _LOCK_TIMEOUT_SECONDS = 5.0
 _COMMIT_TIMEOUT_SECONDS = 30.0
 
-_Pending = tuple[Statement, ReplyCallback, float]
+
+class _Request(NamedTuple):
+    reply: ReplyCallback
+    lock_deadline: float
+    has_own_timeout: bool
+    """The deadline refuses only this statement."""
+    locks: LockSet | None = None
+    """None if the statement runs as a trial."""
+    snapshot_position: int | None = None
 
 
 class Session(LockOwner):
-    __slots__ = ("blocking_ticks", "is_aborted", "operation_counts", "operations", "pending", "statements")
+    __slots__ = (
+        "blocking_ticks",
+        "is_aborted",
+        "on_abort",
+        "operation_counts",
+        "operations",
+        "request",
+        "statements",
+        "uses_trials",
+    )
 
-    def __init__(self, rank: Rank) -> None:
+    def __init__(self, rank: Rank, on_abort: ReplyCallback | None) -> None:
         super().__init__(rank)
+        self.on_abort = on_abort
+        self.request: _Request | None = None
+        self.blocking_ticks = 0
+        self.is_aborted = False
+        self.uses_trials = False
         self.statements: list[Statement] = []
+        """Those that ran as trials."""
         self.operations: Operations = []
         self.operation_counts = [0]
         """The length of `operations` after each number of statements."""
-        self.pending: _Pending | None = None
-        """The statement that waits for a lock, with its callback and deadline."""
-        self.blocking_ticks = 0
-        self.is_aborted = False
 
 
 @dataclass(eq=False)
 class Sessions:
+    """`PeerService` documents the public methods."""
+
     _roster: Roster
     _clock: Clock
     _outbox: Outbox
-    _database: Database
-    _fencing: Fencing
+    _jobs: JobQueue
+    _history: CommitHistory
     _locks: LockTable
+    _runner: TrialRunner
     _order: TimestampOrder
-    _scheduler: Scheduler
+    _clients: ClientRequests
 
     def __post_init__(self) -> None:
         self.open_sessions: dict[int, Session] = {}
-        refusal = Refusal(Status.OVERLOADED, "conflict", CONFLICT_MESSAGE, self._roster.name)
-        self._conflict = Outcome(refusal.status, error=refusal)
-        self._clock.add_timer(self._handle_tick, lambda: self.open_sessions)
+        self._session_ids = count(1)
+        self._conflict = Outcome(Status.OVERLOADED, error=create_conflict_refusal(self._roster.name))
+        self._clock.add_timer(self._handle_tick, lambda: any(map(_needs_ticks, self.open_sessions.values())))
 
-    def begin_session(self) -> int:
-        session_id = self._fencing.create_identifier()
-        self.open_sessions[session_id] = Session(
-            (self._order.create_timestamp(), self._roster.name, session_id)
-        )
+    def begin_session(self, on_abort: ReplyCallback | None, age_seconds: float) -> int:
+        session_id = next(self._session_ids)
+        rank = (self._order.create_timestamp() - int(age_seconds * 1e6), self._roster.name, session_id)
+        self.open_sessions[session_id] = Session(rank, on_abort)
         return session_id
 
-    def execute_statement(self, session_id: int, statement: Statement, reply: ReplyCallback) -> None:
+    def acquire_statement_locks(
+        self,
+        session_id: int,
+        locks: LockSet,
+        snapshot_position: int | None,
+        reply: ReplyCallback,
+        lock_timeout_seconds: float | None,
+    ) -> bool:
         session = self.open_sessions[session_id]
+        session.request = self._create_request(reply, lock_timeout_seconds, locks, snapshot_position)
+        return self._try_locks(session)
+
+    def execute_statement(
+        self, session_id: int, statement: Statement, reply: ReplyCallback, lock_timeout_seconds: float | None
+    ) -> None:
+        session = self.open_sessions[session_id]
+        session.request = self._create_request(reply, lock_timeout_seconds, None, None)
         if session.is_aborted:
-            self._outbox.reply(reply, self._conflict)
+            self._finish_request(session, self._conflict)
         else:
-            session.pending = (statement, reply, self._clock.now + _LOCK_TIMEOUT_SECONDS)
-            self.resume_session(session)
-
-    def resume_session(self, session: Session) -> None:
-        if session.pending is None:
-            return
-        step = Step(session.operations, [session.pending[0]], is_partial=True)
-        step.max_row_count = self._roster.max_inline_rows
-        trial = self._database.run_trial([step])
-        if (refusal := trial.steps[0].refusal) and refusal.code == TRANSACTION_TOO_LARGE:
-            step.max_row_count = 0
-            on_result = partial(self._finish_statement, session, session.pending)
-            self._outbox.start_task(lambda: self._database.run_trial([step]), on_result)
-        else:
-            self._finish_statement(session, session.pending, trial)
-
-    def _finish_statement(self, session: Session, pending: _Pending, trial: Trial) -> None:
-        if session.pending is not pending:
-            return
-        statement, reply, _ = pending
-        if not self._locks.acquire(session, trial.locks):
-            self.handle_wound(session)
-            return
-        session.pending = None
-        result = trial.steps[0]
-        if result.refusal is not None:
-            self._outbox.reply(reply, Outcome(result.refusal.status, error=result.refusal))
-            return
-        session.statements.append(statement)
-        session.operations = result.client_operations
-        session.operation_counts.append(len(session.operations))
-        self._outbox.reply(reply, Outcome(Status.PENDING, results=result.results))
-
-    def handle_wound(self, session: Session) -> None:
-        """Abort a session that waits for a lock while an older transaction waits for it."""
-        if session.blockers and any(waiter.rank < session.rank for waiter in session.waiters):
-            self._abort_session(session)
+            session.uses_trials = True
+            self._runner.start_evaluation(session, self._run_statement(session, statement))
 
     def rollback_session(self, session_id: int, statement_count: int) -> None:
         session = self.open_sessions[session_id]
         del session.statements[statement_count:], session.operation_counts[statement_count + 1 :]
         session.operations = session.operations[: session.operation_counts[-1]]
 
-    def commit_session(self, session_id: int, idempotency_key: str | None, reply: ReplyCallback) -> None:
-        session, now = self.open_sessions.pop(session_id), self._clock.now
+    def commit_session(
+        self,
+        session_id: int,
+        captured: Captured | None,
+        idempotency_key: str | None,
+        reply: ReplyCallback,
+        refusal: Refusal | None,
+    ) -> None:
+        session = self.open_sessions.pop(session_id)
+        self._end_database_transaction(session)
         if session.is_aborted:
             self._outbox.reply(reply, self._conflict)
             return
-        request = Transaction(session.statements, session.rank[0], now, idempotency_key, may_queue=False)
-        request.session_work = (session.operations, session.held_locks)
-        request.is_repeatable = False
-        self._locks.release(session)
-        timeout_seconds = _COMMIT_TIMEOUT_SECONDS + TICK_SECONDS * get_size_allowance(len(session.operations))
-        if self._scheduler.admit_request(request, now + timeout_seconds, reply):
-            self._scheduler.start_request(request)
+        captured = captured or Captured(session.statements, session.operations)
+        transaction = Transaction(captured.statements, session.rank[0], self._clock.now, idempotency_key)
+        transaction.captured, transaction.may_delegate = captured, False
+        transaction.session, transaction.session_locks = session, session.held_locks
+        if captured.connection_id is not None or len(captured.operations) > self._roster.max_inline_rows:
+            transaction.may_queue, transaction.max_step_count = False, 1
+        timeout_seconds = _COMMIT_TIMEOUT_SECONDS + TICK_SECONDS * get_size_allowance(
+            len(captured.operations)
+        )
+        self._clients.submit_transaction(transaction, timeout_seconds, reply, refusal)
 
     def close_session(self, session_id: int) -> None:
         if (session := self.open_sessions.pop(session_id, None)) is not None:
+            self._end_session(session)
+
+    def handle_wake(self, session: Session) -> None:
+        if session.request is None or session.request.locks is None:
+            self._runner.resume_evaluation(session)
+        else:
+            reply = session.request.reply
+            if self._try_locks(session):
+                self._outbox.reply(reply, Outcome(Status.PENDING))
+
+    def handle_wound(self, session: Session) -> None:
+        """Abort a session that waits for a lock while an older transaction waits for it."""
+        if session.blockers and any(waiter.rank < session.rank for waiter in session.waiters):
+            self._abort_session(session)
+
+    def _create_request(
+        self, reply: ReplyCallback, timeout_seconds: float | None, locks: LockSet | None, position: int | None
+    ) -> _Request:
+        deadline = self._clock.now + (_LOCK_TIMEOUT_SECONDS if timeout_seconds is None else timeout_seconds)
+        return _Request(reply, deadline, timeout_seconds is not None, locks, position)
+
+    def _try_locks(self, session: Session) -> bool:
+        """Return True, without a reply, if the locks of the session's request are granted and valid."""
+        request = session.request
+        assert request is not None and request.locks is not None
+        if session.is_aborted:
+            self._finish_request(session, self._conflict)
+        elif not self._locks.acquire(session, request.locks.copy()):
+            self._check_lock_wait(session)
+        elif request.snapshot_position is not None and self._history.is_stale(
+            request.locks, request.snapshot_position, {}
+        ):
+            self._abort_session(session)
+        else:
+            session.request = None
+            return True
+        return False
+
+    def _run_statement(self, session: Session, statement: Statement) -> Evaluation[None]:
+        runner, step = self._runner, Step(statements=[statement], is_partial=True)
+        while True:
+            trial: Trial = yield TrialRequest(
+                [step], session.operations, self._locks.written_keys, session.rank[2], session.held_locks
+            )
+            if (wait := runner.lock_trial(session, trial, runner.is_stale(session, trial))) is None:
+                break
+            self._check_lock_wait(session)
+            yield wait
+        result, max_row_count = trial.steps[0], self._roster.alliance.settings.max_changed_rows
+        refusal = result.refusal
+        if len(session.operations) + len(result.operations) > max_row_count:
+            refusal = build_row_limit_error(max_row_count).build_refusal(self._roster.name)
+        if refusal is not None:
+            return self._finish_request(session, Outcome(refusal.status, error=refusal))
+        session.statements.append(statement)
+        session.operations += result.operations
+        session.operation_counts.append(len(session.operations))
+        self._finish_request(session, Outcome(Status.PENDING, results=list(result.results)))
+
+    def _check_lock_wait(self, session: Session) -> None:
+        request = session.request
+        if request is None or not session.blockers:
+            return
+        if request.lock_deadline > self._clock.now:
+            self.handle_wound(session)
+        elif request.has_own_timeout:
+            self._runner.cancel_evaluation(session)
+            self._locks.cancel_wait(session)
+            message = "another transaction holds a lock that the statement needs"
+            refusal = Refusal(Status.OVERLOADED, "lock_not_available", message, self._roster.name)
+            self._finish_request(session, Outcome(refusal.status, error=refusal))
+        else:
             self._abort_session(session)
 
     def _handle_tick(self) -> None:
         for session in self.open_sessions.values():
-            session.blocking_ticks = session.blocking_ticks + 1 if session.waiters else 0
-            is_expired = session.pending is not None and session.pending[2] <= self._clock.now
-            if is_expired or session.blocking_ticks > _MAX_BLOCKING_TICKS:
+            session.blocking_ticks = session.blocking_ticks + 1 if _blocks_attempt(session, set()) else 0
+            if session.blocking_ticks > _MAX_BLOCKING_TICKS:
                 self._abort_session(session)
+            self._check_lock_wait(session)
+
+    def _finish_request(self, session: Session, outcome: Outcome) -> None:
+        if session.request is not None:
+            self._outbox.reply(session.request.reply, outcome)
+            session.request = None
 
     def _abort_session(self, session: Session) -> None:
+        if session.request is None and session.on_abort is not None:
+            self._outbox.reply(session.on_abort, self._conflict)
+        self._end_session(session)
+
+    def _end_session(self, session: Session) -> None:
         session.is_aborted = True
+        self._runner.cancel_evaluation(session)
         self._locks.release(session)
-        if session.pending is not None:
-            self._outbox.reply(session.pending[1], self._conflict)
-            session.pending = None
+        self._finish_request(session, self._conflict)
+        self._end_database_transaction(session)
+
+    def _end_database_transaction(self, session: Session) -> None:
+        """An adapter may keep the transaction of a session's trial open until its next job."""
+        if session.uses_trials:
+            session.uses_trials = False
+            self._jobs.submit_job(RunTrials([]), lambda _: None)
+
+
+def _needs_ticks(session: Session) -> object:
+    return session.waiters or session.request
+
+
+def _blocks_attempt(session: Session, visited: set[Session]) -> bool:
+    """Return whether anything but another session waits for `session`, directly or not."""
+    visited.add(session)
+    return any(
+        not isinstance(waiter, Session) or (waiter not in visited and _blocks_attempt(waiter, visited))
+        for waiter in session.waiters
+    )

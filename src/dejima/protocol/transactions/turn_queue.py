@@ -8,9 +8,9 @@ then sorts out any number of rejections, and probes that pass run for real in th
 from collections import deque
 from dataclasses import dataclass
 
-from dejima.database.interface import MISPREDICTED, PUTBACK_MISMATCH
-from dejima.protocol.attempts.coordinator import Abort, Coordinator, CoordinatorState
-from dejima.protocol.attempts.executor import NON_CONVERGENT
+from dejima.protocol.apply.ordering import TimestampOrder
+from dejima.protocol.attempts.coordinator import Coordinator
+from dejima.protocol.attempts.coordinator_state import AbortReason, BatchPolicy, CoordinatorState, Failed
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
 from dejima.protocol.decision.fencing import Fencing
@@ -18,7 +18,10 @@ from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Batch, TurnEnd, TurnGrant, TurnRequest
 from dejima.protocol.outbox import Outbox
-from dejima.protocol.transactions.table import Transaction, TransactionTable
+from dejima.protocol.transactions.admission import BatchSizeLimit
+from dejima.protocol.transactions.retries import RetryTable
+from dejima.protocol.transactions.table import TransactionTable
+from dejima.protocol.transactions.transaction import Transaction
 from dejima.transactions import Refusal
 
 MAX_BATCH_SIZE = 256
@@ -29,7 +32,7 @@ _PROBE_FIRST_RATIO = 0.2
 
 
 @dataclass(eq=False)
-class TurnQueue:
+class TurnQueue(BatchPolicy):
     """This peer's writes that wait for a turn from one host."""
 
     _host: str
@@ -38,12 +41,17 @@ class TurnQueue:
     _outbox: Outbox
     _detector: FailureDetector
     _fencing: Fencing
-    _requests: TransactionTable
+    _order: TimestampOrder
+    _transactions: TransactionTable
+    _retries: RetryTable
     _attempts: AttemptTable
     _coordinator: Coordinator
 
     def __post_init__(self) -> None:
         self._waiting: deque[Transaction] = deque()
+        self._sessions: list[Transaction] = []
+        """Includes the interactive transactions of `_waiting`."""
+        self._size_limit = BatchSizeLimit(MAX_BATCH_SIZE)
         self._turn: int | None = None
         self._request_tick = 0
         self._grant: TurnGrant | None = None
@@ -54,8 +62,10 @@ class TurnQueue:
         self._is_failing = False
         """The backlog is due to an unavailable member, and not to overload."""
 
-    def add_request(self, request: Transaction) -> None:
-        self._waiting.append(request)
+    def add_transaction(self, transaction: Transaction) -> None:
+        self._waiting.append(transaction)
+        if transaction.session is not None:
+            self._sessions.append(transaction)
         self._request_turn()
 
     def handle_grant(self, grant: TurnGrant) -> None:
@@ -65,29 +75,36 @@ class TurnQueue:
             self._grant = grant
 
     def start_granted_turn(self) -> None:
-        grant = self._grant
+        if self._sessions:
+            self._remove_blocking_sessions()
+        grant, max_size = self._grant, self._size_limit.step_count
         if grant is None:
             return
         if grant.predecessor is not None and not self._attempts.finished.get(grant.predecessor):
             predecessor = self._attempts.participations.get(grant.predecessor)
-            if predecessor is None or predecessor.execution is None:
+            if predecessor is None or not predecessor.held_locks:
                 return
         self._grant = None
-        requests: list[Transaction] = []
+        transactions: list[Transaction] = []
         # A batch that is expected to hold a refused step would only abort.
-        expected_refusal_count = self._refusal_ratio * min(len(self._waiting), MAX_BATCH_SIZE)
-        while self._waiting and len(requests) < MAX_BATCH_SIZE:
-            request = self._waiting.popleft()
-            if request.outcome is None and request.is_probe is None:
-                request.is_probe = expected_refusal_count > 1 or self._refusal_ratio > _PROBE_FIRST_RATIO
-                if len(self._waiting) > MAX_BATCH_SIZE and not self._is_failing:
-                    self._requests.refuse_if_late(request)
-            if request.outcome is None:
-                if requests and requests[-1].is_probe:
-                    request.is_probe = True  # Ahead of the probes, it could void them in every turn.
-                requests.append(request)
-        if requests:
-            self._start_batch(requests, grant)
+        expected_refusal_count = self._refusal_ratio * min(len(self._waiting), max_size)
+        while self._waiting and len(transactions) < max_size:
+            transaction = self._waiting.popleft()
+            if transaction.outcome is None and transaction.is_probe is None:
+                transaction.is_probe = expected_refusal_count > 1 or self._refusal_ratio > _PROBE_FIRST_RATIO
+                if len(self._waiting) > max_size and not (
+                    self._is_failing or self._host in self._detector.probes
+                ):
+                    self._transactions.refuse_if_late(transaction)
+            if transaction.outcome is None:
+                if transactions and transactions[-1].is_probe:
+                    transaction.is_probe = True  # Ahead of the probes, it could void them in every turn.
+                if transaction.is_probe and transaction.session is not None:
+                    self._transactions.schedule_unbatched(transaction)  # A probe would lose its locks.
+                else:
+                    transactions.append(transaction)
+        if transactions:
+            self._start_batch(transactions, grant)
         else:
             self._end_turn(is_aborted=False)
 
@@ -103,6 +120,10 @@ class TurnQueue:
             self._outbox.send(self._host, TurnRequest(self._turn))
 
     def handle_proposal(self, attempt: CoordinatorState) -> None:
+        participation = attempt.participation
+        self._size_limit.record_batch(
+            len(participation.transactions), self._clock.now - participation.start_time
+        )
         self._end_turn(is_aborted=False)
 
     def handle_commit(self, attempt: CoordinatorState) -> None:
@@ -110,32 +131,30 @@ class TurnQueue:
         refusals = attempt.collect_refusals()
         self._update_refusal_ratio(attempt, refusals)
         passed_probes = []
-        for index, request in attempt.participation.requests.items():
+        for index, transaction in attempt.participation.transactions.items():
             if index in refusals:
-                self._refuse(request, refusals[index])
-            elif request.is_probe:
-                request.is_probe = False
-                passed_probes.append(request)
+                self._retries.refuse_step(transaction, refusals[index])
+            elif transaction.is_probe:
+                transaction.is_probe = False
+                passed_probes.append(transaction)
         self._requeue(passed_probes)
 
-    def handle_abort(self, attempt: CoordinatorState, abort: Abort) -> None:
-        requests = list(attempt.participation.requests.values())
-        if abort.refusals:
-            self._requeue(self._settle_refusals(attempt, abort.refusals))
-        elif abort.failure and abort.failed_steps:
-            self._is_failing = True
-            for index in attempt.participation.requests.keys() & abort.failed_steps:
-                self._requests.refuse_request(requests[index], abort.failure)
-            self._requeue([request for request in requests if request.outcome is None])
-        elif abort.failure or abort.hints:
-            for request in reversed(requests):
-                self._requests.schedule_unbatched(request)
-        elif not abort.is_withdrawn:
-            for request in requests:
-                request.abort_count += attempt.is_wounded
-            self._requeue(requests)
+    def handle_local_commit(self, attempt: CoordinatorState) -> None:
+        self._end_turn(is_aborted=False)
+
+    def handle_abort(self, attempt: CoordinatorState, reason: AbortReason) -> None:
+        self._is_failing |= isinstance(reason, Failed)
+        self._requeue(self._retries.settle_abort(attempt.participation, reason))
         if attempt is self._attempt:
-            self._end_turn(is_aborted=not abort.is_withdrawn)
+            self._end_turn(is_aborted=True)
+
+    def _remove_blocking_sessions(self) -> None:
+        """An interactive transaction cannot wait for its turn while an earlier turn waits for its locks."""
+        self._sessions = [entry for entry in self._sessions if entry in self._waiting]
+        for transaction in self._sessions:
+            if transaction.session is not None and transaction.session.waiters:
+                self._waiting.remove(transaction)
+                self._transactions.schedule_unbatched(transaction)
 
     def _probe_neighbours(self) -> None:
         """Otherwise the origins would detect a silent neighbour one after another, each in its own turn."""
@@ -144,56 +163,36 @@ class TurnQueue:
             for member in groups[name].members if name in groups else ():
                 self._detector.probe_node(member)
 
-    def _start_batch(self, requests: list[Transaction], grant: TurnGrant) -> None:
+    def _start_batch(self, transactions: list[Transaction], grant: TurnGrant) -> None:
         batch = Batch(
             self._host,
-            grant.is_contended or len(requests) > 1,
-            frozenset(index for index, request in enumerate(requests) if request.is_probe),
+            grant.is_contended or len(transactions) > 1,
+            frozenset(index for index, transaction in enumerate(transactions) if transaction.is_probe),
             {
-                index: (request.source.ticket, request.source.path)
-                for index, request in enumerate(requests)
-                if request.source is not None
+                index: (transaction.source.ticket, transaction.source.path)
+                for index, transaction in enumerate(transactions)
+                if transaction.source is not None
             },
         )
         # Turns rank in grant order, but a write that was wounded keeps its age so that it cannot starve.
-        priority = min([grant.priority, *(request.priority for request in requests if request.abort_count)])
+        priority = min(
+            [
+                grant.priority,
+                *(transaction.priority for transaction in transactions if transaction.abort_count),
+            ]
+        )
         self._outbox.counters["turns"] += 1
-        self._outbox.counters["queued_steps"] += len(requests)
-        self._attempt = self._coordinator.start_attempt(requests, priority, self, batch=batch)
-
-    def _settle_refusals(self, attempt: CoordinatorState, refusals: dict[int, Refusal]) -> list[Transaction]:
-        """Report the refusals that were computed on committed state, and return the writes to run again."""
-        participation = attempt.participation
-        retries = []
-        is_state_committed, is_past_refusal = True, False
-        for index, request in participation.requests.items():
-            refusal = refusals.get(index)
-            has_effect = not request.is_probe and (not refusal or participation.cascade.is_step_shared(index))
-            if refusal and (is_state_committed or (refusal.code == MISPREDICTED and not is_past_refusal)):
-                self._refuse(request, refusal)
-            else:
-                request.is_probe = is_past_refusal or refusal is not None
-                retries.append(request)
-            is_state_committed &= not has_effect
-            is_past_refusal |= has_effect and refusal is not None
-        return retries
+        self._outbox.counters["queued_steps"] += len(transactions)
+        self._attempt = self._coordinator.start_attempt(transactions, priority, self, batch=batch)
 
     def _update_refusal_ratio(self, attempt: CoordinatorState, refusals: dict[int, Refusal]) -> None:
         local_count = len(attempt.votes[self._roster.name].refusals or ())
-        ratio = (len(refusals) - local_count) / len(attempt.participation.requests)
+        ratio = (len(refusals) - local_count) / len(attempt.participation.transactions)
         self._refusal_ratio += (ratio - self._refusal_ratio) / 4
 
-    def _refuse(self, request: Transaction, refusal: Refusal) -> None:
-        if refusal.code == MISPREDICTED:
-            self._outbox.counters["mispredictions"] += 1
-            self._requests.schedule_unbatched(request)
-        elif refusal.code in (NON_CONVERGENT, PUTBACK_MISMATCH):
-            self._requests.schedule_unbatched(request)  # It may need a hint, which a batch cannot carry.
-        else:
-            self._requests.refuse_request(request, refusal)
-
-    def _requeue(self, requests: list[Transaction]) -> None:
-        self._waiting.extendleft(reversed(requests))
+    def _requeue(self, transactions: list[Transaction]) -> None:
+        self._waiting.extendleft(reversed(transactions))
+        self._sessions = [transaction for transaction in self._waiting if transaction.session is not None]
         self._request_turn()
 
     def _request_turn(self) -> None:
@@ -207,7 +206,7 @@ class TurnQueue:
     def _take_turn(self) -> None:
         """Run without the host's grant. As a batch, the writes that need the host are refused together."""
         assert self._turn is not None
-        self._grant = TurnGrant(self._turn, self._attempts.create_timestamp(), False, None)
+        self._grant = TurnGrant(self._turn, self._order.create_timestamp(), False, None)
 
     def _end_turn(self, is_aborted: bool) -> None:
         assert self._turn is not None

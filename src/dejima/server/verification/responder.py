@@ -6,7 +6,7 @@ from collections.abc import Callable
 from contextlib import closing, suppress
 
 from dejima.config.launch import PeerLaunch
-from dejima.database.interface import Database
+from dejima.database.managed import ManagedDatabase
 from dejima.database.scans import ScanError
 from dejima.protocol.apply.barrier import SnapshotBarrier
 from dejima.protocol.messages import VerifyReply, VerifyRequest, VerifyState
@@ -28,7 +28,7 @@ class Responder:
     def __init__(
         self,
         launch: PeerLaunch,
-        database: Database,
+        database: ManagedDatabase,
         barrier: SnapshotBarrier,
         find_view: Callable[[str, VerifyRequest], str | None],
         schedule_poll: Callable[[], None],
@@ -101,7 +101,7 @@ class Responder:
         elif (view := self._find_view(sender, request)) is None:
             return VerifyState.MISMATCHED
         else:
-            sql, table = self._database.describe_shared_table(view, request.table)
+            sql, table = self._database.adapter.describe_shared_table(view, request.table)
             reply.summary = await scanner.summarize_view(sql, table, request.ranges)
         return VerifyState.DONE
 

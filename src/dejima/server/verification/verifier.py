@@ -5,7 +5,7 @@ import asyncio
 from dejima.config.launch import PeerLaunch
 from dejima.config.model import Group
 from dejima.database.comparison import TableReport
-from dejima.database.interface import Database
+from dejima.database.managed import ManagedDatabase
 from dejima.protocol.membership.proposal import Proposal
 from dejima.protocol.messages import VerifyRequest
 from dejima.protocol.peer import Peer
@@ -15,7 +15,7 @@ from dejima.server.verification.responder import MAX_SESSION_COUNT, Responder
 
 
 class Verifier:
-    def __init__(self, launch: PeerLaunch, database: Database, peer: Peer, driver: Driver) -> None:
+    def __init__(self, launch: PeerLaunch, database: ManagedDatabase, peer: Peer, driver: Driver) -> None:
         self._barrier = barrier = peer.barrier
         self._proposals = peer.reconfiguration.proposals
         self._tasks: dict[Proposal, asyncio.Task[None]] = {}

@@ -6,15 +6,14 @@ from dataclasses import dataclass, field
 
 from msgspec import DecodeError, structs
 
-from dejima.database.chunks import MAX_PACKED_BYTES, unpack_changes
+from dejima.database.chunks import MAX_PACKED_BYTES, create_packed_change, get_chunks, unpack_changes
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.interface import ProtocolViolationError
-from dejima.protocol.large.cascade import PackedDelta, create_packed_change, get_chunks
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.groups import Groups
-from dejima.protocol.messages import ChunkReply, ChunkRequest, Delta, DeltaOffer
+from dejima.protocol.messages import ChunkReply, ChunkRequest, Delta, DeltaOffer, Progress
 from dejima.protocol.outbox import Outbox
 
 WINDOW_CHUNK_COUNT = 16
@@ -89,10 +88,13 @@ class DeltaTransfer:
         download.byte_count += len(reply.chunk)
         download.retry_tick = self._clock.tick + _RETRY_TICKS
         self._fill_window(sender, download)
+        if len(download.chunks) % WINDOW_CHUNK_COUNT == 0:
+            header = download.offer.delta.header
+            self._outbox.send(header.coordinator, Progress(header.number))
         if not download.requested:
             del self.downloads[key]
             chunks = [download.chunks[index] for index in range(len(download.chunks))]
-            delta = PackedDelta(*structs.astuple(download.offer.delta))
+            delta = download.offer.delta
             delta.steps = {0: [create_packed_change(chunks, download.row_count)]}
             on_complete(sender, delta)
 

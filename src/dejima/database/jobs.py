@@ -1,0 +1,103 @@
+"""The database work that the protocol asks for. Jobs and their results are plain data."""
+
+from collections.abc import Generator, Sequence
+from typing import Any, Protocol, TypeVar
+
+from msgspec import Struct
+
+from dejima.changes import LockSet, Row, RowUpdate
+from dejima.config.model import Alliance, PeerConfig
+from dejima.database.interface import Commit, Step, TrialRequest
+from dejima.transactions import Statement, StatementResult
+
+
+class RunTrials(Struct, gc=False):
+    """Result: a `Trial` for each request."""
+
+    requests: list[TrialRequest]
+
+
+class CaptureStep(Struct, gc=False):
+    """Result: a `Trial` whose only step has the client's operations as chunks, if they could be kept."""
+
+    step: Step
+
+
+class RunLargeStep(Struct, gc=False):
+    """Run `chunks` of `step` in order in one trial, or else all of `step`. Result: a packed `Trial`."""
+
+    step: Step
+    chunks: Sequence[bytes]
+    results: list[StatementResult]
+    connection_id: int | None
+
+
+class LookUpResults(Struct, gc=False):
+    """Result: for each key, its stored result or None."""
+
+    idempotency_keys: list[str]
+
+
+class PredictUpdates(Struct, gc=False):
+    """Result: that of `Database.predict_updates` for each (source, groups)."""
+
+    sources: list[tuple[Sequence[Statement] | RowUpdate, Sequence[str]]]
+
+
+class ReadSharedRows(Struct, gc=False):
+    """Result: that of `Database.read_shared_rows`, or None if it is refused."""
+
+    group: str
+    keys: Sequence[tuple[str, Row]]
+
+
+class Apply(Struct, gc=False):
+    """Make `commits`, the last of which has `position`, visible. Result: whether they still need a `Sync`."""
+
+    commits: list[Commit]
+    position: int
+    now: float
+
+
+class Sync(Struct, gc=False):
+    """Make the commits of every finished `Apply` durable."""
+
+
+class CheckServer(Struct, gc=False):
+    """See `Database.check_server`."""
+
+
+class ReserveKeys(Struct, gc=False):
+    """Never generate a key that `commits` insert."""
+
+    commits: list[Commit]
+
+
+class InstallShares(Struct, gc=False):
+    """Compile other rules. Result: None, or the `ConfigurationError` that left no share compiled."""
+
+    alliance: Alliance
+    config: PeerConfig
+
+
+TrialJob = RunTrials | CaptureStep | RunLargeStep | LookUpResults | PredictUpdates | ReadSharedRows
+"""These change nothing, and may overlap each other and an `Apply`."""
+
+Job = TrialJob | Apply | Sync | CheckServer | ReserveKeys | InstallShares
+
+Result = TypeVar("Result")
+Procedure = Generator[Job, Any, Result]
+"""Yields one job after another, and is resumed with the result of each."""
+
+
+def is_exclusive(job: Job) -> bool:
+    """Return whether `job` reopens the database, so that no other job may overlap it."""
+    return type(job) is InstallShares or (type(job) is Apply and bool(job.commits[0].migration))
+
+
+class LockEstimator(Protocol):
+    """Pure functions of the compiled rules. See `Database`."""
+
+    def estimate_locks(self, statements: Sequence[Statement]) -> LockSet: ...
+
+    def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet: ...

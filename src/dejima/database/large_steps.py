@@ -1,0 +1,102 @@
+"""Combines the trials of a step's chunks into the trial of the whole step.
+
+Each chunk runs on committed state, without the others. Trials whose lock sets do not conflict commute, so
+their combination is what running the chunks one after another gives.
+"""
+
+from array import array
+from collections.abc import Iterable, Sequence
+from functools import partial
+
+from dejima.changes import EXCLUSIVE, READ, WRITE, LockSet, RowChange
+from dejima.config.model import Settings
+from dejima.database.chunks import (
+    ChunkList,
+    PackedEffects,
+    create_packed_change,
+    expand_changes,
+    unpack_changes,
+    unpack_operations,
+)
+from dejima.database.interface import Accepted, Database, Refused, Step, Trial, TrialRequest
+from dejima.database.jobs import RunLargeStep
+from dejima.transactions import StatementResult
+
+BUCKET_COUNT = 64
+
+
+class ConflictDetector:
+    """Finds conflicts among many lock sets with 8 bytes per key. Equal hashes count as equal keys."""
+
+    def __init__(self) -> None:
+        self.key_count = 0
+        self._previous: LockSet = {}
+        self._hashes = {mode: [array("q") for _ in range(BUCKET_COUNT)] for mode in (READ, WRITE, EXCLUSIVE)}
+
+    def add_locks(self, locks: LockSet) -> bool:
+        """Return False if `locks` conflict with the previous set, which is how most conflicts show."""
+        previous, self._previous, hashes = self._previous, locks, self._hashes
+        self.key_count += len(locks)
+        for key_hash, mode in zip(map(hash, locks), locks.values(), strict=True):
+            hashes[mode][key_hash % BUCKET_COUNT].append(key_hash)
+        return all(locks[key] | previous[key] != EXCLUSIVE for key in locks.keys() & previous.keys())
+
+    def has_conflict(self, bucket: int) -> bool:
+        read, written, exclusive = (self._hashes[mode][bucket] for mode in (READ, WRITE, EXCLUSIVE))
+        distinct_uses = [*set(read), *set(written), *exclusive]
+        return len(set(distinct_uses)) < len(distinct_uses)
+
+
+class TrialMerger(PackedEffects):
+    def __init__(self, settings: Settings) -> None:
+        super().__init__(settings)
+        self.awaited_groups: dict[str, tuple[str, ...]] = {}
+
+    def add_result(self, step: Step, result: Accepted) -> None:
+        self.add_step(step, result.operations, result.changes)
+        for group, awaited in (result.awaited_groups or {}).items():
+            self.awaited_groups[group] = tuple(sorted({*awaited, *self.awaited_groups.get(group, ())}))
+
+    def build_trial(self, results: list[StatementResult], locks: LockSet) -> Trial:
+        """Return a trial whose changes leave out the incoming ones."""
+        changes = {group: self._build_changes(chunks) for group, chunks in self.changes.items()}
+        return Trial(
+            [Accepted([], changes, results, [], tuple(self.operations.chunks), self.awaited_groups)], locks
+        )
+
+    def _build_changes(self, chunks: ChunkList) -> list[RowChange]:
+        changes = [create_packed_change(chunks.chunks, chunks.row_count)]
+        return (
+            changes if chunks.row_count > self._settings.large_transaction_rows else expand_changes(changes)
+        )
+
+
+def unpack_steps(step: Step, chunks: Sequence[bytes]) -> Iterable[Step]:
+    """Return a step for each of `chunks`, which hold the incoming changes or the operations of `step`."""
+    if step.incoming:
+        return (Step(incoming=[(step.incoming[0][0], unpack_changes(chunk))]) for chunk in chunks)
+    return (Step(replay=unpack_operations(chunk)) for chunk in chunks)
+
+
+def capture_step(database: Database, settings: Settings, step: Step) -> Trial:
+    """Run a `CaptureStep` job. Raise `StepError` past a size limit."""
+    if step.replay is None:
+        return database.capture_statements(step.statements)
+    operations = ChunkList(settings.chunk_rows)
+    operations.add_rows(step.replay)
+    return Trial([Accepted([], {}, chunks=tuple(operations.chunks))], {})
+
+
+def run_large_step(database: Database, settings: Settings, job: RunLargeStep) -> Trial:
+    """Raise `StepError` past a size limit."""
+    merger, list_steps = TrialMerger(settings), partial(unpack_steps, job.step, job.chunks)
+    if job.chunks and (trial := database.run_serial_trial(list_steps, merger)) is not None:
+        return trial if trial.steps[0].refusal else merger.build_trial(job.results, trial.locks)
+    incoming = [(group, expand_changes(changes)) for group, changes in job.step.incoming]
+    step = Step(job.step.replay, job.step.statements, incoming=incoming)
+    [trial] = database.run_trials([TrialRequest([step], connection_id=job.connection_id)])
+    if isinstance(result := trial.steps[0], Refused):
+        return trial
+    merger = TrialMerger(settings)
+    merger.add_result(step, result)
+    return merger.build_trial(result.results, trial.locks)

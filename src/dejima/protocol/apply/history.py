@@ -1,0 +1,42 @@
+"""The validation rule of asynchronous reads (model/validation.pml)."""
+
+from collections import deque
+from itertools import islice
+
+from dejima.changes import READ, WRITE, LockSet
+
+_MAX_KEY_COUNT = 50_000
+
+
+class CommitHistory:
+    """The lock sets of the latest applied commits. A commit that is still being applied holds its locks."""
+
+    def __init__(self, position: int) -> None:
+        self.position = position
+        """That of the last applied commit."""
+        self._lock_sets: deque[LockSet] = deque()
+        self._key_count = 0
+
+    def add_commit(self, locks: LockSet) -> None:
+        self.position += 1
+        self._lock_sets.appendleft(locks)
+        self._key_count += len(locks) + 1
+        while self._key_count > _MAX_KEY_COUNT:
+            self._key_count -= len(self._lock_sets.pop()) + 1
+
+    def is_stale(self, locks: LockSet, snapshot_position: int, protected: LockSet) -> bool:
+        """Return whether a commit after `snapshot_position` may have changed what `locks` read.
+
+        The reader has held `protected` since that position.
+        """
+        commit_count = self.position - snapshot_position
+        if commit_count <= 0:
+            return False
+        read_keys = {key for key, mode in locks.items() if mode & READ & ~protected.get(key, 0)}
+        if commit_count > len(self._lock_sets):
+            return bool(read_keys)
+        for commit_locks in islice(self._lock_sets, commit_count):
+            for key in commit_locks.keys() & read_keys:
+                if commit_locks[key] & WRITE:
+                    return True
+        return False

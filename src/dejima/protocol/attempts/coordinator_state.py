@@ -1,0 +1,174 @@
+"""The state of one attempt at its coordinator, its legal transitions, and the reasons for an abort."""
+
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from typing import Protocol
+
+from msgspec import Struct
+
+from dejima.database.interface import Trial
+from dejima.protocol.attempts.participant_state import ParticipantState
+from dejima.protocol.interface import InvalidStateError, check_invariants
+from dejima.protocol.membership.labels import GroupsByLabel
+from dejima.protocol.messages import Hint, Vote, VoteType
+from dejima.transactions import Refusal
+
+
+class Conflict(Struct):
+    """The attempt had to give up its locks, or did not take them. Nothing is wrong with its writes."""
+
+
+class Interrupted(Struct):
+    """A message was lost, a participant restarted, or a predecessor aborted."""
+
+    is_vote_timeout: bool = False
+
+
+class Failed(Struct):
+    """Another attempt with the same steps would end with `refusal` too."""
+
+    refusal: Refusal
+    steps: tuple[int, ...] = ()
+    """The steps that are known to meet `refusal` by themselves."""
+
+
+class StepsRefused(Struct):
+    """At quiescence, some participant refuses steps that others have run."""
+
+    refusals: dict[int, Refusal]
+
+
+class NeedsHints(Struct):
+    """A participant sent a change too early."""
+
+    hints: tuple[Hint, ...]
+
+
+class Yielded(Struct):
+    """The attempt blocked others while `suspect` was silent."""
+
+    suspect: str
+
+
+class Diverted(Struct):
+    """The write needs a hot key, whose queue is at `host`."""
+
+    host: str
+
+
+AbortReason = Conflict | Interrupted | Failed | StepsRefused | NeedsHints | Yielded | Diverted
+
+
+class BatchPolicy(Protocol):
+    """Whatever selected the steps of an attempt. All methods but the last have defaults."""
+
+    def check_trial(self, attempt: "CoordinatorState", trial: Trial) -> AbortReason | None:
+        """Return a reason to abort before any other peer learns of `attempt`."""
+        return None
+
+    def handle_local_commit(self, attempt: "CoordinatorState") -> None:
+        """The attempt changed no shared table."""
+        return
+
+    def handle_proposal(self, attempt: "CoordinatorState") -> None:
+        """All votes are yes, and the commit record is on its way to the witnesses."""
+        return
+
+    def handle_commit(self, attempt: "CoordinatorState") -> None:
+        return
+
+    def handle_abort(self, attempt: "CoordinatorState", reason: AbortReason) -> None: ...
+
+
+class CoordinatorPhase(Enum):
+    PRIVATE = auto()
+    """No other node knows the attempt, whose number is provisional."""
+    COLLECTING = auto()
+    PROPOSED = auto()
+    """The witnesses decide. The coordinator may neither abort nor raise the floor."""
+    ENDED = auto()
+
+    __hash__ = object.__hash__
+
+
+_TRANSITIONS: dict[CoordinatorPhase, tuple[CoordinatorPhase, ...]] = {
+    CoordinatorPhase.PRIVATE: (CoordinatorPhase.COLLECTING, CoordinatorPhase.ENDED),
+    CoordinatorPhase.COLLECTING: (CoordinatorPhase.PROPOSED, CoordinatorPhase.ENDED),
+    CoordinatorPhase.PROPOSED: (CoordinatorPhase.ENDED,),
+    CoordinatorPhase.ENDED: (),
+}
+
+
+@dataclass(slots=True, eq=False)
+class CoordinatorState:
+    participation: ParticipantState
+    policy: BatchPolicy
+    phase: CoordinatorPhase = CoordinatorPhase.PRIVATE
+    votes: dict[str, Vote] = field(default_factory=dict)
+    non_yes_votes: dict[str, VoteType] = field(default_factory=dict)
+    """Peers whose latest vote is not yes."""
+    unbalanced_groups: dict[str, None] = field(default_factory=dict)
+    """Groups whose members have not all reported the same checksum."""
+    floor: int = 0
+    progress_tick: int = 0
+    """When a participant last reported that it is still working."""
+    is_wounded: bool = False
+    may_yield: bool = False
+    """Whether to abort, for the sake of the transactions that it blocks, when a peer is only suspected."""
+    is_blocking: bool = False
+    is_rechecking: bool = False
+    proceeded: tuple[str, ...] = ()
+    """Peers that were told to stop withholding changes."""
+
+    def enter_phase(self, phase: CoordinatorPhase) -> None:
+        if phase not in _TRANSITIONS[self.phase]:
+            attempt_id = self.participation.attempt_id
+            raise InvalidStateError(
+                f"the coordinator of attempt {attempt_id} cannot go from {self.phase.name} to {phase.name}"
+            )
+        self.phase = phase
+
+    def record_vote(self, sender: str, vote: Vote, groups: GroupsByLabel) -> None:
+        votes = self.votes
+        votes[sender] = vote
+        if vote.vote_type is not VoteType.YES:
+            self.non_yes_votes[sender] = vote.vote_type
+        elif self.non_yes_votes:
+            self.non_yes_votes.pop(sender, None)
+        for group, checksum in vote.checksums.items():
+            for member in groups[group].members:
+                if member not in votes or votes[member].checksums.get(group) != checksum:
+                    self.unbalanced_groups[group] = None
+                    break
+            else:
+                self.unbalanced_groups.pop(group, None)
+
+    def collect_refusals(self) -> dict[int, Refusal]:
+        """Return one refusal per refused step, preferring the peer with the lowest name."""
+        refusals: dict[int, Refusal] = {}
+        for peer in sorted(self.votes, reverse=True):
+            refusals.update(self.votes[peer].refusals or {})
+        return refusals
+
+    def select_waiting_peer(self, waiting: list[str]) -> str:
+        """Return the one of `waiting` that should stop withholding changes first."""
+        hints = self.participation.header.hints
+
+        def rank_peer(peer: str) -> tuple[int, bool]:
+            # A repeated hint shows that an earlier attempt released its peer too soon.
+            repetition_count = max((hints.count(hint) for hint in hints if hint[0] == peer), default=0)
+            return repetition_count, not set(waiting).isdisjoint(self.votes[peer].awaited_peers)
+
+        return min(waiting, key=rank_peer)
+
+    def validate_state(self) -> None:
+        participation, is_private = self.participation, self.phase is CoordinatorPhase.PRIVATE
+        vote_types = {peer: vote.vote_type for peer, vote in self.votes.items() if vote.vote_type}
+        is_proposed = self.phase is CoordinatorPhase.PROPOSED
+        check_invariants(
+            f"the coordinator of attempt {participation.attempt_id} in phase {self.phase.name}",
+            is_open=self.phase is not CoordinatorPhase.ENDED,
+            private_attempt_has_no_delta=not (is_private and participation.cascade.checksums),
+            non_yes_votes_match_votes=self.non_yes_votes == vote_types,
+            proposal_is_unanimous=not (is_proposed and (vote_types or self.unbalanced_groups)),
+        )

@@ -1,0 +1,120 @@
+"""Runs the trial of a large step one chunk per job, so that other transactions run in between."""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+
+from dejima.changes import LockSet
+from dejima.database.chunks import get_chunks
+from dejima.database.interface import Refused, Step, Trial, TrialRequest
+from dejima.database.jobs import CaptureStep, LockEstimator, RunLargeStep
+from dejima.database.large_steps import BUCKET_COUNT, ConflictDetector, TrialMerger, unpack_steps
+from dejima.database.refusals import StepError
+from dejima.protocol.attempts.participant_state import ParticipantState
+from dejima.protocol.attempts.pipeline import list_unapplied
+from dejima.protocol.locks import LockTable
+from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.tracking import Tracker
+from dejima.protocol.outbox import Outbox
+from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
+from dejima.transactions import StatementResult
+
+_MAX_TABLE_KEY_COUNT = 64
+"""A chunk with more lock keys in one table locks the table."""
+_MAX_HELD_KEY_COUNT = 1000
+"""An attempt that holds more lock keys takes only table locks."""
+_MAX_KEY_COUNT_PER_TICK = 200_000
+
+
+@dataclass(eq=False)
+class LargeTrials:
+    _roster: Roster
+    _outbox: Outbox
+    _estimator: LockEstimator
+    _locks: LockTable
+    _runner: TrialRunner
+    _tracker: Tracker
+
+    def run_step(
+        self, participation: ParticipantState, step: Step, expected_locks: LockSet
+    ) -> Evaluation[Trial]:
+        """Return a valid trial of `step` with packed effects, whose locks `participation` then holds.
+
+        `expected_locks` are taken first, so that a long statement need not be repeated after a wait for them.
+        """
+        self._outbox.counters["large_trials"] += 1
+        step.max_row_count = 0
+        while list_unapplied(participation.predecessors):
+            yield Wait.POLL
+        while not self._locks.acquire(participation, self._coarsen_locks(participation, expected_locks)):
+            yield Wait.RESUME
+        try:
+            return (yield from self._run_chunks(participation, step))
+        except StepError as error:
+            return Trial([Refused(error.build_refusal(self._roster.name))], {})
+
+    def _run_chunks(self, participation: ParticipantState, step: Step) -> Evaluation[Trial]:
+        """Run the chunks independently, or else serially, or else the undivided step."""
+        results: list[StatementResult] = []
+        chunks: Sequence[bytes] = ()
+        if step.incoming:
+            chunks = get_chunks(step.incoming[0][1])
+        elif participation.connection_id is None:
+            [captured] = (yield from self._run_until_valid(participation, CaptureStep(step), step)).steps
+            if isinstance(captured, Refused):
+                return Trial([captured], {})
+            chunks, results = captured.chunks, captured.results
+        if chunks:
+            trial = yield from self._merge_trials(participation, unpack_steps(step, chunks), results)
+            # At the origin, only the statement itself can tell the client why it is refused.
+            if trial is not None and (step.incoming or trial.steps[0].refusal is None):
+                return trial
+        self._outbox.counters["indivisible_large_trials"] += 1
+        job = RunLargeStep(step, chunks, results, participation.connection_id)
+        return (yield from self._run_until_valid(participation, job, step))
+
+    def _merge_trials(
+        self, participation: ParticipantState, steps: Iterable[Step], results: list[StatementResult]
+    ) -> Evaluation[Trial | None]:
+        """Return None if two steps conflict, or if a refused one may need writes that another omitted."""
+        merger, detector = TrialMerger(self._roster.alliance.settings), ConflictDetector()
+        refused: Refused | None = None
+        for step in steps:
+            trial = yield from self._run_until_valid(participation, TrialRequest([step]), step)
+            if not detector.add_locks(trial.locks):
+                return None
+            if isinstance(result := trial.steps[0], Refused):
+                if refused and not (refused.has_tried_all_rows and result.has_tried_all_rows):
+                    return None
+                refused = refused or result
+            else:
+                merger.add_result(step, result)
+        buckets_per_tick = max(1, BUCKET_COUNT * _MAX_KEY_COUNT_PER_TICK // (detector.key_count + 1))
+        for bucket in range(BUCKET_COUNT):
+            if detector.has_conflict(bucket):
+                return None
+            if (bucket + 1) % buckets_per_tick == 0:
+                yield Wait.TICK
+        return Trial([refused], {}) if refused else merger.build_trial(results, {})
+
+    def _run_until_valid(
+        self, participation: ParticipantState, work: TrialRequest | CaptureStep | RunLargeStep, step: Step
+    ) -> Evaluation[Trial]:
+        """The result has the exact locks, although `participation` may hold coarser ones."""
+        runner = self._runner
+        while True:
+            trial: Trial = yield work
+            coarse = Trial(
+                trial.steps, self._coarsen_locks(participation, trial.locks), trial.snapshot_position
+            )
+            if (
+                wait := runner.lock_trial(participation, coarse, runner.is_stale(participation, coarse))
+            ) is None:
+                break
+            yield wait
+        if self._tracker.is_enabled:
+            self._tracker.extract_changes([step], trial)
+        return trial
+
+    def _coarsen_locks(self, participation: ParticipantState, locks: LockSet) -> LockSet:
+        max_key_count = _MAX_TABLE_KEY_COUNT if len(participation.held_locks) < _MAX_HELD_KEY_COUNT else 0
+        return dict(self._estimator.coarsen_locks(locks, max_key_count))

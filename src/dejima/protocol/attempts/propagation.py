@@ -1,0 +1,138 @@
+"""Sends the changes of an execution to their groups, and derives the type of its vote."""
+
+from dataclasses import dataclass
+from random import Random
+
+from dejima.database.interface import PUTBACK_MISMATCH, Step
+from dejima.protocol.attempts.cascade import Output, Results, list_withdrawn
+from dejima.protocol.attempts.hints import HintCodec
+from dejima.protocol.attempts.input_search import find_alternatives
+from dejima.protocol.attempts.partial_inputs import PartialInputFilter
+from dejima.protocol.attempts.participant_state import Execution, ParticipantState
+from dejima.protocol.attempts.steps import StepBuilder
+from dejima.protocol.attempts.transfer import DeltaTransfer
+from dejima.protocol.attempts.trials import AttemptTrials
+from dejima.protocol.membership.groups import Groups
+from dejima.protocol.membership.roster import Roster
+from dejima.protocol.messages import Delta, VoteType
+from dejima.protocol.outbox import Outbox
+from dejima.protocol.refusals import create_non_convergence_refusal
+from dejima.protocol.trial_runner import Evaluation
+
+MAX_OUTPUT_COUNT = 32
+"""A cascade that makes one peer send this many times is treated as endless."""
+
+
+@dataclass(eq=False)
+class Propagator:
+    _roster: Roster
+    _outbox: Outbox
+    _random: Random
+    _groups: Groups
+    _steps: StepBuilder
+    _trials: AttemptTrials
+    _transfer: DeltaTransfer
+
+    def __post_init__(self) -> None:
+        self._hint_codec = HintCodec(self._roster, self._random)
+        self._partial_inputs = PartialInputFilter(self._roster)
+
+    def propagate_with_checks(
+        self, participation: ParticipantState, execution: Execution
+    ) -> Evaluation[None]:
+        """Like `propagate_changes`, for an execution that has refusals or follows earlier outputs."""
+        cascade, batch, results = participation.cascade, participation.header.batch, execution.results
+        if cascade.outputs and (yield from self._retract_unjustified(participation, results)):
+            execution.vote_type = VoteType.RETRACTED
+            return
+        refused = execution.refusals.keys() - (batch.probes if batch else ())
+        if fatal := [index for index in refused if cascade.is_step_shared(index)]:
+            # Other peers ran the later steps on top of the refused one, so their results are void.
+            execution.vote_type, first_index = VoteType.NO, min(fatal)
+            results = {index: result for index, result in results.items() if index < first_index}
+            is_contradicted = cascade.is_contradicted()
+            is_mismatch = execution.refusals[first_index].code == PUTBACK_MISMATCH
+            has_alternatives = batch is None and not (participation.transactions or cascade.is_packed)
+            if (is_contradicted or is_mismatch) and has_alternatives:
+                yield from self._forward_alternatives(participation, execution)
+            if is_contradicted:
+                refusal = create_non_convergence_refusal(self._roster.name, cascade.checksums)
+                execution.refusals[first_index] = refusal
+        self.propagate_changes(participation, execution, results)
+
+    def propagate_changes(
+        self, participation: ParticipantState, execution: Execution, results: Results
+    ) -> None:
+        """Send the new changes of `results`, except those that a later input may replace."""
+        released = results
+        if participation.may_withhold:
+            released, execution.awaited_peers = self._partial_inputs.remove_withheld(participation, results)
+            if participation.awaited_hints:
+                released = self._hint_codec.remove_withheld(released, participation.awaited_hints)
+        self._send_deltas(participation, released)
+        if released is not results and not participation.cascade.is_propagated(results):
+            execution.vote_type = VoteType.WAITING
+
+    def _retract_unjustified(self, participation: ParticipantState, results: Results) -> Evaluation[bool]:
+        """Return whether the inputs, echoes excluded, no longer cause something that was sent."""
+        cascade = participation.cascade
+        if len(cascade.outputs) >= MAX_OUTPUT_COUNT or self._retract_outputs(
+            participation, cascade.outputs, results
+        ):
+            return True
+        for output in cascade.list_echoed_outputs():
+            steps = self._steps.build_steps(participation, cascade.list_derived_inputs(output.tag))
+            results = yield from self._trials.run_until_valid(participation, steps)
+            if self._retract_outputs(participation, [output], results):
+                return True
+        return False
+
+    def _retract_outputs(
+        self, participation: ParticipantState, outputs: list[Output], results: Results
+    ) -> bool:
+        """Return whether `results` lack changes of `outputs`, and ask for hints that withhold those."""
+        withdrawn = list_withdrawn(outputs, results)
+        # No wait changes what the client's SQL causes by itself.
+        if withdrawn and not list_withdrawn(
+            [output for output in outputs if not output.input_count], results
+        ):
+            hints = self._hint_codec.create_hints(withdrawn, results, participation.header.hints)
+            participation.hints = tuple(dict.fromkeys([*participation.hints, *hints]))
+        return bool(withdrawn)
+
+    def _forward_alternatives(
+        self, participation: ParticipantState, execution: Execution
+    ) -> Evaluation[None]:
+        """Propagate each consistent subset of contradicting deltas, as if it had arrived first.
+
+        One of them may derive from a peer that sent too early. That peer asks for a hint only if the
+        others reach it. As always, a yes vote needs a trial of all inputs that justifies every output.
+        """
+        cascade = participation.cascade
+        candidates, output_count = cascade.list_candidates(), len(cascade.outputs)
+
+        def run_subset(subset: frozenset[int]) -> Evaluation[Results]:
+            step = Step(incoming=[candidates[index] for index in sorted(subset)])
+            return self._trials.run_until_valid(participation, {0: step})
+
+        for subset, results in (yield from find_alternatives(len(candidates), run_subset)).items():
+            caused = [output for output in cascade.outputs if subset.issuperset(range(output.input_count))]
+            if self._retract_outputs(participation, caused, results):
+                execution.vote_type = VoteType.RETRACTED
+            if len(cascade.outputs) < MAX_OUTPUT_COUNT:
+                self._send_deltas(
+                    participation, self._partial_inputs.remove_withheld(participation, results)[0]
+                )
+        if len(cascade.outputs) > output_count:
+            yield from self._forward_alternatives(participation, execution)
+
+    def _send_deltas(self, participation: ParticipantState, results: Results) -> None:
+        cascade, tag = participation.cascade, self._random.getrandbits(63)
+        if outgoing := cascade.add_output(results, tag):
+            ancestors = cascade.list_ancestors()
+            for group, steps in outgoing.items():
+                state = self._groups.states[group]
+                delta = Delta(participation.header, group, state.fingerprint, tag, ancestors, steps)
+                message = self._transfer.create_offer(delta) if cascade.is_packed else delta
+                for member in state.others:
+                    self._outbox.send(member, message)

@@ -1,0 +1,109 @@
+"""Turns the deltas and the transactions of an attempt into the steps of a trial."""
+
+from collections.abc import Container
+from dataclasses import dataclass
+
+from dejima.database.chunks import unpack_operations
+from dejima.database.interface import MISPREDICTED, Refused, Step, Trial
+from dejima.protocol.attempts.cascade import Results
+from dejima.protocol.attempts.participant_state import ParticipantState
+from dejima.protocol.membership.roster import Roster
+from dejima.protocol.messages import Batch
+from dejima.protocol.transactions.table import TransactionTable
+from dejima.protocol.transactions.transaction import Transaction
+from dejima.transactions import Refusal, Status
+
+Steps = dict[int, Step | None]
+"""In index order. A delegated step whose ticket is spent is None."""
+
+
+def may_become_large(participation: ParticipantState) -> bool:
+    """Return whether the attempt has sent nothing yet, and has one cause: a client's write or a delta."""
+    cascade = participation.cascade
+    return (
+        len(participation.transactions) + cascade.input_count == 1
+        and participation.header.batch is None
+        and not (cascade.outputs or participation.awaited_hints)
+    )
+
+
+@dataclass(eq=False)
+class StepBuilder:
+    _roster: Roster
+    _transactions: TransactionTable
+
+    def __post_init__(self) -> None:
+        message = "a delegated write does not match its prediction"
+        self._mispredicted = Refused(Refusal(Status.OVERLOADED, MISPREDICTED, message, self._roster.name))
+
+    def build_steps(self, participation: ParticipantState, excluded_inputs: Container[int] = ()) -> Steps:
+        steps, batch = participation.cascade.build_steps(excluded_inputs), participation.header.batch
+        unclaimed = self._claim_tickets(participation, batch, steps) if batch and batch.tickets else ()
+        for index, transaction in participation.transactions.items():
+            if index not in steps:
+                steps[index] = Step()
+            _add_transaction(participation, index, steps[index], transaction)
+        if batch is None:
+            step = steps.get(0) or Step()
+            if may_become_large(participation):
+                step.max_row_count = self._roster.max_inline_rows
+            return {0: step}
+        for index in batch.probes & steps.keys():
+            steps[index].is_probe = True
+        return {index: None if index in unclaimed else steps[index] for index in sorted(steps)}
+
+    def collect_results(self, participation: ParticipantState, steps: Steps, trial: Trial) -> Results:
+        batch = participation.header.batch
+        if batch is None or not batch.tickets:
+            return dict(zip(steps, trial.steps, strict=True))
+        step_results = iter(trial.steps)
+        results = {index: next(step_results) if step else self._mispredicted for index, step in steps.items()}
+        for index, transaction in participation.transactions.items():
+            result = results[index]
+            if transaction.source is not None:
+                # Without a delta, the step would never reach the origin that has to run its SQL.
+                is_mispredicted = not (result.changes or result.refusal)
+            else:
+                # The refusal of a client's SQL may show private results, so the origin repeats it alone.
+                is_mispredicted = bool(transaction.forwarded_update and result.refusal)
+            if is_mispredicted:
+                results[index] = self._mispredicted
+        return results
+
+    def _claim_tickets(
+        self, participation: ParticipantState, batch: Batch, steps: Container[int]
+    ) -> set[int]:
+        """Bind the writes that this peer delegated to their steps. Return the steps whose ticket is spent."""
+        unclaimed = set()
+        for index, (ticket, path) in batch.tickets.items():
+            if self._roster.name not in path or index not in steps or index in participation.transactions:
+                continue
+            entry = self._transactions.by_ticket.get(ticket)
+            if entry is None or entry.forwarded_update is None or entry.attempt_id or entry.outcome:
+                unclaimed.add(index)
+                continue
+            participation.transactions[index] = entry
+            if index not in batch.probes:
+                entry.attempt_id = participation.attempt_id
+        return unclaimed
+
+
+def _add_transaction(
+    participation: ParticipantState, index: int, step: Step, transaction: Transaction
+) -> None:
+    """Make `step` run this peer's own form of a write.
+
+    Step 0 reads the same state in every revision, so its SQL runs once and is then replayed. Later steps
+    of a batch read what late inputs changed, so they run again, and the add-only check covers them.
+    """
+    step.expected = transaction.forwarded_update
+    if transaction.source is not None:
+        step.prediction = transaction.source.update
+    elif transaction.captured is not None:
+        step.replay = transaction.captured.operations
+    elif index == 0 and (result := participation.client_result) is not None:
+        step.replay = result.client_operations or [
+            operation for chunk in result.chunks for operation in unpack_operations(chunk)
+        ]
+    else:
+        step.statements = transaction.statements

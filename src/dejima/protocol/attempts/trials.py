@@ -1,0 +1,86 @@
+"""Runs the steps of an attempt on top of its pipelined predecessors, and locks what they used."""
+
+from dataclasses import dataclass
+
+from dejima.database.interface import Trial, TrialRequest
+from dejima.protocol.apply.queue import ViewChanges
+from dejima.protocol.attempts import pipeline
+from dejima.protocol.attempts.cascade import Results
+from dejima.protocol.attempts.participant_state import ParticipantState
+from dejima.protocol.attempts.steps import StepBuilder, Steps
+from dejima.protocol.locks import LockTable
+from dejima.protocol.membership.tracking import Tracker
+from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
+
+
+@dataclass(slots=True)
+class TrialRun:
+    trial: Trial
+    results: Results
+    predecessors: pipeline.Predecessors
+    is_stale: bool
+    view_changes: ViewChanges | None
+
+
+@dataclass(eq=False)
+class AttemptTrials:
+    _locks: LockTable
+    _runner: TrialRunner
+    _tracker: Tracker
+    _steps: StepBuilder
+
+    def run_steps(
+        self, participation: ParticipantState, steps: Steps, predecessors: pipeline.Predecessors
+    ) -> Evaluation[TrialRun | None]:
+        """Return None if the caller must select the predecessors again."""
+        request = TrialRequest(
+            [step for step in steps.values() if step is not None],
+            (),
+            self._locks.written_keys,
+            participation.connection_id,
+            participation.held_locks,
+        )
+        trial = (yield from _run_on_predecessors(request, predecessors)) if predecessors else (yield request)
+        if trial is None:
+            return None
+        view_changes = (
+            self._tracker.extract_changes(request.steps, trial) if self._tracker.is_enabled else None
+        )
+        results = self._steps.collect_results(participation, steps, trial)
+        return TrialRun(
+            trial, results, predecessors, self._runner.is_stale(participation, trial), view_changes
+        )
+
+    def lock_run(self, participation: ParticipantState, run: TrialRun) -> Wait | None:
+        """Like `TrialRunner.lock_trial`."""
+        wait = self._runner.lock_trial(participation, run.trial, run.is_stale, run.predecessors)
+        if run.predecessors and wait is not Wait.RESUME:
+            pipeline.link_attempts(participation, run.predecessors)
+        return wait
+
+    def run_until_valid(self, participation: ParticipantState, steps: Steps) -> Evaluation[Results]:
+        while True:
+            predecessors = pipeline.list_unapplied(participation.predecessors)
+            if (run := (yield from self.run_steps(participation, steps, predecessors))) is None:
+                continue
+            if (wait := self.lock_run(participation, run)) is None:
+                return run.results
+            yield wait
+
+
+def _run_on_predecessors(
+    request: TrialRequest, predecessors: pipeline.Predecessors
+) -> Evaluation[Trial | None]:
+    if any(other.latch.is_closed for other in predecessors):
+        yield Wait.POLL
+        return None
+    request.base = pipeline.concatenate_operations(predecessors)
+    executions = {other: other.execution for other in predecessors}
+    for other in predecessors:
+        other.latch.trial_count += 1
+    try:
+        trial: Trial = yield request
+    finally:
+        for other in predecessors:
+            other.latch.trial_count -= 1
+    return trial if all(other.execution is execution for other, execution in executions.items()) else None

@@ -1,0 +1,33 @@
+"""The refusals that several components of the protocol give."""
+
+from collections.abc import Iterable
+
+from msgspec import structs
+
+from dejima.transactions import Refusal, Status
+
+NON_CONVERGENT = "non_convergent"
+
+
+def create_non_convergence_refusal(peer: str, groups: Iterable[str]) -> Refusal:
+    message = f"the rules of groups {', '.join(sorted(groups))} do not converge on one value per shared row"
+    return Refusal(Status.REJECTED, NON_CONVERGENT, message, peer)
+
+
+def create_witness_refusal(peer: str) -> Refusal:
+    message = f"peer {peer} cannot reach a majority of its witnesses"
+    return Refusal(Status.UNAVAILABLE, "witnesses_unreachable", message, peer)
+
+
+def create_unreachable_refusal(node: str) -> Refusal:
+    return Refusal(Status.UNAVAILABLE, "peer_unreachable", f"peer {node} is unreachable", node)
+
+
+def create_conflict_refusal(peer: str) -> Refusal:
+    message = "the transaction lost a conflict with another one; run it again"
+    return Refusal(Status.OVERLOADED, "conflict", message, peer)
+
+
+def remove_detail(refusal: Refusal) -> Refusal:
+    """Return the part of `refusal` that may leave this peer."""
+    return structs.replace(refusal, detail="")

@@ -1,0 +1,162 @@
+"""The one place that decides what becomes of the transactions of an aborted attempt.
+
+| Reason | Alone | Coalesced | In a turn |
+|---|---|---|---|
+| `Conflict` | retry | retry in halves | retry with its own priority |
+| `Interrupted` | retry | retry alone | retry |
+| `Failed` | refuse | refuse the known steps, or else retry alone | the same |
+| `StepsRefused` | refuse | retry, refused steps alone | refuse what ran on committed state, probe the rest |
+| `NeedsHints` | retry with hints | retry alone | retry alone |
+| `Yielded` | retry when the suspect answers | | |
+| `Diverted` | enter the contention queue | | |
+"""
+
+from dataclasses import dataclass
+
+from dejima.database.interface import MISPREDICTED, PUTBACK_MISMATCH
+from dejima.protocol.attempts.coordinator_state import (
+    AbortReason,
+    Conflict,
+    Diverted,
+    Failed,
+    Interrupted,
+    NeedsHints,
+    StepsRefused,
+    Yielded,
+)
+from dejima.protocol.attempts.participant_state import ParticipantState
+from dejima.protocol.clock import Clock
+from dejima.protocol.liveness import FailureDetector
+from dejima.protocol.locks import LockTable
+from dejima.protocol.membership.roster import Roster
+from dejima.protocol.messages import Batch
+from dejima.protocol.outbox import Outbox
+from dejima.protocol.refusals import NON_CONVERGENT, create_conflict_refusal, create_unreachable_refusal
+from dejima.protocol.transactions.table import TransactionTable
+from dejima.protocol.transactions.transaction import Transaction
+from dejima.transactions import Refusal
+
+_MAX_SESSION_ABORT_COUNT = 3
+"""An interactive transaction keeps its locks between attempts, so it gets few of them."""
+
+
+@dataclass(eq=False)
+class RetryTable:
+    _roster: Roster
+    _clock: Clock
+    _outbox: Outbox
+    _detector: FailureDetector
+    _locks: LockTable
+    _transactions: TransactionTable
+
+    def __post_init__(self) -> None:
+        self._suspects: dict[Transaction, str] = {}
+        """For each write that has yielded its locks, the peer whose answer it waits for."""
+        self._clock.add_timer(self._resume_yielded)
+
+    def settle_abort(self, participation: ParticipantState, reason: AbortReason) -> list[Transaction]:
+        """Refuse or move some transactions of the attempt, and return the others to the caller's queue.
+
+        Call this before any other owner can take the attempt's locks.
+        """
+        retries = self._apply_rules(participation, reason)
+        for transaction in participation.transactions.values():
+            if (
+                transaction.session
+                and transaction.outcome is None
+                and not self._keep_locks(transaction, reason)
+            ):
+                self._transactions.refuse_transaction(transaction, create_conflict_refusal(self._roster.name))
+        return retries
+
+    def refuse_step(self, transaction: Transaction, refusal: Refusal) -> None:
+        """Report the refusal of a step of a batch, unless the write may succeed by itself."""
+        if refusal.code in (MISPREDICTED, NON_CONVERGENT, PUTBACK_MISMATCH):
+            self._outbox.counters["mispredictions"] += refusal.code == MISPREDICTED
+            self._transactions.schedule_unbatched(transaction)  # A batch cannot carry hints.
+        else:
+            self._transactions.refuse_transaction(transaction, refusal)
+
+    def _apply_rules(self, participation: ParticipantState, reason: AbortReason) -> list[Transaction]:
+        transactions, batch = list(participation.transactions.values()), participation.header.batch
+        match reason, batch:
+            case Conflict() | Interrupted(), _:
+                for transaction in transactions:
+                    _count_abort(transaction, reason, batch, len(transactions))
+                return transactions
+            case Failed(refusal) | StepsRefused({0: refusal}), None:
+                self._transactions.refuse_transaction(transactions[0], refusal)
+            case NeedsHints(hints), None:
+                self._outbox.counters["hinted_retries"] += 1
+                transactions[0].hints += hints
+                transactions[0].max_step_count = 1
+                return transactions
+            case Yielded(suspect), None:
+                transactions[0].has_yielded, self._suspects[transactions[0]] = True, suspect
+            case Diverted(host), None:
+                self._transactions.contended.append((transactions[0], host))
+            case Failed(refusal, steps), Batch() if steps:
+                for index in participation.transactions.keys() & steps:
+                    self._transactions.refuse_transaction(transactions[index], refusal)
+                return [transaction for transaction in transactions if transaction.outcome is None]
+            case StepsRefused(refusals), Batch(host=""):
+                for index in participation.transactions.keys() & refusals:
+                    transactions[index].max_step_count = 1
+                return transactions
+            case StepsRefused(refusals), Batch():
+                return self._settle_turn(participation, refusals)
+            case _:
+                for transaction in reversed(transactions):
+                    self._transactions.schedule_unbatched(transaction)
+        return []
+
+    def _settle_turn(
+        self, participation: ParticipantState, refusals: dict[int, Refusal]
+    ) -> list[Transaction]:
+        retries = []
+        is_state_committed, is_past_refusal = True, False
+        for index, transaction in participation.transactions.items():
+            refusal = refusals.get(index)
+            has_effect = not transaction.is_probe and (
+                not refusal or participation.cascade.is_step_shared(index)
+            )
+            if refusal and (is_state_committed or (refusal.code == MISPREDICTED and not is_past_refusal)):
+                self.refuse_step(transaction, refusal)
+            else:
+                transaction.is_probe = is_past_refusal or refusal is not None
+                retries.append(transaction)
+            is_state_committed &= not has_effect
+            is_past_refusal |= has_effect and refusal is not None
+        return retries
+
+    def _keep_locks(self, transaction: Transaction, reason: AbortReason) -> bool:
+        """Give an interactive transaction its locks back, unless an older transaction waits for them."""
+        assert transaction.session is not None and transaction.captured is not None
+        is_repeatable = transaction.captured.connection_id is None or isinstance(reason, NeedsHints)
+        return (
+            is_repeatable
+            and transaction.abort_count < _MAX_SESSION_ABORT_COUNT
+            and self._locks.acquire(transaction.session, dict(transaction.session_locks or ()))
+        )
+
+    def _resume_yielded(self) -> None:
+        suspects, self._suspects = self._suspects, {}
+        for transaction, peer in suspects.items():
+            if transaction.outcome is not None:
+                continue
+            if self._detector.is_unreachable(peer):
+                self._transactions.refuse_transaction(transaction, create_unreachable_refusal(peer))
+            elif self._detector.is_suspected(peer):
+                self._suspects[transaction] = peer
+            else:
+                self._transactions.runnable.appendleft(transaction)
+
+
+def _count_abort(transaction: Transaction, reason: AbortReason, batch: Batch | None, step_count: int) -> None:
+    is_conflict = isinstance(reason, Conflict)
+    transaction.vote_timeout_count += reason == Interrupted(is_vote_timeout=True)
+    if batch is not None and batch.host:
+        transaction.abort_count += is_conflict
+    else:
+        transaction.abort_count += batch is None
+        transaction.max_step_count = (step_count + 1) // 2 if is_conflict else 1

@@ -1,0 +1,74 @@
+"""One write at its origin."""
+
+import re
+from dataclasses import dataclass, field
+from functools import lru_cache
+
+from dejima.changes import LockSet, RowUpdate
+from dejima.protocol.identifiers import AttemptId
+from dejima.protocol.interface import Captured, ReplyCallback
+from dejima.protocol.locks import LockOwner
+from dejima.protocol.messages import Delegate, Hint
+from dejima.transactions import Outcome, Statement
+
+_LITERAL = re.compile(r"'[^']*'|\b\d+\b")
+
+
+@lru_cache(256)
+def _hash_template(sql: str) -> int:
+    return hash(_LITERAL.sub("", sql))
+
+
+@dataclass(slots=True, eq=False)
+class Transaction:
+    """Lasts from the write's arrival to its outcome, across any number of attempts."""
+
+    statements: list[Statement]
+    priority: int
+    arrival_time: float
+    key: str | None = None
+    fingerprint: bytes = b""
+    waiters: list[tuple[float, ReplyCallback]] = field(default_factory=list)
+    """(deadline, callback) of each waiting client."""
+    attempt_id: AttemptId | None = None
+    """The attempt that may commit this write. While it is set, no other runs it and none refuses it."""
+    outcome: Outcome | None = None
+    """Set once the outcome is certain, which is before it may be reported."""
+    template: int | None = None
+
+    # Interactive transactions.
+    captured: Captured | None = None
+    """Replayed in place of `statements`. That is valid only while `session_locks` are never released."""
+    session: LockOwner | None = None
+    """Holds `session_locks` whenever no attempt does."""
+    session_locks: LockSet | None = None
+
+    # Retries.
+    abort_count: int = 0
+    vote_timeout_count: int = 0
+    """Each one lengthens the next vote deadline, so that a slow cascade can finish."""
+    hints: tuple[Hint, ...] = ()
+    has_yielded: bool = False
+    """A write yields once, because its own trial may be what keeps the suspect from answering."""
+    max_step_count: int = 60
+    """Of a coalesced attempt that this write may share. `Vote.step_mask` has a bit for each step."""
+    needs_slow_node: bool = False
+
+    # Contention queues.
+    may_queue: bool = True
+    is_probe: bool | None = None
+    """Whether its next turn only evaluates it. None until it has been in a turn."""
+
+    # Delegation.
+    may_delegate: bool = True
+    source: Delegate | None = None
+    """The message by which a neighbor delegated this write, in place of `statements`."""
+    ticket: int | None = None
+    forwarded_update: RowUpdate | None = None
+    """What this peer has delegated to a neighbor."""
+
+    def get_template(self) -> int:
+        """Return a cache key that is equal for writes that differ only in their literals."""
+        if self.template is None:
+            self.template = sum([_hash_template(statement.sql[:1024]) for statement in self.statements[:16]])
+        return self.template

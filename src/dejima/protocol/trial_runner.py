@@ -1,0 +1,178 @@
+"""Runs the trials of attempts and sessions as database jobs, and validates their results.
+
+An *evaluation* is a generator that yields what it waits for. All trials that are requested while the database
+is busy share the next job.
+"""
+
+import math
+from collections.abc import Container, Generator
+from dataclasses import dataclass
+from enum import Enum, auto
+from functools import partial
+from typing import Any, TypeVar
+
+from dejima.database.interface import Trial, TrialRequest
+from dejima.database.jobs import CaptureStep, LockEstimator, RunLargeStep, RunTrials
+from dejima.protocol.apply.history import CommitHistory
+from dejima.protocol.clock import Clock
+from dejima.protocol.job_queue import JobQueue
+from dejima.protocol.locks import LockOwner, LockTable
+from dejima.protocol.outbox import Outbox
+
+_SLOW_JOB_SECONDS = 0.02
+"""Further trials wait this long for a running job. Then they get a job of their own."""
+_MAX_JOB_COUNT = 4
+_MAX_STALE_COUNT = 3
+"""After this many stale trials, an owner locks whole tables."""
+_MAX_BUSY_COUNT = 5
+"""How often, one tick apart, a trial is repeated for a lock that a direct client of the database holds."""
+
+
+class Wait(Enum):
+    RESUME = auto()
+    """Until `TrialRunner.resume_evaluation`. The caller must check again what it waits for."""
+    DATABASE = auto()
+    """Until the database is free for another job."""
+    POLL = auto()
+    """Until another event has caused a poll."""
+    TICK = auto()
+
+
+_Result = TypeVar("_Result")
+Evaluation = Generator[TrialRequest | CaptureStep | RunLargeStep | Wait, Any, _Result]
+"""A request or a job is answered with its `Trial`."""
+
+
+@dataclass(slots=True, eq=False)
+class _Task:
+    owner: LockOwner
+    evaluation: Evaluation[None]
+    is_suspended: bool = False
+    stale_count: int = 0
+    busy_count: int = 0
+
+
+@dataclass(eq=False)
+class TrialRunner:
+    _clock: Clock
+    _outbox: Outbox
+    _jobs: JobQueue
+    _history: CommitHistory
+    _locks: LockTable
+    _estimator: LockEstimator
+
+    def __post_init__(self) -> None:
+        self.is_paused = False
+        """While set, no further evaluation starts or resumes."""
+        self._tasks: dict[LockOwner, _Task] = {}
+        self.runnable: list[_Task] = []
+        self._deferred: dict[Wait, list[_Task]] = {Wait.POLL: [], Wait.TICK: []}
+        self._requests: dict[_Task, TrialRequest] = {}
+        self._job_start_times: list[float] = []
+        self._alarm = self._clock.create_alarm()
+        self._clock.add_timer(partial(self._end_waits, Wait.TICK))
+
+    def start_evaluation(self, owner: LockOwner, evaluation: Evaluation[None]) -> None:
+        """Run `evaluation` once the database is free. It replaces any other of `owner`."""
+        task = self._tasks[owner] = _Task(owner, evaluation)
+        self.runnable.append(task)
+
+    def resume_evaluation(self, owner: LockOwner) -> None:
+        task = self._tasks.get(owner)
+        if task is not None and task.is_suspended:
+            task.is_suspended = False
+            self.runnable.append(task)
+
+    def cancel_evaluation(self, owner: LockOwner) -> None:
+        self._tasks.pop(owner, None)
+
+    def has_evaluation(self, owner: LockOwner) -> bool:
+        return owner in self._tasks
+
+    def advance_runnable(self) -> None:
+        """Continue the runnable evaluations, unless they should still collect input for the next job."""
+        while self.runnable and self._get_start_time() <= self._clock.now:
+            runnable, self.runnable = self.runnable, []
+            for task in runnable:
+                self._advance_task(task, None)
+
+    def submit_trials(self) -> None:
+        """Emit one job for all requests. Call this last in a poll."""
+        if self._requests:
+            requests, self._requests = self._requests, {}
+            self._submit_job(RunTrials(list(requests.values())), list(requests))
+        self._alarm.time = self._get_start_time() if self.runnable else math.inf
+        if self._deferred[Wait.POLL]:
+            self._end_waits(Wait.POLL)
+
+    def is_stale(self, owner: LockOwner, trial: Trial) -> bool:
+        """Return whether an applied commit may have changed what `trial` read. Call it before locking."""
+        return self._history.is_stale(trial.locks, trial.snapshot_position, owner.held_locks)
+
+    def lock_trial(
+        self, owner: LockOwner, trial: Trial, is_stale: bool, predecessors: Container[LockOwner] = ()
+    ) -> Wait | None:
+        """Request the locks of `trial`. Return None if it is valid, or else what to yield before a rerun.
+
+        A stale trial keeps its locks, so the next one is stale only if it reads something else.
+        """
+        task, locks = self._tasks[owner], trial.locks
+        if is_stale:
+            self._outbox.counters["stale_trials"] += 1
+            task.stale_count += 1
+            if task.stale_count >= _MAX_STALE_COUNT:
+                locks = self._estimator.coarsen_locks(locks, 0)
+        if not self._locks.acquire(owner, locks, predecessors):
+            return Wait.RESUME
+        if is_stale:
+            return Wait.DATABASE
+        for step in trial.steps:
+            if step.refusal and step.refusal.code == "database_busy" and task.busy_count < _MAX_BUSY_COUNT:
+                task.busy_count += 1
+                return Wait.TICK
+        task.stale_count = 0
+        return None
+
+    def _get_start_time(self) -> float:
+        start_times = self._job_start_times
+        if self.is_paused or len(start_times) >= _MAX_JOB_COUNT:
+            return math.inf
+        return start_times[-1] + _SLOW_JOB_SECONDS if start_times else 0.0
+
+    def _advance_task(self, task: _Task, trial: Trial | None) -> None:
+        if self._tasks.get(task.owner) is not task:
+            task.evaluation.close()
+            return
+        try:
+            awaited = task.evaluation.send(trial)
+        except StopIteration:
+            if self._tasks.get(task.owner) is task:
+                del self._tasks[task.owner]
+            return
+        if isinstance(awaited, TrialRequest):
+            self._requests[task] = awaited
+        elif not isinstance(awaited, Wait):
+            self._submit_job(awaited, [task])
+        elif awaited is Wait.RESUME:
+            task.is_suspended = True
+        else:
+            self._deferred.get(awaited, self.runnable).append(task)
+
+    def _submit_job(self, job: RunTrials | CaptureStep | RunLargeStep, tasks: list[_Task]) -> None:
+        self._job_start_times.append(self._clock.now)
+        self._jobs.submit_job(
+            job, partial(self._handle_trials, tasks, self._clock.now, self._history.position)
+        )
+
+    def _handle_trials(
+        self, tasks: list[_Task], start_time: float, position: int, result: list[Trial] | Trial
+    ) -> None:
+        self._job_start_times.remove(start_time)
+        for task, trial in zip(tasks, result if isinstance(result, list) else [result], strict=True):
+            if trial.snapshot_position < position:
+                trial.snapshot_position = position
+            self._advance_task(task, trial)
+
+    def _end_waits(self, wait: Wait) -> None:
+        self.runnable += self._deferred[wait]
+        self._deferred[wait].clear()

@@ -1,0 +1,129 @@
+"""Runs blocking-style calls in greenlets, which return to the event loop whenever they wait.
+
+A call that never waits costs two stack switches, and its result is ready in the same pass of the loop.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from time import monotonic
+from typing import Any
+
+from greenlet import getcurrent, greenlet
+
+from dejima.database.waiting import Result, Waiter, replace_waiter
+
+TIME_SLICE_SECONDS = 0.01
+
+Call = Callable[[], None]
+
+
+class Lane(Waiter):
+    """Takes calls from a queue, which it may share with other lanes, and runs them one at a time."""
+
+    def __init__(self, calls: deque[Call]) -> None:
+        """No call may raise an `Exception`."""
+        self.is_idle = True
+        self._calls = calls
+        self._loop = asyncio.get_running_loop()
+        self._thread = ThreadPoolExecutor(1, "database")
+        self._suspended = greenlet(self._run_calls)
+        """The greenlet that continues next. A call may wait in greenlets of its own."""
+        self._caller = getcurrent()
+        self._wait_count = 0
+        self._slice_end_time = 0.0
+        self._descriptor: int | None = None
+
+    def start_calls(self) -> None:
+        """Run until the queue is empty or a call waits. The lane must be idle."""
+        self._resume(self._wait_count)
+
+    def close(self) -> None:
+        """Abandon the running call at its current wait, once it no longer uses another thread."""
+        self._wait_count += 1
+        self.is_idle = False
+        self._unwatch_socket()
+        self._thread.shutdown()
+
+    def wait_for_callback(self, register: Callable[[Callable[[Result], object]], object]) -> Result:
+        register(partial(self._loop.call_soon, self._resume, self._wait_count))
+        result: Result = self._suspend()
+        return result
+
+    def wait_for_socket(self, descriptor: int, timeout_seconds: float | None, needs_write: bool) -> bool:
+        loop, timer, self._descriptor = self._loop, None, descriptor
+        loop.add_reader(descriptor, self._resume, self._wait_count, True)
+        if needs_write:
+            loop.add_writer(descriptor, self._resume, self._wait_count, True)
+        if timeout_seconds is not None:
+            timer = loop.call_later(timeout_seconds, self._resume, self._wait_count, False)
+        is_ready: bool = self._suspend()
+        self._unwatch_socket()
+        if timer is not None:
+            timer.cancel()
+        return is_ready
+
+    def sleep(self, seconds: float) -> None:
+        self._loop.call_later(seconds, self._resume, self._wait_count)
+        self._suspend()
+
+    def run_in_thread(self, call: Callable[[], Result]) -> Result:
+        wait_count, future = self._wait_count, self._thread.submit(call)
+        future.add_done_callback(lambda _: self._loop.call_soon_threadsafe(self._resume, wait_count))
+        self._suspend()
+        return future.result()
+
+    def yield_if_due(self) -> None:
+        if monotonic() >= self._slice_end_time:
+            self._loop.call_soon(self._resume, self._wait_count)
+            self._suspend()
+
+    def _unwatch_socket(self) -> None:
+        if self._descriptor is not None:
+            self._loop.remove_reader(self._descriptor)
+            self._loop.remove_writer(self._descriptor)
+            self._descriptor = None
+
+    def _run_calls(self, _: None) -> None:
+        while True:
+            self.is_idle = False
+            while self._calls:
+                self._calls.popleft()()
+            self.is_idle = True
+            self._suspend()
+
+    def _suspend(self) -> Any:
+        self._suspended = getcurrent()
+        return self._caller.switch()
+
+    def _resume(self, wait_count: int, value: object = None) -> None:
+        """Ignore the second event of a wait that several events can end."""
+        if wait_count != self._wait_count:
+            return
+        self._wait_count += 1
+        self._caller, self._slice_end_time = getcurrent(), monotonic() + TIME_SLICE_SECONDS
+        previous = replace_waiter(self)
+        try:
+            self._suspended.switch(value)
+        finally:
+            replace_waiter(previous)
+
+
+class LanePool:
+    """Starts calls in the order of their submission, at most `lane_count` at a time."""
+
+    def __init__(self, lane_count: int) -> None:
+        self._calls: deque[Call] = deque()
+        self._lanes = [Lane(self._calls) for _ in range(lane_count)]
+
+    def submit_call(self, call: Call) -> None:
+        self._calls.append(call)
+        for lane in self._lanes:
+            if lane.is_idle:
+                return lane.start_calls()
+
+    def close(self) -> None:
+        for lane in self._lanes:
+            lane.close()
