@@ -11,7 +11,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from datetime import UTC, date, datetime
 from decimal import Decimal
-from functools import lru_cache
+from functools import lru_cache, partial
+from json.encoder import encode_basestring
 from typing import Any, NoReturn
 from uuid import UUID
 
@@ -21,6 +22,8 @@ from dejima.errors import DejimaError
 
 MAX_DECIMAL_EXPONENT = 1000
 
+_TEXT_CACHE_SIZE = 1024
+_MAX_CACHED_TEXT_LENGTH = 1024
 _DECIMAL_PATTERN = re.compile(r"[+-]?(\d+(\.\d*)?|\.\d+)([eE][+-]?\d+)?", re.ASCII)
 _SUBMICROSECOND_PATTERN = re.compile(r"[.,]\d{6}0*[1-9]")
 _OFFSET_SPACE_PATTERN = re.compile(r" +(?=[-+Z]|$)")
@@ -115,22 +118,34 @@ def _build_json_object(members: list[tuple[str, Any]]) -> dict[str, Any]:
     return result
 
 
+_decode_json = json.JSONDecoder(
+    parse_float=Decimal, parse_constant=Decimal, object_pairs_hook=_build_json_object
+).decode
+_JSON_KEYWORDS = {None: "null", True: "true", False: "false"}
+
+
 def _format_json(node: Any) -> str:
-    if isinstance(node, dict):
-        return "{" + ",".join(f"{_format_json(key)}:{_format_json(node[key])}" for key in sorted(node)) + "}"
-    if isinstance(node, list):
+    kind = type(node)
+    if kind is str:
+        return encode_basestring(node)
+    if kind is int:
+        return str(node)
+    if kind is dict:
+        return (
+            "{"
+            + ",".join([f"{encode_basestring(key)}:{_format_json(node[key])}" for key in sorted(node)])
+            + "}"
+        )
+    if kind is list:
         return "[" + ",".join(map(_format_json, node)) + "]"
-    return _format_decimal(node) if isinstance(node, Decimal) else json.dumps(node, ensure_ascii=False)
+    return _format_decimal(node) if kind is Decimal else _JSON_KEYWORDS[node]
 
 
 def _convert_json(value: Any) -> str:
     """Return compact JSON text with sorted keys. `value` is JSON text, or a number that SQLite made of it."""
     if type(value) not in (int, float, str):
         _reject_type(value)
-    document = json.loads(
-        str(value), parse_float=Decimal, parse_constant=Decimal, object_pairs_hook=_build_json_object
-    )
-    text = _format_json(document)
+    text = _format_json(_decode_json(str(value)))
     text.encode()  # Raises for an unpaired surrogate escape.
     return text
 
@@ -166,6 +181,14 @@ def canonicalize_value(value: Any, column_type: ColumnType) -> Any:
         raise InvalidValueError("the value is malformed or out of range") from None
 
 
+def _define_text_cache(column_type: ColumnType) -> Callable[[str], Any]:
+    return lru_cache(_TEXT_CACHE_SIZE)(partial(canonicalize_value, column_type=column_type))
+
+
+_TEXT_CACHES = {column_type: _define_text_cache(column_type) for column_type in ColumnType}
+"""Most values occur in the old and the new image of a row, and in several views."""
+
+
 def get_collation_name(column_type: ColumnType) -> str:
     return f"dejima_{column_type}"
 
@@ -197,29 +220,36 @@ class RowCanonicalizer:
 
     def __init__(self, columns: dict[str, ColumnType], dialect: str = "sqlite") -> None:
         self._columns = list(columns.items())
-        self._numeric_text_types = (ColumnType.INTEGER, ColumnType.FLOAT) if dialect == "postgres" else ()
-        """PostgreSQL's numeric arrives as text. No other text can be in a column of these types."""
-        self._expected_types = [
-            (index, ALWAYS_CANONICAL_TYPES.get(column_type))
-            for index, column_type in enumerate(columns.values())
+        # PostgreSQL's numeric arrives as text. No other text can be in a column of these types.
+        numeric_text_types = (ColumnType.INTEGER, ColumnType.FLOAT) if dialect == "postgres" else ()
+        self._conversions = [
+            (
+                index,
+                ALWAYS_CANONICAL_TYPES.get(kind),
+                partial(_canonicalize_numeric_text, kind)
+                if kind in numeric_text_types
+                else _TEXT_CACHES[kind],
+            )
+            for index, kind in enumerate(columns.values())
         ]
 
     def canonicalize_row(self, row: Row) -> Row:
         """Return `row` in canonical form, or raise `InvalidValueError` naming the column and the cause."""
         converted = None
-        for index, expected_type in self._expected_types:
-            value = row[index]
-            if type(value) is not expected_type and value is not None:
-                converted = converted or list(row)
-                name, column_type = self._columns[index]
-                if (
-                    column_type in self._numeric_text_types
-                    and type(value) is str
-                    and _DECIMAL_PATTERN.fullmatch(value)
-                ):
-                    value = Decimal(value)
-                try:
-                    converted[index] = canonicalize_value(value, column_type)
-                except InvalidValueError as error:
-                    raise InvalidValueError(f"column {name} has type {column_type}, but {error}") from None
+        try:
+            for index, expected_type, convert_text in self._conversions:
+                value = row[index]
+                if type(value) is not expected_type and value is not None:
+                    converted = converted or list(row)
+                    if type(value) is str and len(value) <= _MAX_CACHED_TEXT_LENGTH:
+                        converted[index] = convert_text(value)
+                    else:
+                        converted[index] = canonicalize_value(value, self._columns[index][1])
+        except InvalidValueError as error:
+            name, column_type = self._columns[index]
+            raise InvalidValueError(f"column {name} has type {column_type}, but {error}") from None
         return row if converted is None else tuple(converted)
+
+
+def _canonicalize_numeric_text(column_type: ColumnType, text: str) -> Any:
+    return canonicalize_value(Decimal(text) if _DECIMAL_PATTERN.fullmatch(text) else text, column_type)

@@ -1,4 +1,4 @@
-"""The gimlet workload has no false lock conflicts."""
+"""The gimlet workload has no false lock conflicts, and withholds no change."""
 
 from collections import defaultdict
 from contextlib import closing
@@ -31,6 +31,7 @@ def test_writes_conflict_only_if_they_share_an_entity(tmp_path):
             if operation.latency_class is LatencyClass.READ:
                 continue
             for peer, trial in alliance.run_trials([operation]).items():
+                assert trial.steps[0].refusal or not trial.steps[0].awaited_groups
                 trials[peer].append((list_entities(operation), trial))
             if refusal := alliance.run_writes([operation]):
                 assert workload.handle_refusal(operation, refusal.message, now)

@@ -90,6 +90,10 @@ class ColumnCopyRunner:
         copy = find_column_copy(view.putback, view.shared_table, self._backend.catalog)
         if copy is None:
             return None
+        if any(
+            self._runner.partial_inputs.find_hiding_groups(view, each) for each in self._runner.views.values()
+        ):
+            return None
         table = copy.table.name
         projections = self._runner.maintainer.get_complete_projections(table)
         if not projections or any(

@@ -10,6 +10,7 @@ from dejima.database.deltas import ViewMaintainer
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import MISPREDICTED, Accepted, Refused, Step, StepResult
 from dejima.database.key_updates import Markers, check_key_updates, combine_key_updates
+from dejima.database.partial_inputs import PartialInputAnalysis
 from dejima.database.prediction import Predictor
 from dejima.database.projections import ViewChanges, add_group_changes
 from dejima.database.putbacks import Request, check_net_changes, run_putbacks, write_shared_table
@@ -40,6 +41,7 @@ class StepRunner:
         self._evaluate_update = predictor.evaluate_update
         self._backend = executor.backend
         self.maintainer = ViewMaintainer(views.values(), executor)
+        self.partial_inputs = PartialInputAnalysis(views.values(), executor.backend.catalog)
         self.totals = tuple(self.maintainer.totals.values())
         self._max_changed_rows = max_changed_rows
 
@@ -117,6 +119,9 @@ class StepRunner:
                     self._check_reject_rules(view.reject_checks, changes[view])
         if requests:
             check_net_changes(requests, changes)
+            result.awaited_groups = self.partial_inputs.find_awaited_groups(
+                [each[0] for each in requests], changes
+            )
         if markers:
             check_key_updates(markers, changes)
         for view in self._constrained_views:

@@ -61,6 +61,8 @@ class ViewPlan(Struct):
     """Empty if there are `branches`."""
     row_tables: frozenset[str] = frozenset()
     """The tables whose rows the view's key identifies."""
+    output_columns: frozenset[tuple[str, str]] = frozenset()
+    """The (table, column) pairs of which some shared column is a function."""
     has_private_data: bool = False
     """One of `row_tables` has columns that the view does not determine, or a foreign key refers to it."""
     numeric_columns: frozenset[str] = frozenset()
@@ -119,17 +121,24 @@ def compile_view(
         if shared_table.columns[name] is ColumnType.DECIMAL
         and all(Comparisons(each.sources, catalog).is_number(each.outputs[index]) for each in query.blocks)
     )
+    lineages = list(trace_query(query))
+    plan.output_columns = frozenset(
+        (lineage.table, name) for lineage in lineages for name in _list_output_columns(lineage)
+    )
     plan.has_private_data = any(
-        _has_private_data(lineage, catalog)
-        for lineage in trace_query(query)
-        if lineage.table in plan.row_tables
+        _has_private_data(lineage, catalog) for lineage in lineages if lineage.table in plan.row_tables
     )
     return plan
 
 
+def _list_output_columns(lineage: Lineage) -> list[str]:
+    inputs = (_find_columns(output, lineage.alias) for output in lineage.outputs if output)
+    return [names[0] for names in inputs if len(names) == 1]
+
+
 def _has_private_data(lineage: Lineage, catalog: Catalog) -> bool:
     comparisons, alias = Comparisons(lineage.inner_sources, catalog), lineage.alias
-    known = {name for output in lineage.outputs if output for name in _find_columns(output, alias)}
+    known = set(_list_output_columns(lineage))
     known.update(guard[0][0][1] for guard in find_guards(lineage.conditions, [alias], comparisons))
     is_referenced = any(
         key.parent_table == lineage.table for table in catalog.tables.values() for key in table.foreign_keys

@@ -1,0 +1,46 @@
+"""A step names the groups whose missing input could hide the rows that it would send."""
+
+import pytest
+
+from tests.database.members import define_share
+from tests.database.test_view_deltas import REJECTING_PUTBACKS
+
+SCHEMA = """CREATE TABLE item (id int PRIMARY KEY, note text, is_public int DEFAULT 1, stock int);
+CREATE TABLE embargo (id int PRIMARY KEY); INSERT INTO item (id, note) VALUES (1, 'public');"""
+UPDATE, INSERTION = ("t", (1,), (1, "public"), (1, "secret")), ("t", (2,), None, (2, "secret"))
+INPUT_SHARES = [
+    define_share("notes.t", "id, note:text", "SELECT id, note FROM item"),
+    define_share("flags.t", "id, is_public", "SELECT id, is_public FROM item"),
+    define_share("stocks.t", "id, stock", "SELECT id, stock FROM item"),
+    define_share("embargoes.t", "id", "SELECT id FROM embargo"),
+]
+FILTERED_VIEW = "SELECT id, note FROM item WHERE is_public = 1"
+
+
+def open_relay(open_member, view):
+    return open_member(
+        SCHEMA, *INPUT_SHARES, define_share("out.t", "id, note:text", view, **REJECTING_PUTBACKS)
+    )
+
+
+@pytest.mark.parametrize(
+    ("view", "expected_groups"),
+    [
+        (FILTERED_VIEW, {"out": ("flags",)}),
+        ("SELECT id, CASE is_public WHEN 1 THEN note END AS note FROM item", {"out": ("flags",)}),
+        ("SELECT id, note FROM item WHERE id NOT IN (SELECT id FROM embargo)", {"out": ("embargoes",)}),
+        ("SELECT id, note FROM item WHERE note <> 'private'", None),
+    ],
+)
+def test_output_awaits_the_groups_that_can_hide_it(open_member, view, expected_groups):
+    member = open_relay(open_member, view)
+    for change in (UPDATE, UPDATE, INSERTION):
+        assert member.run_incoming(("notes", [change])).steps[0].awaited_groups == expected_groups
+
+
+def test_output_awaits_no_group_whose_input_has_arrived(open_member):
+    flag = ("t", (2,), None, (2, 1))
+    [step] = (
+        open_relay(open_member, FILTERED_VIEW).run_incoming(("notes", [INSERTION]), ("flags", [flag])).steps
+    )
+    assert (step.changes["out"], step.awaited_groups) == ([INSERTION], None)
