@@ -11,7 +11,7 @@ from dejima.proofs.symbolic.expressions import translate_value
 from dejima.proofs.symbolic.logic import NotModelledError, conjoin, negate
 from dejima.proofs.symbolic.queries import create_scope
 from dejima.proofs.symbolic.relations import Branch, Relation
-from dejima.proofs.symbolic.scopes import State, qualify_names
+from dejima.proofs.symbolic.scopes import State
 from dejima.proofs.symbolic.sqlite import SqliteSemantics
 from dejima.proofs.symbolic.syntax import parse_sql
 from dejima.proofs.symbolic.values import are_identical
@@ -85,7 +85,7 @@ def check_expression(sql, row):
     semantics, names = SqliteSemantics(), [column.name for column in COLUMNS]
     branch = Branch(values=tuple(map(semantics.store_value, map(semantics.build_constant, row), COLUMNS)))
     state = State(semantics, Catalog("sqlite", {}), {"item": Relation(names, [branch])})
-    scope = create_scope(state, {}).enter_row(qualify_names("item", names), branch)
+    scope = create_scope(state, {}).enter_row(names, branch)
     try:
         expected = semantics.build_constant(evaluate_in_sqlite(sql, row))
         actual = translate_value(parse_sql(sql, "sqlite"), scope)

@@ -221,9 +221,12 @@ class NameResolver:
 
     def _search_aliases(self, statement: exp.Expr, column: exp.Column) -> Reference | None:
         if isinstance(statement, exp.Select) and not column.table:
-            for index, item in enumerate(statement.expressions):
+            for item in statement.expressions:
                 if item.alias == column.name:
-                    return Reference(statement, column.name, index)
+                    values = [id(output.value) for output in self.list_outputs(statement) or ()]
+                    if not values:
+                        raise _UncertainNameError
+                    return Reference(statement, column.name, values.index(id(item.unalias())))
         return None
 
     def _search_items(

@@ -7,9 +7,12 @@ from msgspec import Struct
 
 from dejima.config.model import ColumnType
 from dejima.database.interface import Reader
+from dejima.sql.catalog import Catalog, Column, Table
 from dejima.sql.errors import StatementError
+from dejima.sql.names import NameResolver, Reference, get_table_name
 from dejima.sql.parsing import parse_sql
-from dejima.sql.tree import exp
+from dejima.sql.tokens import fold_name
+from dejima.sql.tree import exp, get_target
 from dejima.sql.types import infer_type_name, translate_calls
 from dejima.transactions import RefusalError, StatementResult
 
@@ -77,20 +80,25 @@ def _get_outputs(statement: exp.Expr) -> list[exp.Expr]:
 class TypeResolver:
     def __init__(self, reader: Reader, statement: exp.Expr, dialect: str) -> None:
         self._dialect = dialect
-        self._aliases = {alias.alias.lower(): alias.this for alias in statement.find_all(exp.Alias)}
-        self._tables: list[tuple[exp.Table, dict[str, ColumnType | None]]] = []
+        catalog = Catalog("sqlite" if dialect == "sqlite" else "postgres", {})
         for table in statement.find_all(exp.Table):
             with suppress(RefusalError):  # A common table expression or a table-valued function.
-                name = ".".join(part.sql(dialect) for part in table.parts)
-                result = reader.describe_statement(f"SELECT * FROM {name}")
-                columns = zip(map(str.lower, result.columns), get_declared_types(result), strict=True)
-                self._tables.append((table, dict(columns)))
+                result = reader.describe_statement(
+                    f"SELECT * FROM {'.'.join(part.sql(dialect) for part in table.parts)}"
+                )
+                names = map(fold_name, result.columns) if dialect == "sqlite" else result.columns
+                columns = map(Column, names, (each or "" for each in get_declared_types(result)))
+                name = get_table_name(table, catalog)
+                catalog.tables[name] = Table(name, tuple(columns), ())
+        self._tables = catalog.tables
+        """A column's declared type is the value of its `ColumnType`."""
+        self._names = NameResolver(catalog)
 
     def get_type(self, node: exp.Expr) -> ColumnType | None:
         """Return the type of the value of `node`."""
         node = node.unalias()
         if isinstance(node, exp.Column):
-            return self._get_column_type(node)
+            return self._get_referenced_type(self._names.resolve_column(node))
         if isinstance(node, exp.Subquery):
             return self.get_type(node.selects[0]) if node.selects else None
         copy = exp.paren(node)
@@ -131,23 +139,33 @@ class TypeResolver:
             elements = owner.this.expressions
             return self.get_type(elements[index]) if index < len(elements) else None
         if isinstance(owner, exp.Insert):
-            target = owner.this.find(exp.Table)
-            columns = next((columns for table, columns in self._tables if table is target), {})
-            names = [column.name.lower() for column in owner.this.expressions] or list(columns)
-            return columns.get(names[index]) if index < len(names) else None
+            names = [column.name for column in owner.this.expressions]
+            names = names or self._names.list_columns(get_target(owner)) or []
+            return self._get_stored_type(get_target(owner), names[index]) if index < len(names) else None
         return None
 
-    def _get_column_type(self, column: exp.Column) -> ColumnType | None:
-        name, scope = column.name.lower(), column.parent_select
-        for table, columns in sorted(self._tables, key=lambda entry: entry[0].parent_select is not scope):
-            if name in columns and column.table.lower() in ("", "excluded", table.alias_or_name.lower()):
-                return columns[name]
-        if name not in self._aliases:
+    def _get_stored_type(self, source: exp.Table, name: str | None) -> ColumnType | None:
+        table = self._tables.get(str(self._names.resolve_table(source)))
+        types = (column.declared_type for column in (table.columns if table else ()) if column.name == name)
+        return next(map(ColumnType, filter(None, types)), None)
+
+    def _get_referenced_type(self, reference: Reference | None) -> ColumnType | None:
+        if reference is None or (source := reference.source) is None:
             return None
-        definition = self._aliases.pop(name)  # An alias may refer to its own name.
-        column_type = self.get_type(definition)
-        self._aliases[name] = definition
-        return column_type
+        if reference.column_index is None:
+            return ColumnType.INTEGER
+        if isinstance(source, exp.OnConflict) and source.parent:
+            source = get_target(source.parent)
+        if isinstance(source, exp.Table):
+            if isinstance(definition := self._names.resolve_table(source), str):
+                return self._get_stored_type(source, reference.name)
+            source = definition
+        while isinstance(source, exp.CTE | exp.SetOperation | exp.Subquery):
+            source = source.this
+        if not isinstance(source, exp.Select) or not (outputs := self._names.list_outputs(source)):
+            return None
+        value = outputs[reference.column_index].value
+        return self._get_referenced_type(value) if isinstance(value, Reference) else self.get_type(value)
 
 
 def _find_operands(node: exp.Expr) -> Iterator[exp.Expr]:

@@ -10,7 +10,7 @@ from functools import partial
 from dejima.proofs.symbolic.expressions import translate_condition
 from dejima.proofs.symbolic.logic import NotModelledError, Term, conjoin, disjoin, negate
 from dejima.proofs.symbolic.relations import Branch, Relation, Values, declare_relation
-from dejima.proofs.symbolic.scopes import Scope, State, qualify_names
+from dejima.proofs.symbolic.scopes import Scope, State
 from dejima.proofs.symbolic.semantics import Semantics
 from dejima.proofs.symbolic.syntax import parse_sql
 from dejima.proofs.symbolic.values import Kind, Truth, Value, are_identical, build_truth, declare_value
@@ -51,7 +51,7 @@ def _list_names(table: Table) -> list[str]:
 
 
 def _test_row(sql: str, table: Table, scope: Scope, row: Values) -> Truth:
-    row_scope = scope.enter_row(qualify_names(table.name, _list_names(table)), Branch(values=row))
+    row_scope = scope.enter_row(_list_names(table), Branch(values=row))
     return translate_condition(parse_sql(sql, scope.state.catalog.dialect), row_scope)
 
 

@@ -6,13 +6,14 @@ from dataclasses import dataclass, field, replace
 from dejima.proofs.symbolic.logic import NotModelledError, Term
 from dejima.proofs.symbolic.relations import Branch, Relation
 from dejima.proofs.symbolic.semantics import Semantics
-from dejima.proofs.symbolic.syntax import check_clauses, refuse_node
+from dejima.proofs.symbolic.syntax import refuse_node
 from dejima.proofs.symbolic.values import Value
 from dejima.sql.catalog import Catalog
+from dejima.sql.names import NameResolver, Reference
 from dejima.sql.tree import exp
 
-QualifiedName = tuple[str, str]
-"""(table alias, column name)"""
+ColumnKey = tuple[int, int | None] | str
+"""The `id` of a `Reference.source` and a column index, or the name of a column outside any statement."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -37,36 +38,32 @@ class Scope:
     state: State
     parameters: Mapping[str, Value]
     translate_query: Callable[[exp.Expr, "Scope"], Relation]
-    common_tables: Mapping[str, Relation] = field(default_factory=dict)
+    names: NameResolver
+    common_tables: Mapping[int, Relation] = field(default_factory=dict)
+    """By the `id` of their definitions."""
     variables: tuple[Term, ...] = ()
     """The row identifiers of this scope and of all outer ones."""
-    columns: Sequence[tuple[QualifiedName, Value]] = ()
-    output_names: Sequence[str] = ()
-    """The aliases of the select list, which in SQLite hide the columns of outer scopes."""
-    parent: "Scope | None" = None
+    columns: Mapping[ColumnKey, Value] = field(default_factory=dict)
 
     @property
     def semantics(self) -> Semantics:
         return self.state.semantics
 
-    def enter_row(
-        self, names: Sequence[QualifiedName], branch: Branch, output_names: Sequence[str] = ()
-    ) -> "Scope":
-        columns = list(zip(names, branch.values, strict=True))
-        variables = self.variables + branch.variables
-        return replace(self, variables=variables, columns=columns, output_names=output_names, parent=self)
+    def enter_row(self, keys: Sequence[ColumnKey], branch: Branch) -> "Scope":
+        columns = {**self.columns, **dict(zip(keys, branch.values, strict=True))}
+        return replace(self, variables=self.variables + branch.variables, columns=columns)
 
     def resolve_column(self, node: exp.Column) -> Value:
-        """Return the first match. The database has accepted the SQL, so only USING can give a second one."""
-        check_clauses(node, "this", "table")
-        node_table, node_name = node.table, node.name
-        for (table, name), value in self.columns:
-            if name == node_name and node_table in ("", table):
-                return value
-        if self.parent is None or (not node_table and node_name in self.output_names):
+        if (reference := self.names.resolve_column(node)) is None:
             refuse_node(node)
-        return self.parent.resolve_column(node)
+        return self.get_value(reference)
+
+    def get_value(self, reference: Reference) -> Value:
+        key = reference.name if reference.source is None else (id(reference.source), reference.column_index)
+        if key not in self.columns:
+            raise NotModelledError(f"`{reference.name}`")
+        return self.columns[key]
 
 
-def qualify_names(alias: str, names: Sequence[str]) -> list[QualifiedName]:
-    return [(alias, name) for name in names]
+def list_column_keys(source: exp.Expr, relation: Relation) -> list[ColumnKey]:
+    return [(id(source), index) for index in range(len(relation.names))]

@@ -16,12 +16,12 @@ from dejima.proofs.symbolic.effects import find_affected_tables, list_plain_casc
 from dejima.proofs.symbolic.expressions import translate_filter, translate_subquery, translate_value
 from dejima.proofs.symbolic.logic import TRUE, NotModelledError, Term, conjoin, disjoin, negate
 from dejima.proofs.symbolic.relations import Branch, Multiplicity, Relation, Values
-from dejima.proofs.symbolic.scopes import Scope, State, qualify_names
+from dejima.proofs.symbolic.scopes import Scope, State, list_column_keys
 from dejima.proofs.symbolic.syntax import check_clauses, parse_sql, refuse_node
 from dejima.proofs.symbolic.values import NULL, Value, select_value
 from dejima.sql.catalog import Column, Index
 from dejima.sql.names import get_table_name
-from dejima.sql.tree import WRITE_TYPES, exp, get_target
+from dejima.sql.tree import exp, get_target, list_writes
 
 
 def execute_statement(sql: str, scope: Scope) -> State:
@@ -31,9 +31,9 @@ def execute_statement(sql: str, scope: Scope) -> State:
     for call in node.find_all(exp.Anonymous):
         if call.name.lower() in catalog.function_tables:
             raise NotModelledError(f"the function {call.name}")
-    if isinstance(node, exp.Query):
+    if isinstance(node, exp.Query) and not list_writes(node):
         return state
-    if not isinstance(node, WRITE_TYPES):
+    if not isinstance(node, exp.Insert | exp.Update | exp.Delete):
         refuse_node(node)
     result = _Write(node, scope).execute_write()
     if isinstance(node, exp.Delete):
@@ -84,7 +84,7 @@ class _Write:
         name = get_table_name(target, self._catalog)
         self._relation = scope.state.get_table(name).rename_variables()
         self._table = self._catalog.tables[name]
-        self._names = qualify_names(target.alias_or_name, self._relation.names)
+        self._column_keys = list_column_keys(target, self._relation)
         # A trigger of one row runs before the statement evaluates the next, so it cannot read these either.
         self._scope = replace(scope, state=scope.state.replace_tables(self._find_affected_tables()))
         if self._table.has_conflict_clause:
@@ -117,7 +117,7 @@ class _Write:
         return state.replace_tables({self._table.name: replace(self._relation, branches=branches)})
 
     def _enter_row(self, row: Branch) -> Scope:
-        return self._scope.enter_row(self._names, row)
+        return self._scope.enter_row(self._column_keys, row)
 
     def _check_columns(self, names: Sequence[str]) -> None:
         if len(set(names) & set(self._relation.names)) != len(names):
@@ -207,9 +207,11 @@ class _Write:
         conflicts_with = partial(self._have_conflict, self._list_conflict_indexes(upsert), row.values)
         is_skipped = self._relation.has_row(conflicts_with)
         if upsert:
-            scope = self._scope.enter_row(qualify_names("excluded", self._relation.names), row)
+            scope = self._scope.enter_row(list_column_keys(upsert, self._relation), row)
             existing = [
-                self._update_row(upsert, old, scope.enter_row(self._names, old), conflicts_with(old.values))
+                self._update_row(
+                    upsert, old, scope.enter_row(self._column_keys, old), conflicts_with(old.values)
+                )
                 for old in existing
             ]
         elif alternative == "IGNORE":

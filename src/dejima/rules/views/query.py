@@ -1,4 +1,4 @@
-"""Resolves the names of a view and describes it as SELECT blocks.
+"""Describes a view as SELECT blocks.
 
 Common table expressions and the member's own SQL views are inlined. Every source gets an alias that is unique
 in the whole query, and every column is qualified, so an expression keeps its meaning when it is moved.
@@ -11,15 +11,14 @@ from msgspec import Struct
 
 from dejima.rules.views.syntax import UnsupportedViewError, is_aggregate, parse_select, split_conjuncts
 from dejima.sql.catalog import Catalog
-from dejima.sql.names import get_table_name
-from dejima.sql.tree import exp
+from dejima.sql.names import NameResolver, Reference, get_table_name
+from dejima.sql.tree import exp, is_parenthesized_join
 
 
 class Source(Struct):
     """One item of a FROM clause: a base table or a derived table."""
 
     alias: str
-    visible_name: str
     columns: list[str]
     node: exp.Expr
     relation: "str | Query"
@@ -27,8 +26,6 @@ class Source(Struct):
     """The right side of a left join."""
     join_conditions: list[exp.Expr] = []
     """The ON conjuncts of an optional source."""
-    merged_columns: list[str] = []
-    """The columns of its USING clause."""
 
 
 class Subquery(Struct):
@@ -59,53 +56,56 @@ class Query(Struct):
     """The result is all rows of all blocks: there is no DISTINCT and no set operation but UNION ALL."""
 
 
-class _Scope(Struct):
-    block: Block
-    parent: "_Scope | None"
-
-
-_Definitions = dict[str, tuple[exp.CTE, "_Definitions"]]
+_Scope = dict[int, Source | Block]
+"""What each visible `Reference.source` stands for, by its `id`."""
 
 
 def resolve_query(tree: exp.Expr, catalog: Catalog) -> Query:
     """Describe `tree`, which is rewritten in place."""
     try:
-        return _Resolver(catalog).resolve_query(tree, None, {})
+        _inline_definitions(tree, catalog)
+        return _Describer(tree, catalog).describe_query(tree, {})
     except RecursionError:
         raise UnsupportedViewError("the view is recursive or nested too deeply", "simplify it") from None
 
 
+def _inline_definitions(tree: exp.Expr, catalog: Catalog) -> None:
+    """Replace each reference to a common table expression or to a view with a derived table."""
+    names = NameResolver(catalog)
+    pending = {id(table): (table, names.resolve_table(table)) for table in tree.find_all(exp.Table)}
+
+    def inline_tables(root: exp.Expr) -> exp.Expr:
+        for table, definition in [
+            pending[id(node)] for node in root.find_all(exp.Table) if id(node) in pending
+        ]:
+            column_names = table.alias_column_names
+            if table.parent is None:
+                continue
+            if isinstance(definition, exp.CTE):
+                body = inline_tables(definition.this).copy()
+                column_names += definition.alias_column_names[len(column_names) :]
+            elif definition in catalog.views:
+                body, _ = parse_select(catalog.views[definition], catalog.dialect)
+                _inline_definitions(body, catalog)
+            elif definition in catalog.tables and not column_names:
+                continue
+            else:
+                cause = f"no such table: {definition}"
+                raise UnsupportedViewError(cause, "name an existing table that is not exempt")
+            name, *columns = (exp.Identifier(this=each) for each in (table.alias_or_name, *column_names))
+            table.replace(exp.Subquery(this=body, alias=exp.TableAlias(this=name, columns=columns)))
+        return root
+
+    for clause in list(inline_tables(tree).find_all(exp.With)):
+        clause.pop()
+
+
 def _build_column(source: Source, name: str) -> exp.Column:
-    column = exp.Column(this=exp.Identifier(this=name, quoted=True), table=exp.Identifier(this=source.alias))
-    column.meta["is_resolved"] = True
-    return column
+    return exp.Column(this=exp.Identifier(this=name, quoted=True), table=exp.Identifier(this=source.alias))
 
 
 def _walk_block(expression: exp.Expr) -> Iterator[exp.Expr]:
     return expression.walk(prune=lambda node: isinstance(node, exp.Query | exp.Column))
-
-
-def _find_source(sources: list[Source], table: str, name: str) -> Source | None:
-    matches = [
-        source
-        for source in sources
-        if name in source.columns
-        and (source.visible_name == table if table else name not in source.merged_columns)
-    ]
-    if len(matches) > 1:
-        raise UnsupportedViewError(f"column {name} is ambiguous", "qualify it with its table")
-    return matches[0] if matches else None
-
-
-def _resolve_column(column: exp.Column, scope: _Scope | None, allows_alias: bool) -> exp.Expr:
-    while scope is not None:
-        block = scope.block
-        if source := _find_source(block.sources, column.table, column.name):
-            return _build_column(source, column.name)
-        if allows_alias and not column.table and column.name in block.names:
-            return exp.Paren(this=block.outputs[block.names.index(column.name)].copy())
-        scope, allows_alias = scope.parent, False
-    raise UnsupportedViewError(f"no such column: {column.sql()}", "name a declared column of a table in FROM")
 
 
 def is_group_invariant(expression: exp.Expr, block: Block) -> bool:
@@ -119,118 +119,122 @@ def is_group_invariant(expression: exp.Expr, block: Block) -> bool:
     )
 
 
-class _Resolver:
-    def __init__(self, catalog: Catalog) -> None:
+class _Describer:
+    def __init__(self, tree: exp.Expr, catalog: Catalog) -> None:
+        """Resolve all names of `tree` before it changes."""
         self._catalog = catalog
         self._alias_numbers = count()
+        self._nodes = list(tree.walk())
+        """Keeps each `id` unique."""
+        names = NameResolver(catalog)
+        selects = list(tree.find_all(exp.Select))
+        self._references = {id(column): names.resolve_column(column) for column in tree.find_all(exp.Column)}
+        self._outputs = {id(select): names.list_outputs(select) for select in selects}
+        self._join_pairs = {
+            id(item.join): names.list_join_pairs(items, index)
+            for items in map(names.list_items, selects)
+            for index, item in enumerate(items)
+        }
 
-    def resolve_query(self, node: exp.Expr, parent: _Scope | None, definitions: _Definitions) -> Query:
-        if with_clause := node.args.get("with_"):
-            definitions = _add_definitions(with_clause.pop(), definitions)
+    def describe_query(self, node: exp.Expr, outer: _Scope) -> Query:
         if isinstance(node, exp.Subquery):
-            return self.resolve_query(node.this, parent, definitions)
+            return self.describe_query(node.this, outer)
         if isinstance(node, exp.SetOperation):
-            left = self.resolve_query(node.this, parent, definitions)
-            right = self.resolve_query(node.expression, parent, definitions)
+            left, right = self.describe_query(node.this, outer), self.describe_query(node.expression, outer)
             is_union_all = isinstance(node, exp.Union) and not node.args.get("distinct")
             is_concatenation = is_union_all and left.is_concatenation and right.is_concatenation
             return Query(left.names, left.blocks + right.blocks, is_concatenation)
         if not isinstance(node, exp.Select):
             raise UnsupportedViewError("a join in parentheses is not supported", "remove the parentheses")
-        block = self._resolve_block(node, _Scope(Block(), parent), definitions)
+        block = self._describe_block(node, outer)
         return Query(block.names, [block], not node.args.get("distinct"))
 
-    def _resolve_block(self, select: exp.Select, scope: _Scope, definitions: _Definitions) -> Block:
-        block = scope.block
+    def _describe_block(self, select: exp.Select, outer: _Scope) -> Block:
+        block = Block()
+        scope = outer | {id(select): block}
         joins: list[exp.Join] = select.args.get("joins") or []
         if joins and not select.args.get("from_"):
             raise UnsupportedViewError("JOIN has no FROM clause", "write FROM TABLE before JOIN")
         for clause in filter(None, [select.args.get("from_"), *joins]):
-            block.sources.append(self._resolve_source(clause.this, definitions))
-        for index, join in enumerate(joins, 1):
-            _expand_using(join, block.sources[:index], block.sources[index])
-        self._resolve_outputs(select, scope, definitions)
+            block.sources.append(self._describe_source(clause.this))
+            scope[id(clause.this)] = block.sources[-1]
+        self._qualify_outputs(select, block, scope)
         for source, join in zip(block.sources[1:], joins, strict=True):
             source.is_optional = join.side == "LEFT"
-            if condition := join.args.get("on"):
-                self._resolve_expression(condition, scope, definitions)
+            self._expand_using(join, scope)
+            self._qualify_columns(join.args["on"], block, scope)
             conditions = source.join_conditions if source.is_optional else block.conditions
-            conditions += split_conjuncts(join.args.get("on"))
+            conditions += split_conjuncts(join.args["on"])
             if any(condition.find(exp.Query) for condition in source.join_conditions):
                 raise UnsupportedViewError(
                     "a subquery in the ON clause of a left join is not supported", "join a derived table"
                 )
         for name in ("where", "group", "having"):
             if clause := select.args.get(name):
-                self._resolve_expression(clause, scope, definitions)
+                self._qualify_columns(clause, block, scope)
         block.conditions += split_conjuncts(select.args.get("where"))
-        self._resolve_grouping(select, block)
+        self._describe_grouping(select, block)
         return block
 
-    def _resolve_source(self, node: exp.Expr, definitions: _Definitions) -> Source:
-        visible_name, column_aliases = node.alias_or_name, node.alias_column_names
-        name = get_table_name(node, self._catalog) if isinstance(node, exp.Table) else node.name
+    def _describe_source(self, node: exp.Expr) -> Source:
         relation: str | Query
-        if isinstance(node, exp.Subquery):
-            relation = self.resolve_query(node.this, None, definitions)
-        elif node.name in definitions and not node.text("db"):
-            definition, visible_definitions = definitions[node.name]
-            column_aliases = column_aliases or definition.alias_column_names
-            node = node.replace(exp.Subquery(this=definition.this.copy()))
-            relation = self.resolve_query(node.this, None, visible_definitions)
-        elif name in self._catalog.views:
-            body, _ = parse_select(self._catalog.views[name], self._catalog.dialect)
-            node = node.replace(exp.Subquery(this=body))
-            relation = self.resolve_query(body, None, {})
-        elif name in self._catalog.tables and not column_aliases:
-            relation = name
-        else:
-            raise UnsupportedViewError(f"no such table: {name}", "name an existing table that is not exempt")
-        if isinstance(relation, str):
+        if node.args.get("joins") or is_parenthesized_join(node):
+            raise UnsupportedViewError("a nested join is not supported", "join one table after another")
+        if isinstance(node, exp.Table):
+            relation = get_table_name(node, self._catalog)
             columns = [column.name for column in self._catalog.tables[relation].columns]
         else:
-            for index, name in enumerate(column_aliases[: len(relation.names)]):
-                relation.names[index] = name
-                node.this.selects[index].set("alias", exp.to_identifier(name, quoted=True))
-            columns = relation.names
+            relation = self.describe_query(node.this, {})
+            columns, aliases = relation.names, node.alias_column_names
+            for index, output in enumerate(node.this.selects):
+                name = aliases[index] if index < len(aliases) else columns[index]
+                columns[index] = f"{name}:{index}" if name in columns[:index] else name
+                output.set("alias", exp.to_identifier(columns[index], quoted=True))
         alias = f"t{next(self._alias_numbers)}"
         node.set("alias", exp.TableAlias(this=exp.Identifier(this=alias)))
-        return Source(alias, visible_name, columns, node, relation)
+        return Source(alias, columns, node, relation)
 
-    def _resolve_outputs(self, select: exp.Select, scope: _Scope, definitions: _Definitions) -> None:
-        outputs: list[tuple[str, exp.Expr]] = []
-        for item in select.expressions:
-            if isinstance(item, exp.Star | exp.Column) and item.is_star:
-                table = item.text("table")
-                outputs += [
-                    (name, _build_column(source, name))
-                    for source in scope.block.sources
-                    for name in source.columns
-                    if (source.visible_name == table if table else name not in source.merged_columns)
-                ]
-            else:
-                name = item.alias_or_name if isinstance(item, exp.Alias | exp.Column) else item.sql()
-                holder = exp.Paren(this=item.unalias())
-                self._resolve_expression(holder, scope, definitions)
-                outputs.append((name, holder.this))
-        scope.block.names += [name for name, _ in outputs]
-        scope.block.outputs += [output for _, output in outputs]
-        aliases = [exp.Alias(this=node, alias=exp.to_identifier(name, quoted=True)) for name, node in outputs]
+    def _expand_using(self, join: exp.Join, scope: _Scope) -> None:
+        """Rewrite a NATURAL, USING or CROSS join with ON. SQLite never reorders a CROSS JOIN."""
+        if (pairs := self._join_pairs.get(id(join), [])) is None:
+            raise UnsupportedViewError("a USING column is ambiguous or missing on one side", "join with ON")
+        equalities = [
+            _build_reference(left, scope).eq(_build_reference(right, scope)) for left, right in pairs
+        ]
+        for argument in ("using", "method", "kind"):
+            join.set(argument, None)
+        join.set("on", exp.and_(*equalities) if equalities else join.args.get("on") or exp.true())
+
+    def _qualify_outputs(self, select: exp.Select, block: Block, scope: _Scope) -> None:
+        if (outputs := self._outputs[id(select)]) is None:
+            raise UnsupportedViewError("the columns of * cannot be determined", "list the columns")
+        for name, value in outputs:
+            holder = exp.Paren(this=_build_reference(value, scope) if isinstance(value, Reference) else value)
+            block.names.append(name or holder.this.sql())
+            self._qualify_columns(holder, block, scope)
+            block.outputs.append(holder.this)
+        pairs = zip(block.names, block.outputs, strict=True)
+        aliases = [exp.Alias(this=node, alias=exp.to_identifier(name, quoted=True)) for name, node in pairs]
         select.set("expressions", aliases)
 
-    def _resolve_expression(self, expression: exp.Expr, scope: _Scope, definitions: _Definitions) -> None:
+    def _qualify_columns(self, expression: exp.Expr, block: Block, scope: _Scope) -> None:
         nodes = list(_walk_block(expression))
         for node in nodes:
             if isinstance(node, exp.In) and node.args.get("field"):
                 raise UnsupportedViewError("IN with a table name is not supported", "write IN (SELECT ...)")
-            if isinstance(node, exp.Column) and not node.meta.get("is_resolved"):
-                node.replace(_resolve_column(node, scope, allows_alias=True))
+            if id(node) not in self._references:
+                continue
+            if (reference := self._references[id(node)]) is None and not node.text("table"):
+                raise UnsupportedViewError(f"column {node.name} is ambiguous", "qualify it with its table")
+            if reference is None or reference.column_index is None or id(reference.source) not in scope:
+                fix = "name a declared column of a table in FROM"
+                raise UnsupportedViewError(f"no such column: {node.sql()}", fix)
+            node.replace(_build_reference(reference, scope))
         for node in nodes:
             if isinstance(node, exp.Query):
-                query = self.resolve_query(node, scope, definitions)
-                scope.block.subqueries.append(_describe_subquery(node, query))
+                block.subqueries.append(_describe_subquery(node, self.describe_query(node, scope)))
 
-    def _resolve_grouping(self, select: exp.Select, block: Block) -> None:
+    def _describe_grouping(self, select: exp.Select, block: Block) -> None:
         results = [*block.outputs, *filter(None, [select.args.get("having")])]
         group = select.args.get("group")
         if not group and not any(is_aggregate(node) for result in results for node in _walk_block(result)):
@@ -252,33 +256,11 @@ class _Resolver:
                 )
 
 
-def _add_definitions(with_clause: exp.With, definitions: _Definitions) -> _Definitions:
-    for index, definition in enumerate(with_clause.expressions):
-        later_names = [later.alias for later in with_clause.expressions[index:]]
-        if any(table.name in later_names and not table.db for table in definition.find_all(exp.Table)):
-            raise UnsupportedViewError(
-                f"WITH {definition.alias} is recursive or names a later definition",
-                "refer only to tables and to earlier definitions",
-            )
-        definitions = {**definitions, definition.alias: (definition, definitions)}
-    return definitions
-
-
-def _expand_using(join: exp.Join, left_sources: list[Source], source: Source) -> None:
-    """Rewrite a NATURAL, USING or CROSS join with ON. SQLite never reorders a CROSS JOIN."""
-    names = [identifier.name for identifier in join.args.get("using") or []]
-    if join.method == "NATURAL":
-        names = [name for name in source.columns if _find_source(left_sources, "", name)]
-    equalities = []
-    for name in names:
-        left = _find_source(left_sources, "", name)
-        if left is None or name not in source.columns:
-            raise UnsupportedViewError(f"USING column {name} is missing on one side", "join with ON")
-        equalities.append(exp.EQ(this=_build_column(left, name), expression=_build_column(source, name)))
-    source.merged_columns = names
-    for argument in ("using", "method", "kind"):
-        join.set(argument, None)
-    join.set("on", exp.and_(*equalities) if equalities else join.args.get("on") or exp.true())
+def _build_reference(reference: Reference, scope: _Scope) -> exp.Expr:
+    assert reference.column_index is not None
+    if isinstance(owner := scope[id(reference.source)], Block):
+        return exp.Paren(this=owner.outputs[reference.column_index].copy())
+    return _build_column(owner, owner.columns[reference.column_index])
 
 
 def _describe_subquery(node: exp.Expr, query: Query) -> Subquery:
