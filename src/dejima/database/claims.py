@@ -55,7 +55,7 @@ class ClaimRegistry:
         """Return the keys of the prefix `name` that `is_excluded` probably holds for."""
         if name not in self._excluded_keys:
             self._excluded_keys[name] = [key for key in request.excluded_keys if key[0] == name]
-        keys = self._excluded_keys[name]
+        keys = [key for key in self._excluded_keys[name] if key not in request.held_locks]
         return keys + [key for key, each in self.claimants.items() if key[0] == name and each is not request]
 
     def is_excluded(self, request: TrialRequest, key: LockKey) -> bool:
@@ -104,7 +104,12 @@ class ClaimRunner(Generic[T]):
         request, limit = current_request.get(), self._evaluate_limit(parameters)
         if request is None or limit is None or (limit == math.inf and not accepts_fewer):
             return None
-        name = self._claim.identity.name
+        name, claimants = self._claim.identity.name, self._registry.claimants
+        # A repeated trial must claim the same rows, because their changes have already been sent.
+        if keys := [key for key in request.held_locks if key[0] == name and key not in claimants]:
+            result, _ = self._try_claim(request, parameters | _bind_filter(keys, True), locks, 0, limit)
+            if result is not None:
+                return result
         scope = tuple(parameters[name] for name in self._range_parameters)
         rejected_keys: list[LockKey] = []
         uses_offset = limit < math.inf
