@@ -264,18 +264,6 @@ def get_fares(steps):
     return [step.refusal.code if step.refusal else step.results[0].rows[0][0] for step in steps]
 
 
-def test_announced_trials_share_one_round_trip_until_a_commit(trained_member):
-    database, steps = trained_member.database, [add_fare(amount) for amount in (1, 2, 2, 3)]
-    round_trip_count = database.trial_connection.round_trip_count
-    database.prefetch_trials([step] for step in steps)
-    trials = [database.run_trial([step]) for step in steps[:3]]
-    assert database.trial_connection.round_trip_count == round_trip_count + 1
-    assert get_fares(trial.steps[0] for trial in trials) == [11, 12, 12]
-    assert trials[1].steps[0].results != trials[2].steps[0].results and have_conflict(*trials[:2])
-    trained_member.apply_trial(trials[0])
-    assert get_fares(database.run_trial(steps[3:]).steps) == [14]
-
-
 @pytest.mark.parametrize(
     ("second_step", "expected"),
     [
@@ -328,3 +316,10 @@ def test_statements_of_one_transaction_see_one_time(open_member):
 def test_literals_keep_their_types_as_parameters(open_member, assignment, expected):
     step = open_member(CAB_SCHEMA).commit_statements(f"UPDATE cab SET {assignment} WHERE id = 1 RETURNING *")
     assert step.results[0].rows == [(1, *expected)]
+
+
+def test_literal_now_is_not_frozen_by_preparation(open_member):
+    member = open_member(CAB_SCHEMA)
+    sql = "SELECT timestamptz 'now'"
+    assert member.select_rows(sql) != member.select_rows(sql)
+    assert member.run_statements(sql).steps[0].results != member.run_statements(sql).steps[0].results

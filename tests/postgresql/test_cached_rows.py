@@ -102,10 +102,9 @@ def test_only_uncached_rows_take_a_round_trip(member, rows, expected_count):
     assert member.database.trial_connection.round_trip_count == round_trip_count + expected_count
 
 
-def test_copy_before_a_statement_keeps_a_private_change_that_is_being_applied(member):
+def test_copy_before_a_statement_keeps_a_private_change_of_its_base(member):
     database = member.database
     base = member.run_statements("UPDATE item SET note = NULL WHERE id = 1").operations
-    assert database.start_apply([Commit("transaction", base, [])], 2, 1000.0)
     steps = [build_update((1, 5, "a"), (1, 6, "a")), build_step("UPDATE item SET label = 'z' WHERE id = 1")]
     images = [new[:4] for _, _, new in database.run_trial(steps, base).operations]
     assert images == [(1, 6, "a", None), (1, 6, "z", None)]

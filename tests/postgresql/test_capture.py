@@ -97,6 +97,7 @@ def test_images_do_not_depend_on_session_settings(member, session):
         f"BEGIN; SET CONSTRAINTS ALL IMMEDIATE; {INCREMENT}; COMMIT",
         f"BEGIN; {INCREMENT}; SET session_replication_role = replica; COMMIT",
         f"SET session_replication_role = replica; {INCREMENT}",
+        "SET session_replication_role = replica; TRUNCATE cab",
     ],
 )
 def test_hazard_47_session_cannot_commit_by_itself(session, sql):

@@ -1,132 +1,138 @@
-"""Trials, lookups and the change feed while the server applies a commit."""
+"""Trials, lookups and the change feed while the server applies a commit, or fails to."""
 
-import asyncio
-import multiprocessing
-import os
-import select
-import socket
-import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
-from types import SimpleNamespace
 
 import psycopg
 import pytest
-import uvloop
-from dejima.server.apply_watcher import ApplyWatcher
 
+from dejima.database import refusals
 from dejima.database.interface import Commit
-from dejima.errors import DatabaseUnavailableError, StorageError
-from tests.database.members import Member, build_step
-from tests.database.test_postgresql import BYPASS_GUARDS
+from dejima.errors import DatabaseUnavailableError
+from dejima.transactions import RefusalError, Statement
+from tests.database.members import Member
+from tests.support.clusters import wait_until
 
-SCHEMA = """CREATE TABLE cab (id int PRIMARY KEY, fare int);
+SCHEMA = """CREATE TABLE cab (id int PRIMARY KEY, fare int); CREATE TABLE note (id serial PRIMARY KEY);
 INSERT INTO cab VALUES (1, 10), (2, 20), (3, 30);"""
 INCREMENT = "UPDATE cab SET fare = fare + 1 WHERE id = {} RETURNING fare"
+SLOW_QUERY = "SELECT count(*) FROM generate_series(1, 99999) AS a, generate_series(1, 99999) AS b"
+TERMINATE_PEER = """SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
+WHERE datname = current_database() AND application_name = 'dejima'"""
 
 
 @pytest.fixture
 def member(postgresql_url):
     with closing(Member(postgresql_url, SCHEMA)) as member:
+        member.database.check_server()
         yield member
 
 
 @pytest.fixture
-def connection(postgresql_url):
+def executor(member):
+    with ThreadPoolExecutor() as executor:
+        yield executor
+
+
+@pytest.fixture
+def connection(postgresql_url, executor):
     with closing(psycopg.connect(postgresql_url, autocommit=True)) as connection:
         yield connection
 
 
-def build_commits(member, *statements):
-    return [Commit("transaction", member.run_statements(*statements).operations, [("key", b"result")])]
+def start_apply(executor, member, trial):
+    commits = [Commit("transaction", trial.operations, [("key", b"result")])]
+    return executor.submit(member.database.apply_commits, commits, 1, 1000.0)
 
 
-def get_fares(trial):
-    return [result.rows[0][0] for result in trial.steps[0].results]
+def get_first_value(trial):
+    return trial.steps[0].results[0].rows[0][0]
 
 
-def wait_for_apply(database):
-    while database.is_apply_running():
-        select.select([database.get_apply_socket()], [], [], 0.02)
+def wait_for_activity(connection, condition):
+    sql = f"SELECT FROM pg_stat_activity WHERE datname = current_database() AND {condition}"
+    wait_until(
+        lambda: connection.execute("SELECT pg_stat_clear_snapshot()") and connection.execute(sql).rowcount
+    )
 
 
-def test_blocked_apply_lets_other_trials_run_and_terminates_its_blocker(member, connection):
-    database, commits = member.database, build_commits(member, INCREMENT.format(1))
+def test_blocked_apply_lets_trials_run_and_terminates_its_blocker(member, connection, executor):
+    trial = member.run_statements(INCREMENT.format(1))
     connection.execute("BEGIN; SELECT FROM cab WHERE id = 1 FOR SHARE")
-    assert database.start_apply(commits, 1, 1000.0)
-    assert get_fares(member.run_statements(INCREMENT.format(2))) == [21]
-    assert database.is_apply_running()
-    wait_for_apply(database)
-    database.apply_commits(commits, 1, 1000.0)
+    apply = start_apply(executor, member, trial)
+    assert get_first_value(member.run_statements(INCREMENT.format(2))) == 21
+    apply.result()
     assert member.select_rows("SELECT fare FROM cab ORDER BY id") == [(11,), (20,), (30,)]
+    assert member.database.get_results(["other", "key"]) == [None, b"result"]
 
 
-def test_trial_that_deadlocks_with_apply_runs_after_it(member, connection, monkeypatch):
-    monkeypatch.setattr("dejima.database.postgresql.database.MAX_APPLY_DELAY_SECONDS", 60)
-    commits = build_commits(member, *map(INCREMENT.format, (1, 2, 3)))
-    connection.execute("BEGIN; SELECT FROM cab WHERE id = 2 FOR SHARE")
-    member.database.start_apply(commits, 1, 1000.0)
-    while not connection.execute(
-        "SELECT FROM pg_locks WHERE pid = %s AND NOT granted",
-        [member.database.apply_connection.libpq.backend_pid],
-    ).rowcount:
-        pass
-    timer = threading.Timer(0.2, connection.execute, ["ROLLBACK"])
-    timer.start()
-    assert get_fares(member.run_statements(*map(INCREMENT.format, (3, 1)))) == [32, 12]
-    timer.join()
+def test_hazard_61_apply_cancels_the_trial_that_blocks_it(member, connection, executor):
+    decided = member.run_statements(INCREMENT.format(1), INCREMENT.format(3))
+    trial = executor.submit(member.run_statements, INCREMENT.format(3), SLOW_QUERY, INCREMENT.format(1))
+    wait_for_activity(connection, "state = 'active' AND query ~ '^SELECT count'")
+    assert get_first_value(member.run_statements(INCREMENT.format(2))) == 21
+    start_apply(executor, member, decided).result()
+    assert trial.result().steps[0].refusal.code == "database_busy"
+    assert get_first_value(member.run_statements(INCREMENT.format(3))) == 32
 
 
-def test_base_operations_of_a_running_apply_take_effect_once(member):
-    database, commits = member.database, build_commits(member, "INSERT INTO cab VALUES (4, 40)")
-    step, base = build_step(INCREMENT.format(4)), commits[0].operations
-    base = base + database.run_trial([step], base).operations
-    database.start_apply(commits, 1, 1000.0)
-    assert get_fares(database.run_trial([step], base)) == [42]
+def test_failing_apply_names_its_cause_and_is_repeated(member, connection, executor):
+    trial = member.run_statements(INCREMENT.format(1))
+    connection.execute("ALTER TABLE cab ADD CONSTRAINT round_fare CHECK (fare % 10 = 0)")
+    apply = start_apply(executor, member, trial)
+    problem = wait_until(member.database.get_problem)
+    assert "round_fare" in problem and "11" not in problem
+    assert member.get_refusal(INCREMENT.format(2)).code == "storage_failure"
+    assert member.reader.read_changes(0, 10) == [] and not apply.done()
+    connection.execute("ALTER TABLE cab DROP CONSTRAINT round_fare")
+    apply.result()
+    assert (member.database.get_problem(), get_first_value(member.run_statements(INCREMENT.format(1)))) == (
+        "",
+        12,
+    )
 
 
-def test_change_feed_omits_a_commit_until_the_peer_has_its_position(member):
-    database, commits = member.database, build_commits(member, INCREMENT.format(1))
-    database.start_apply(commits, 1, 1000.0)
-    assert database.get_result("key") == b"result"
-    assert member.reader.read_changes(0, 10) == []
-    database.apply_commits(commits, 1, 1000.0)
-    assert [commit.position for commit in member.reader.read_changes(0, 10)] == [1]
+def test_apply_reopens_lost_connections_and_restores_sequences(member, connection, executor):
+    insert = "INSERT INTO note DEFAULT VALUES RETURNING id"
+    trial = member.run_statements(insert)
+    connection.execute(f"{TERMINATE_PEER}; ALTER SEQUENCE note_id_seq RESTART")
+    assert member.get_refusal(insert).code == member.get_refusal(insert).code == "database_busy"
+    start_apply(executor, member, trial).result()
+    assert get_first_value(member.run_statements(insert)) == 2
 
 
-@pytest.mark.parametrize(
-    ("sql", "error_type"),
-    [
-        (f"{BYPASS_GUARDS}; DELETE FROM cab; COMMIT", StorageError),
-        ("SELECT pg_terminate_backend({pid})", DatabaseUnavailableError),
-    ],
-)
-def test_failed_apply_is_never_reported_as_applied(member, connection, sql, error_type):
-    database, commits = member.database, build_commits(member, INCREMENT.format(1))
-    connection.execute("BEGIN; SELECT FROM cab FOR UPDATE")
-    database.start_apply(commits, 1, 1000.0)
-    connection.execute(sql.format(pid=database.apply_connection.libpq.backend_pid))
-    with pytest.raises(error_type):
-        wait_for_apply(database)
-    with pytest.raises(error_type):
-        database.apply_commits(commits, 1, 1000.0)
+def test_commit_whose_reply_is_lost_is_applied_once(member, executor, monkeypatch):
+    member.commit_statements(INCREMENT.format(1))
+    apply_connection = member.database.apply_connection
+
+    def lose_reply(**_):
+        apply_connection.finish_calls()
+        apply_connection.close()
+        raise DatabaseUnavailableError("lost")
+
+    monkeypatch.setattr(apply_connection, "collect_results", lose_reply)
+    member.commit_statements(INCREMENT.format(1))
+    assert member.database.apply_connection is not apply_connection
+    assert member.select_rows("SELECT fare FROM cab WHERE id = 1") == [(12,)]
 
 
-def close_watched_socket():
-    async def run_loop():
-        descriptor = socket.socket().detach()
-        database = SimpleNamespace(get_apply_socket=lambda: descriptor, is_apply_running=lambda: True)
-        is_polled = asyncio.Event()
-        driver = SimpleNamespace(poll_listeners=[], schedule_poll=is_polled.set)
-        with closing(ApplyWatcher(database, driver)):
-            driver.poll_listeners[0]()
-            os.close(descriptor)
-            await asyncio.wait_for(is_polled.wait(), 60)
-
-    uvloop.run(run_loop())
+def test_server_that_returns_without_a_commit_needs_recovery(member, connection):
+    member.commit_statements(INCREMENT.format(1))
+    connection.execute(f"{TERMINATE_PEER}; DELETE FROM dejima_internal.commits")
+    with pytest.raises(DatabaseUnavailableError, match="another history"):
+        member.database.check_server()
+    with pytest.raises(RefusalError):
+        member.select_rows("SELECT 1")
 
 
-def test_event_loop_survives_when_libpq_closes_the_watched_socket():
-    process = multiprocessing.get_context("spawn").Process(target=close_watched_socket)
-    process.start()
-    process.join()
-    assert process.exitcode == 0
+def test_slow_query_of_a_large_transaction_has_the_usual_time_limit(member, monkeypatch):
+    monkeypatch.setattr(refusals, "STATEMENT_TIMEOUT_SECONDS", 0.2)
+    statements = [Statement("INSERT INTO note SELECT generate_series(1, 30000)"), Statement(SLOW_QUERY)]
+    assert member.database.capture_statements(statements[:1]).steps[0].refusal is None
+    assert member.database.capture_statements(statements).steps[0].refusal.code == "statement_timeout"
+
+
+def test_query_timeout_covers_the_wait_for_a_table_lock(member, connection):
+    connection.execute("BEGIN; LOCK cab")
+    with pytest.raises(RefusalError, match="timeout_seconds"):
+        member.reader.execute_query(Statement("SELECT * FROM cab"), 0.05)

@@ -1,7 +1,6 @@
-"""Planned statements share a round trip, and a wrong plan changes no result."""
+"""Interleaved steps share round trips, and have the results of running one after another."""
 
 from contextlib import closing
-from unittest.mock import Mock
 
 import pytest
 from hypothesis import HealthCheck, given, settings
@@ -9,13 +8,17 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from dejima.config.model import RejectRule
-from dejima.database.interface import Step
+from dejima.database.interface import Step, TrialRequest
 from dejima.transactions import Statement
 from tests.database.members import Member, build_step, define_share
+from tests.database.test_postgresql import define_trigger
 
 SCHEMA = """CREATE TABLE cab (id int PRIMARY KEY, fare bigint CHECK (fare >= 0));
 CREATE TABLE meter (id int PRIMARY KEY, change_count int, max_fare int);
-INSERT INTO cab VALUES (1, 10), (2, 10); INSERT INTO meter VALUES (1, 0, 14), (2, 0, 14);"""
+INSERT INTO cab SELECT generate_series(1, 30), 10; INSERT INTO meter SELECT id, 0, 14 FROM cab;
+CREATE TABLE audit (id int, fare int);""" + define_trigger(
+    "AFTER UPDATE", "INSERT INTO audit VALUES (NEW.id, NEW.max_fare)", "meter"
+)
 ON_UPDATE = """UPDATE cab SET fare = new.fare WHERE id = old.id;
 UPDATE meter SET change_count = change_count + 1 WHERE id = old.id"""
 
@@ -47,7 +50,13 @@ def build_steps(database, fare, amount=1, key=1):
     pool_update, rank_update = database.predict_updates([statement])
     pool, rank = (build_incoming(group, fare, amount, key) for group in ("pool", "rank"))
     return {
-        "statements": build_step(statement, "SELECT change_count FROM meter WHERE id = 1"),
+        "statements": build_step(statement, f"SELECT change_count FROM meter WHERE id = {key}"),
+        "one_statement": build_step(statement),
+        "hidden_conflict": build_step(
+            f"UPDATE meter SET max_fare = max_fare - 1 WHERE id = {key} + 1",
+            statement,
+            "SELECT count(*) FROM audit",
+        ),
         "putback": Step(incoming=[pool]),
         "two_groups": Step(incoming=[pool, rank]),
         "delegating_origin": build_step(statement, expected=rank_update, incoming=[rank]),
@@ -59,138 +68,76 @@ def build_steps(database, fare, amount=1, key=1):
 KINDS = ("statements", "putback", "two_groups", "delegating_origin", "delegating_relay", "queue_host")
 
 
-@pytest.mark.parametrize("kind", KINDS)
-def test_steps_with_several_statements_share_a_round_trip(database, kind):
-    steps = [build_steps(database, fare)[kind] for fare in (10, 11, 12)]
-    for _ in range(4):
-        round_trip_count = database.trial_connection.round_trip_count
-        trial = database.run_trial(steps)
-        assert [step.changes["pool"][0][3] for step in trial.steps] == [(1, 11), (1, 12), (1, 13)]
-    lookup_count = kind == "queue_host"
-    assert database.trial_connection.round_trip_count == round_trip_count + 1 + lookup_count
-
-
-def group_by_write(executions):
-    """Return each write in order, with the set of lookups between it and the next one."""
-    groups = [(None, set())]
-    for query, parameters in executions:
-        call = query.sql, tuple(parameters[key] for key in query.keys)
-        if query.is_lookup:
-            groups[-1][1].add(call)
-        else:
-            groups.append((call, set()))
-    return groups
-
-
-def test_lookahead_plans_exactly_the_statements_that_the_engine_runs(database, monkeypatch):
-    """`Lookahead` restates the order of `StepRunner` and `run_putbacks`, so it must change with them."""
-    _, [first] = build_incoming("pool", 10)
-    _, [second] = build_incoming("pool", 10, key=2)
-    steps = build_steps(database, 10) | {
-        "two_rows": Step(incoming=[("pool", [second, first])]),
-        "one_row_per_group": Step(incoming=[("rank", [first]), ("pool", [first, second])]),
-        "insert_and_delete": Step(
-            incoming=[("pool", [("cab", (3,), None, (3, 10)), ("cab", (2,), (2, 10), None)])]
-        ),
-        "echo": build_step(add_fare(1), incoming=[("pool", [first])]),
-    }
-    runner = database._postgresql.runner
-    lookahead, execute_query = runner.lookahead, Mock(wraps=runner.execute_query)
-    monkeypatch.setattr(runner, "lookahead", None)  # Learned lookups would conceal a difference.
-    monkeypatch.setattr(runner, "execute_query", execute_query)
-    for kind, step in steps.items():
-        execute_query.reset_mock()
-        assert database.run_trial([step]).steps[0].refusal is None
-        expected = group_by_write(call.args[:2] for call in execute_query.call_args_list)
-        [plan] = lookahead.plan_steps([step])
-        assert group_by_write((each.query, each.parameters) for each in plan.requests) == expected, kind
-
-
-def count_round_trips(database, steps):
-    """Return the trial of `steps` and its round trips, once its statements are prepared."""
+def run_trials(database, *step_lists):
+    """Return the trials and their round trips, once their statements are prepared."""
     for _ in range(5):
         round_trip_count = database.trial_connection.round_trip_count
-        trial = database.run_trial(steps)
-    return trial, database.trial_connection.round_trip_count - round_trip_count
+        trials = database.run_trials([TrialRequest(steps) for steps in step_lists])
+    return trials, database.trial_connection.round_trip_count - round_trip_count
 
 
 @pytest.mark.parametrize("kind", KINDS)
-def test_probes_share_a_round_trip(database, kind):
-    steps = [build_steps(database, 10)[kind]]
-    steps += [replace(build_steps(database, 11, amount)[kind], is_probe=True) for amount in (1, 2, 3) * 10]
-    trial, round_trip_count = count_round_trips(database, steps)
-    assert [step.changes["pool"][0][3][1] for step in trial.steps] == [11, *(12, 13, 14) * 10]
-    assert round_trip_count == 1 + (kind == "queue_host")
+def test_independent_steps_and_trials_take_the_round_trips_of_one_step(database, kind):
+    steps = [build_steps(database, 10, key=key)[kind] for key in range(1, 31)]
+    _, expected_count = run_trials(database, steps[:1])
+    trials, round_trip_count = run_trials(database, steps[:20], *([step] for step in steps[20:]))
+    rows = [step.changes["pool"][0][3] for trial in trials for step in trial.steps]
+    assert (rows, round_trip_count) == ([(key, 11) for key in range(1, 31)], expected_count)
 
 
-def test_rejected_probes_share_a_round_trip(database):
-    steps = [Step(incoming=[build_incoming("pool", 10, amount)], is_probe=True) for amount in (1, 9) * 15]
-    trial, round_trip_count = count_round_trips(database, steps)
-    assert [step.refusal and step.refusal.code for step in trial.steps] == [None, "rule_rejected"] * 15
+def test_single_statements_on_one_row_share_a_round_trip(database):
+    [trial], round_trip_count = run_trials(database, [build_step(add_fare(1))] * 30)
+    assert [step.results[0].rows for step in trial.steps] == [[(fare,)] for fare in range(11, 41)]
     assert round_trip_count == 1
 
 
-def test_steps_that_build_on_a_refused_one_share_round_trips(database):
-    steps = [Step(incoming=[build_incoming("pool", fare)]) for fare in range(10, 138)]
-    trial, round_trip_count = count_round_trips(database, steps)
-    assert [step.refusal is None for step in trial.steps] == [True] * 4 + [False] * 124
-    assert round_trip_count < 10
+@pytest.mark.parametrize(("amount", "code"), [(9, "rule_rejected"), (-99, "check_violation")])
+def test_refused_step_does_not_repeat_the_others(database, amount, code):
+    steps = [build_steps(database, 10, amount if key == 9 else 1, key)["putback"] for key in range(1, 31)]
+    [trial], round_trip_count = run_trials(database, steps)
+    assert [step.refusal and step.refusal.code for step in trial.steps] == [None] * 8 + [code] + [None] * 21
+    assert round_trip_count <= 5
 
 
-def test_announced_trials_with_several_steps_share_a_round_trip(database):
-    trials = [[build_steps(database, fare)[kind] for fare in (10, 11)] for kind in ("statements", "putback")]
-    for _ in range(4):
-        round_trip_count = database.trial_connection.round_trip_count
-        database.prefetch_trials(trials)
-        for trial in map(database.run_trial, trials):
-            assert [step.changes["pool"][0][3] for step in trial.steps] == [(1, 11), (1, 12)]
-    assert database.trial_connection.round_trip_count == round_trip_count + 1
-
-
-def test_lookup_of_a_join_view_is_learned(postgresql_url):
-    view = "SELECT cab.id, fare, max_fare FROM cab JOIN meter ON meter.id = cab.id"
-    share = define_share("pool.cab", "id, fare, max_fare", view)
-    with closing(Member(postgresql_url, SCHEMA, share)) as member:
-        for amount in range(1, 6):
-            round_trip_count = member.database.trial_connection.round_trip_count
-            trial = member.database.run_trial([build_step(add_fare(amount, key)) for key in (1, 2)])
-            expected = [(key, 10 + amount, 14) for key in (1, 2)]
-            assert [step.changes["pool"][0][3] for step in trial.steps] == expected
-        assert member.database.trial_connection.round_trip_count == round_trip_count + 1
+def test_statements_of_a_step_see_one_time_although_another_step_fails(database):
+    step = build_step("SELECT now()", "SELECT 1", "SELECT now()")
+    [_, trial], _ = run_trials(database, [build_step("SELECT 2", add_fare(-99))], [step])
+    first, _, last = trial.steps[0].results
+    assert first.rows == last.rows
 
 
 step_arguments = st.tuples(
-    st.sampled_from(KINDS),
-    st.integers(10, 12),
-    st.sampled_from([0, 1, 1, 2, 9, -99]),
-    st.integers(1, 3),
+    st.sampled_from([*KINDS, "one_statement", "one_statement", "hidden_conflict"]),
+    st.sampled_from([10, 10, 11, 12]),
+    st.sampled_from([0, 1, 1, 1, 2, 9, -99]),
+    st.sampled_from([1, 1, 2, 3, 4, 5, 99]),
     st.sampled_from([False, False, False, True]),
 )
 
 
 @settings(deadline=None, suppress_health_check=[HealthCheck.function_scoped_fixture])
-@given(arguments=st.lists(step_arguments, min_size=1, max_size=6))
-def test_trials_are_equal_with_and_without_lookahead(database, arguments):
-    steps = []
-    for kind, fare, amount, key, is_probe in arguments:
-        steps.append(build_steps(database, fare, amount, key)[kind])
-        steps[-1].is_probe = is_probe
-
-    def run_trials():
-        database.prefetch_trials([*([step] for step in steps), steps, steps[::-1]])
-        first = database.run_trial(steps[:1])
-        batch = database.run_trial(steps[:0:-1], first.operations)
-        return [first, batch, *map(database.run_trial, [*([step] for step in steps[1:]), steps, steps[::-1]])]
-
+@given(arguments=st.lists(st.lists(step_arguments, min_size=1, max_size=6), min_size=1, max_size=3))
+def test_interleaved_trials_equal_sequential_ones(database, arguments):
+    requests = [
+        TrialRequest(
+            [
+                replace(build_steps(database, *values)[kind], is_probe=is_probe)
+                for kind, *values, is_probe in each
+            ]
+        )
+        for each in arguments
+    ]
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(database._postgresql.runner, "lookahead", None)
-        expected = run_trials()
-    for kind in KINDS * 4:
-        database.run_trial([build_steps(database, 10)[kind]])
-    assert run_trials() == expected
+        patch.setattr(database._scheduler, "_can_interleave", False)
+        requests.append(TrialRequest(requests[-1].steps, database.run_trial(requests[0].steps).operations))
+        expected = database.run_trials(requests)
+    for trial, expected_trial in zip(database.run_trials(requests), expected, strict=True):
+        assert trial.steps == expected_trial.steps
+        assert expected_trial.locks.items() <= trial.locks.items()
+        assert all(key[1:] == (None,) for key in trial.locks.keys() - expected_trial.locks.keys())
 
 
-def test_forbidden_statement_is_not_prefetched(database):
+def test_forbidden_statement_never_runs(database):
     step = build_step(add_fare(1), "SELECT pg_advisory_lock(7)")
     assert {database.run_trial([step]).steps[0].refusal.code for _ in range(5)} == {"forbidden_statement"}
     connection = database.apply_connection

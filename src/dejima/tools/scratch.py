@@ -61,7 +61,8 @@ class ScratchSpace(Struct, frozen=True):
             )
         url = postgresql.get_database_url(self.get_server_directory(peer), peer.name)
         commands = [f"TRUNCATE {quote_table(name, 'postgres')} CASCADE;" for name in tables]
-        postgresql.run_script(url, "SET session_replication_role = replica;" + "".join(commands))
+        settings_sql = "SET session_replication_role = replica; SET dejima.is_replay = on;"
+        postgresql.run_script(url, settings_sql + "".join(commands))
         return self._open_url(peer, url)
 
     def get_server_directory(self, peer: PeerConfig) -> Path:

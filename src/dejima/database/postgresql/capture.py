@@ -36,9 +36,9 @@ _SQLSTATE, _TABLE, _MESSAGE, _DETAIL = (
 _FIELD_PATTERN = re.compile(rb'[(,]((?:"[^"]*+")++|[^,)]*+)')
 
 
-def build_schema_error() -> StepError:
+def build_schema_error(detail: str = "") -> StepError:
     message = "another connection changed the database schema: restart the peer"
-    return StepError("schema_changed", message, status=Status.UNAVAILABLE)
+    return StepError("schema_changed", message, detail, Status.UNAVAILABLE)
 
 
 def _split_fields(change: bytes) -> list[Any]:
@@ -119,12 +119,17 @@ class Capture:
         table = self._tables[table_name]
         return f"{quote_name(table.schema_name)}.{define_capture_trigger(table, _EVENTS[event]).get_name()}"
 
-    def handle_notice(self, notice: pq.abc.PGresult) -> None:
+    def handle_notice(self, notice: pq.abc.PGresult) -> bool:
+        """Return whether `notice` has one of `NOTICE_CODES`."""
         get_field = notice.error_field
-        if (code := get_field(_SQLSTATE)) in NOTICE_CODES:
-            self.add_notice(
-                code, get_field(_TABLE) or b"", get_field(_DETAIL) or b"", get_field(_MESSAGE) or b""
-            )
+        if (code := get_field(_SQLSTATE)) not in NOTICE_CODES:
+            return False
+        self.add_notice(code, get_field(_TABLE) or b"", get_field(_DETAIL) or b"", get_field(_MESSAGE) or b"")
+        return True
+
+    def count_rows(self) -> int:
+        """Return the number of rows that the running statement has changed."""
+        return len(self._row_notices) + len(self._view_notices)
 
     def add_notice(self, code: bytes, table: bytes, detail: bytes, message: bytes) -> None:
         """Record the fields of a notice whose SQLSTATE `code` is one of `NOTICE_CODES`."""

@@ -1,6 +1,6 @@
 """Runs the steps that are column copies on cached rows, with no write on the server."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from contextlib import suppress
 from itertools import groupby
 from typing import Any
@@ -12,8 +12,8 @@ from dejima.database.column_copies import ColumnCopyRunner, CopyPlan
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import Step, StepResult, Trial
 from dejima.database.postgresql.row_cache import Images, RowCache
+from dejima.database.postgresql.scheduling import StepScheduler
 from dejima.database.postgresql.tables import StoredTable
-from dejima.database.postgresql.trials import TrialRunner
 from dejima.database.prediction import Predictor
 from dejima.database.refusals import StepError
 from dejima.database.shares import SharedView
@@ -51,12 +51,12 @@ class CachedCopyRunner(ColumnCopyRunner):
         executor: SqlExecutor,
         predictor: Predictor,
         tables: Mapping[str, StoredTable],
-        trials: TrialRunner,
+        scheduler: StepScheduler,
     ) -> None:
         self._tables = tables
         super().__init__(runner, executor, predictor)
         self.cache = RowCache({tables[plan.table] for plan in self._plans.values()}, self._backend.fetch_rows)
-        self._trials = trials
+        self._run_sql = scheduler.run_steps
         self._trial_images: Images = {}
 
     def _compile_plan(self, view: SharedView) -> CopyPlan | None:
@@ -75,6 +75,9 @@ class CachedCopyRunner(ColumnCopyRunner):
         queries = [self._executor.compile_rule(statement.sql)[0] for statement in statements]
         return plan if queries and queries[0].has_succeeded else None
 
+    def remove_plans(self, tables: Container[str]) -> None:
+        self._plans = {name: plan for name, plan in self._plans.items() if plan.table not in tables}
+
     def load_rows(self, steps: Sequence[Step], plans: _Plans) -> None:
         """Cache the row of each step that has a plan. After a failure, the step runs as SQL."""
         missing_keys: dict[str, set[Row]] = {}
@@ -89,28 +92,21 @@ class CachedCopyRunner(ColumnCopyRunner):
 
     def run_trial(self, steps: Sequence[Step], plans: _Plans, base: Sequence[Any]) -> Trial | None:
         """Return None unless every step is an accepted column copy."""
-        if not all(plans):
-            return None
-        self.load_rows(steps, plans)
-        self._reset_images(base)
         trial = Trial([], {})
         self._executor.locks = trial.locks
-        trial.steps = self._evaluate_steps(steps, plans, [])
+        trial.steps = self._evaluate_steps(steps, plans, [], self._build_images(base))
         self._executor.add_intention_locks(trial.locks)
         return trial if len(trial.steps) == len(steps) else None
 
     def run_mixed_steps(self, steps: Sequence[Step], plans: _Plans, base: Sequence[Any]) -> list[StepResult]:
-        """Run `steps` in the open trial. The server gets only the net changes of the copies.
-
-        `base` must include the operations of a running apply, which the cache still lacks.
-        """
+        """Run `steps` in the open trial. The server gets only the net changes of the copies."""
         operations = self._backend.operations
         if not any(plans):
             return self._run_sql(steps, ends_trial=True)
         run_lengths = [len(list(run)) for is_copy, run in groupby(plans, bool) if not is_copy]
         if len(steps) - sum(run_lengths) < _COPIES_PER_ROUND_TRIP * (len(run_lengths) - 1):
             return self._run_sql(steps, ends_trial=True)
-        self._reset_images(base)
+        images = self._build_images(base)
         results: list[StepResult] = []
         while (start := len(results)) < len(steps):
             operation_count = len(operations)
@@ -118,25 +114,23 @@ class CachedCopyRunner(ColumnCopyRunner):
                 end = start + run_lengths.pop(0)
                 results += self._run_sql(steps[start:end], ends_trial=not run_lengths)
             else:
-                accepted = self._evaluate_steps(steps[start:], plans[start:], operations)
+                accepted = self._evaluate_steps(steps[start:], plans[start:], operations, images)
                 results += accepted or self._run_sql(steps[start:], ends_trial=True)
-            self.cache.add_operations(operations[operation_count:], self._trial_images)
+            self.cache.add_operations(operations[operation_count:], images)
         return results
 
-    def _run_sql(self, steps: Sequence[Step], *, ends_trial: bool) -> list[StepResult]:
-        self._trials.announce_steps(steps, ends_trial=ends_trial)
-        return self._runner.run_steps(steps)
-
-    def _reset_images(self, base: Sequence[Any]) -> None:
-        self._trial_images = {}
-        self.cache.add_operations(base, self._trial_images)
+    def _build_images(self, base: Sequence[Any]) -> Images:
+        images: Images = {}
+        self.cache.add_operations(base, images)
+        return images
 
     def _evaluate_steps(
-        self, steps: Sequence[Step], plans: _Plans, operations: list[Any]
+        self, steps: Sequence[Step], plans: _Plans, operations: list[Any], trial_images: Images
     ) -> list[StepResult]:
         """Stop at the first step that is not an accepted column copy."""
         results, images = list[StepResult](), dict[tuple[str, Row], Row]()
         for step, plan in zip(steps, plans, strict=True):
+            self._trial_images = trial_images  # Another trial may have run during the previous step.
             state = (images.copy(), []) if step.is_probe else (images, operations)
             if plan is None or (result := self._evaluate_step(step, plan, *state)) is None:
                 break

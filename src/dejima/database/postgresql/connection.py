@@ -1,9 +1,8 @@
 """A connection that sends any number of prepared commands in one round trip."""
 
 import re
-import select
 import time
-from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from itertools import count
 from typing import Any
@@ -15,14 +14,15 @@ from psycopg.conninfo import conninfo_to_dict
 from psycopg.rows import namedtuple_row
 
 from dejima.changes import Row
+from dejima.database import waiting
 from dejima.database.postgresql.errors import INDETERMINATE_DATATYPE, ServerError
-from dejima.database.postgresql.values import TEXT_OID, Decoder, get_decoder
+from dejima.database.postgresql.values import TEXT_OID, Decoder, encode_parameters, get_decoder
 from dejima.database.refusals import StepError
 from dejima.errors import DatabaseUnavailableError
+from dejima.sql.text import quote_text
 
 Session = psycopg.Connection[Any]
 Arguments = Sequence[bytes | None] | None
-NoticeHandler = Callable[[pq.abc.PGresult], None]
 RowCollector = Callable[[Iterator[Row]], list[Row]]
 
 _CONNECTION_DEFAULTS = {
@@ -54,58 +54,81 @@ _SESSION_SETTINGS = {
 }
 _MAX_COMMAND_COUNT = 2048
 _CHUNK_ROW_COUNT = 64
-_WAIT_INTERVAL_MS = 20
+_WAIT_INTERVAL_SECONDS = 0.02
+_CANCEL_INTERVAL_SECONDS = 0.1
+_TIME_LITERAL_PATTERN = re.compile(r"'[^']*\b(now|today|tomorrow|yesterday)\b(?!\s*\()[^']*'", re.IGNORECASE)
+"""The server converts such a literal to a constant when it prepares the statement."""
 _FATAL_ERROR = int(pq.ExecStatus.FATAL_ERROR)
+_SEVERITY = pq.DiagnosticField.SEVERITY_NONLOCALIZED
 _PIPELINE_SYNC = int(pq.ExecStatus.PIPELINE_SYNC)
 
 
 class Command(Struct, gc=False):
-    """A prepared statement."""
+    """A prepared statement or, if it has no name, SQL that the server parses at each execution."""
 
     name: bytes
-    columns: list[str]
-    type_oids: list[int]
-    decoders: list[tuple[int, Decoder]]
+    columns: list[str] = []
+    type_oids: list[int] = []
+    decoders: list[tuple[int, Decoder]] = []
+    sql: bytes = b""
 
 
 Call = tuple[Command, Arguments]
-Result = tuple[Command, list[Row], int]
-"""A command, its rows and its row count."""
+
+
+def is_reusable(sql: str) -> bool:
+    """Return whether a command of `sql` keeps its meaning over time."""
+    return _TIME_LITERAL_PATTERN.search(sql) is None
+
+
+def build_call(sql: str, *arguments: bytes) -> Call:
+    """Return a call of unprepared `sql` that is valid on any connection. Its rows are discarded."""
+    return Command(b"", sql=sql.encode()), arguments
+
+
+def build_settings_call(settings: Mapping[str, str], *, is_local: bool = False) -> Call:
+    changes = (f"set_config('{name}', {quote_text(value)}, {is_local})" for name, value in settings.items())
+    return build_call(f"SELECT {', '.join(changes)}")
 
 
 class Connection:
-    """A failed command raises `ServerError`, and a lost connection `DatabaseUnavailableError`."""
+    """A failed command raises `ServerError`, and a lost connection `DatabaseUnavailableError`.
 
-    def __init__(self, url: str) -> None:
+    Except in `open_session`, it waits only through `dejima.database.waiting`.
+    """
+
+    def __init__(self, url: str, settings: Mapping[str, str] | None = None) -> None:
         parameters: dict[str, Any] = _CONNECTION_DEFAULTS | conninfo_to_dict(url, client_encoding="UTF8")
+        options: dict[str, Any] = {
+            "autocommit": True,
+            "prepare_threshold": None,
+            "row_factory": namedtuple_row,
+        }
         try:
-            self._session: Session = psycopg.connect(
-                autocommit=True, prepare_threshold=None, row_factory=namedtuple_row, **parameters
-            )
+            self._session: Session = waiting.run_in_thread(lambda: psycopg.connect(**options, **parameters))
         except psycopg.OperationalError as error:
             raise DatabaseUnavailableError(str(error)) from None
         self.libpq = self._session.pgconn
         self.libpq.notice_handler = None
         self.libpq.enter_pipeline_mode()
-        self.libpq.nonblocking = 0
+        self.backend_pid = self.libpq.backend_pid
         self.queue: list[Call] = []
         """Calls that precede the next executed one. Their results are discarded."""
         self.on_wait: Callable[[float], None] = lambda elapsed_seconds: None
         """Called periodically during a round trip, with its duration so far."""
         self.round_trip_count = 0
-        self._poller = select.poll()
-        self._poller.register(self.libpq.socket, select.POLLIN)
+        self.send_time = self._cancel_time = 0.0
+        self.settings: dict[str, str] = {}
         self._commands: dict[tuple[str, tuple[int, ...]], Command] = {}
         self._command_numbers = count()
         self._unread_sync_count = 0
-        self._send_time = self._canceled_send_time = 0.0
         self._row_count = 0
         self._queued_error: ServerError | None = None
-        self.change_settings(_SESSION_SETTINGS)
+        self.change_settings({**_SESSION_SETTINGS, **(settings or {})})
 
     @contextmanager
     def open_session(self) -> Iterator[Session]:
-        """Yield psycopg's own interface, for work outside the commit path."""
+        """Yield psycopg's own interface, which blocks the thread."""
         try:
             self._discard_results()
             self.libpq.exit_pipeline_mode()
@@ -119,132 +142,169 @@ class Connection:
                 raise DatabaseUnavailableError(str(error)) from None
             raise
 
+    def is_closed(self) -> bool:
+        return self._session.closed
+
     def change_settings(self, settings: Mapping[str, str]) -> None:
-        sql = "SELECT set_config(name, value, false) FROM unnest(%s::text[], %s::text[]) AS s (name, value)"
-        with self.open_session() as session:
-            session.execute(sql, (list(settings), list(settings.values())))
+        self.execute_command(*build_settings_call(settings))
+        self.settings |= settings
 
     def get_command(self, sql: str, type_oids: tuple[int, ...] = ()) -> Command:
         """Return a cached command, which is valid until `trim_commands`."""
         command = self._commands.get((sql, type_oids))
         if command is None:
-            command = self._commands[sql, type_oids] = self.prepare_command(sql, type_oids)
+            self.execute_queue()
+            try:
+                command = self._prepare_command(sql, list(type_oids))
+            except psycopg.OperationalError as error:
+                raise self._fail(error) from None
+            self._commands[sql if is_reusable(sql) else command.name.decode(), type_oids] = command
         return command
 
     def trim_commands(self, max_count: int = _MAX_COMMAND_COUNT) -> None:
         """Deallocate the oldest cached commands. No transaction may be open."""
         while len(self._commands) > max_count:
             command = self._commands.pop(next(iter(self._commands)))
-            with self.open_session() as session:
-                session.execute(b"DEALLOCATE " + command.name)
+            self.execute_command(*build_call(f"DEALLOCATE {command.name.decode()}"))
 
-    def prepare_command(self, sql: str, type_oids: Sequence[int] = ()) -> Command:
-        """Prepare `sql`. A parameter whose type the server cannot infer is text, as a literal would be."""
-        self.execute_queue()
-        name, types = b"dejima_%d" % next(self._command_numbers), list(type_oids)
-        with self.open_session() as session:
-            while True:
-                try:
-                    with session.transaction():  # A savepoint, if a trial is open.
-                        _check_result(self.libpq.prepare(name, sql.encode(errors="surrogatepass"), types))
-                        return _describe_command(name, _check_result(self.libpq.describe_prepared(name)))
-                except ServerError as error:
-                    if session.closed:
-                        raise DatabaseUnavailableError(str(error)) from None
-                    number = re.search(r"\$(\d+)", error.primary_message)
-                    if error.sqlstate != INDETERMINATE_DATATYPE or not number or int(number[1]) > len(types):
-                        raise
-                    types[int(number[1]) - 1] = TEXT_OID
+    def _prepare_command(self, sql: str, type_oids: list[int]) -> Command:
+        """A parameter whose type the server cannot infer is text, as a literal would be.
+
+        A failure leaves an open transaction usable.
+        """
+        libpq, name = self.libpq, b"dejima_%d" % next(self._command_numbers)
+        self._discard_results()
+        is_in_transaction = libpq.transaction_status != pq.TransactionStatus.IDLE
+        while True:
+            if is_in_transaction:
+                libpq.send_query_params(b"SAVEPOINT preparation", None)
+                self.queue.append(build_call("RELEASE preparation"))
+            libpq.send_prepare(name, sql.encode(errors="surrogatepass"), type_oids)
+            libpq.send_describe_prepared(name)
+            self.send_queue()
+            results: list[pq.abc.PGresult] = []
+            try:
+                self.collect_results(blocks=True, results=results)
+                return _describe_command(name, results[1 + is_in_transaction])
+            except ServerError as error:
+                error.was_queued = False
+                if is_in_transaction:
+                    self.queue += map(build_call, ("ROLLBACK TO preparation", "RELEASE preparation"))
+                    self.execute_queue()
+                number = re.search(r"\$(\d+)", error.primary_message)
+                if error.sqlstate != INDETERMINATE_DATATYPE or not number or int(number[1]) > len(type_oids):
+                    raise
+                type_oids[int(number[1]) - 1] = TEXT_OID
 
     def execute_queue(self) -> None:
         if self.queue:
             try:
-                self.execute_command(*self.queue.pop())
-            except ServerError as error:
-                error.was_queued = True
-                raise
+                self.start_calls(())
+            finally:
+                self.finish_calls()
 
     def execute_command(
-        self, command: Command, arguments: Arguments = None, collect_rows: RowCollector = list
+        self, command: Command, arguments: Arguments = None, collect_rows: RowCollector | None = None
     ) -> tuple[list[Row], int]:
         """Run the queue and `command` in one transaction. Return its rows and its row count."""
-        [result] = self.execute_calls([(command, arguments)], collect_rows)
-        return result[1:]
+        try:
+            self.start_calls([(command, arguments)])
+            return self.read_rows(command, collect_rows)
+        finally:
+            self.finish_calls()
 
-    def execute_calls(
-        self, calls: Sequence[Call], collect_rows: RowCollector, notice_handler: NoticeHandler | None = None
-    ) -> Generator[Result, None, None]:
-        """Run the queue and `calls`, and yield the result of each call as it arrives."""
+    def bind_values(self, sql: str, *values: object) -> Call:
+        return self.get_command(sql), encode_parameters(range(len(values)), values)[1]
+
+    def fetch_rows(self, sql: str, *values: object) -> list[Row]:
+        return self.execute_command(*self.bind_values(sql, *values))[0]
+
+    def start_calls(self, calls: Sequence[Call]) -> None:
+        """Send the queue and `calls`. Then call `read_rows` for each call, and always `finish_calls`."""
         queued_count = len(self.queue)
         self.queue += calls
+        self.send_queue()
+        self.round_trip_count += 1
         try:
-            self.send_queue()
-            self.round_trip_count += 1
-            try:
-                if self._unread_sync_count > 1:
-                    self._discard_results(1)
-                for _ in range(queued_count):
-                    while (result := self._read_result()) is not None:
-                        if result.status == _FATAL_ERROR:
-                            raise ServerError(result, was_queued=True)
-                self.libpq.notice_handler = notice_handler
-                for command, _ in calls:
-                    if command.decoders:
-                        self.libpq.set_chunked_rows_mode(_CHUNK_ROW_COUNT)
-                        yield command, collect_rows(self._read_rows(command)), self._row_count
-                    else:
-                        while (result := self._read_result()) is not None:
-                            self._row_count = _check_result(result).command_tuples or 0
-                        yield command, [], self._row_count
-            except StepError:
-                self.cancel_command()
-                raise
-            finally:
-                self.libpq.notice_handler = None
-                self._discard_results()
+            if self._unread_sync_count > 1:
+                self._discard_results(1)
+            for _ in range(queued_count):
+                while (result := self._read_result()) is not None:
+                    if result.status == _FATAL_ERROR:
+                        raise ServerError(result, was_queued=True)
         except psycopg.OperationalError as error:
-            raise DatabaseUnavailableError(str(error)) from None
+            raise self._fail(error) from None
+
+    def read_rows(self, command: Command, collect_rows: RowCollector | None = None) -> tuple[list[Row], int]:
+        """Return the rows and the row count of the next call. `collect_rows` gets the rows as they arrive."""
+        try:
+            if collect_rows and command.decoders:
+                self.libpq.set_chunked_rows_mode(_CHUNK_ROW_COUNT)
+                return collect_rows(self._stream_rows(command)), self._row_count
+            rows: list[Row] = []
+            while (result := self._read_result()) is not None:
+                self._row_count = _check_result(result).command_tuples or 0
+                if command.decoders:
+                    rows += decode_rows(command, result)
+            return rows, self._row_count
+        except StepError:
+            self.cancel_command()
+            raise
+        except psycopg.OperationalError as error:
+            raise self._fail(error) from None
+
+    def finish_calls(self) -> None:
+        """Discard the unread results, and wait for the end of the round trip."""
+        try:
+            self._discard_results()
+        except psycopg.OperationalError as error:
+            raise self._fail(error) from None
 
     def send_queue(self) -> None:
-        """Send the queued calls without waiting for them."""
+        """Send the queued calls without waiting for their results."""
+        libpq = self.libpq
+        self.send_time = time.monotonic()
         try:
             for command, arguments in self.queue:
-                self.libpq.send_query_prepared(command.name, arguments)
-            self.libpq.pipeline_sync()
+                if command.name:
+                    libpq.send_query_prepared(command.name, arguments)
+                else:
+                    libpq.send_query_params(command.sql, arguments)
+            libpq.pipeline_sync()
+            self._unread_sync_count += 1
+            while libpq.flush():
+                self._wait_for_server(needs_write=True)
         except psycopg.OperationalError as error:
-            raise DatabaseUnavailableError(str(error)) from None
+            raise self._fail(error) from None
         finally:
             self.queue.clear()
-        self._unread_sync_count += 1
-        self._send_time = time.monotonic()
 
-    def collect_results(self, *, blocks: bool, results: list[pq.abc.PGresult] | None = None) -> bool:
-        """Return whether the calls of `send_queue` have ended. If one of them failed, raise its error.
+    def collect_results(self, *, blocks: bool, results: list[pq.abc.PGresult]) -> bool:
+        """Return whether the calls of `send_queue` have ended. If they or their commit failed, raise.
 
         The result of each call is appended to `results`.
         """
         libpq = self.libpq
         try:
-            libpq.consume_input()
+            if not blocks:
+                libpq.consume_input()
             while self._unread_sync_count:
                 if not blocks and libpq.is_busy():
-                    self.on_wait(time.monotonic() - self._send_time)
                     return False
                 if (result := self._skip_result()) is None:
                     continue
-                if results is not None:
-                    results.append(result)
+                results.append(result)
                 if result.status == _FATAL_ERROR:
                     self._queued_error = self._queued_error or ServerError(result, was_queued=True)
         except psycopg.OperationalError as error:
-            raise DatabaseUnavailableError(str(error)) from None
+            raise self._fail(error) from None
         self.round_trip_count += 1
         queued_error, self._queued_error = self._queued_error, None
         if queued_error is not None:
             raise queued_error
         return True
 
-    def _read_rows(self, command: Command) -> Iterator[Row]:
+    def _stream_rows(self, command: Command) -> Iterator[Row]:
         while (result := self._read_result()) is not None:
             self._row_count = _check_result(result).command_tuples or 0
             yield from decode_rows(command, result)
@@ -252,10 +312,18 @@ class Connection:
     def _read_result(self) -> pq.abc.PGresult | None:
         libpq = self.libpq
         while libpq.is_busy():
-            if self._poller.poll(_WAIT_INTERVAL_MS):
-                libpq.consume_input()
-            self.on_wait(time.monotonic() - self._send_time)
-        return libpq.get_result()
+            self._wait_for_server(needs_write=False)
+        result = libpq.get_result()
+        if result is not None and result.status == _FATAL_ERROR and result.error_field(_SEVERITY) != b"ERROR":
+            raise psycopg.OperationalError(result.get_error_message())
+        return result
+
+    def _wait_for_server(self, *, needs_write: bool) -> None:
+        if waiting.wait_for_socket(self.libpq.socket, _WAIT_INTERVAL_SECONDS, needs_write=needs_write):
+            self.libpq.consume_input()
+        elif self._cancel_time > self.send_time:
+            self.cancel_command()
+        self.on_wait(time.monotonic() - self.send_time)
 
     def _discard_results(self, remaining_sync_count: int = 0) -> None:
         while self._unread_sync_count > remaining_sync_count:
@@ -269,13 +337,18 @@ class Connection:
             raise psycopg.OperationalError("the server closed the connection")
         return result
 
+    def _fail(self, error: psycopg.OperationalError) -> DatabaseUnavailableError:
+        self.close()
+        return DatabaseUnavailableError(str(error))
+
     def cancel_command(self) -> None:
-        """Cancel the running round trip, unless that was already done."""
-        if self._canceled_send_time != self._send_time:
-            self._canceled_send_time = self._send_time
-            self._session.cancel_safe()
+        """Cancel the running round trip. The server ignores that between commands, so waits repeat it."""
+        if self._cancel_time < max(self.send_time, time.monotonic() - _CANCEL_INTERVAL_SECONDS):
+            waiting.run_in_thread(self._session.cancel_safe)
+            self._cancel_time = time.monotonic()
 
     def close(self) -> None:
+        self._unread_sync_count = 0
         self._session.close()
 
 

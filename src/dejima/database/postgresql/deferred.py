@@ -23,11 +23,13 @@ class KeyCheck(NamedTuple):
 class DeferredConstraints:
     """Keys are checked by queries, so that replayed operations are covered too."""
 
-    def __init__(self, tables: Mapping[str, StoredTable]) -> None:
+    def __init__(self, tables: Mapping[str, StoredTable], *, checks_all_deferrable: bool) -> None:
         self.key_checks: dict[str, list[KeyCheck]] = {}
         trigger_names = []
         for table in tables.values():
-            for constraint in (row for row in table.constraints if row.condeferred):
+            for constraint in table.constraints:
+                if not (constraint.condeferrable if checks_all_deferrable else constraint.condeferred):
+                    continue
                 parent = next((each for each in tables.values() if each.oid == constraint.parent), None)
                 if constraint.is_simple_key and (parent or constraint.contype != "f"):
                     self._add_key_checks(constraint, table, parent)

@@ -1,5 +1,7 @@
 """Errors that the server reports, and the refusals that they become."""
 
+from typing import Protocol
+
 from psycopg import pq
 
 from dejima.database.refusals import StepError
@@ -8,6 +10,7 @@ from dejima.transactions import Status
 
 QUERY_CANCELED = "57014"
 DEADLOCK_DETECTED = "40P01"
+LOCK_NOT_AVAILABLE = "55P03"
 INDETERMINATE_DATATYPE = "42P18"
 READ_ONLY_TRANSACTION = "25006"
 STALE_RESULT_TYPE = "0A000"
@@ -27,15 +30,19 @@ _VALUE_CAUSES = {
     "22012": "the value causes a division by zero",
     "22P05": "the value has a character that the database cannot store",
 }
-_LOCK_ERRORS = (DEADLOCK_DETECTED, "55P03")
+_LOCK_ERRORS = (DEADLOCK_DETECTED, LOCK_NOT_AVAILABLE)
 _RESOURCE_CLASSES = ("53", "58")
 _STATEMENT_CLASSES = ("08", "0A", "21", "25", "2D", "3F", "42", "54", "55", "XX")
+
+
+class ErrorFields(Protocol):
+    def error_field(self, code: int, /) -> bytes | None: ...
 
 
 class ServerError(StorageError):
     """A failed command. Its text may hold private values."""
 
-    def __init__(self, result: pq.abc.PGresult, *, was_queued: bool) -> None:
+    def __init__(self, result: ErrorFields, *, was_queued: bool) -> None:
         self.sqlstate, self.primary_message, detail = (
             (result.error_field(field) or b"").decode(errors="replace")
             for field in (
@@ -49,11 +56,26 @@ class ServerError(StorageError):
         """The error belongs to a command that was queued before the one that the caller executed."""
 
 
-def translate_error(error: ServerError, *, is_client_sql: bool) -> StepError:
+def describe_cause(error: StorageError) -> str:
+    """Omit the server's detail, which holds row values."""
+    return error.primary_message if isinstance(error, ServerError) else " ".join(str(error).split())
+
+
+def build_busy_error(detail: str) -> StepError:
+    return StepError("database_busy", "another connection locks the database", detail, Status.UNAVAILABLE)
+
+
+def translate_error(error: StorageError, *, is_client_sql: bool) -> StepError:
     """Classify `error`. Its text becomes the detail."""
+    if not isinstance(error, ServerError):
+        return StepError(
+            "database_busy", "the connection to the database was lost", str(error), Status.UNAVAILABLE
+        )
     sqlstate, detail = error.sqlstate, str(error)
     if sqlstate in _LOCK_ERRORS:
-        return StepError("database_busy", "another connection locks the database", detail, Status.UNAVAILABLE)
+        return build_busy_error(detail)
+    if sqlstate == READ_ONLY_TRANSACTION:
+        return StepError("storage_failure", "the database server is read-only", detail, Status.UNAVAILABLE)
     if sqlstate.startswith(_RESOURCE_CLASSES):
         return StepError("storage_failure", "the database server lacks resources", detail, Status.UNAVAILABLE)
     if sqlstate == QUERY_CANCELED:

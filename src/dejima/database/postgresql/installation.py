@@ -7,7 +7,8 @@ import psycopg
 from dejima.config.model import PeerConfig
 from dejima.database.metadata import INSTALLATION_ID
 from dejima.database.postgresql import queries
-from dejima.database.postgresql.connection import Connection, Session
+from dejima.database.postgresql.connection import Connection, Session, build_call, build_settings_call
+from dejima.database.postgresql.errors import ServerError
 from dejima.database.postgresql.queries import OWN_SCHEMA
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.triggers import install_triggers
@@ -48,13 +49,12 @@ WHERE nspname = '{OWN_SCHEMA}' AND role.oid <> nspowner AND NOT rolsuper AND rol
 """Lets exactly the roles that can read all managed tables read the peer's tables too, as pg_dump must."""
 
 
-def lock_database(session: Session) -> None:
+def lock_database(connection: Connection) -> None:
     """Become the only writer. This also outwaits a commit that a killed predecessor has left running."""
     try:
-        with session.transaction():
-            session.execute(f"SET LOCAL lock_timeout = '{_WRITER_LOCK_TIMEOUT}'")
-            session.execute(f"SELECT pg_advisory_lock({WRITER_LOCK_KEY})")
-    except psycopg.errors.LockNotAvailable:
+        connection.queue.append(build_settings_call({"lock_timeout": _WRITER_LOCK_TIMEOUT}, is_local=True))
+        connection.execute_command(*build_call(f"SELECT pg_advisory_lock({WRITER_LOCK_KEY})"))
+    except ServerError:
         raise DatabaseUnavailableError("a running peer is attached to the database") from None
 
 
@@ -101,8 +101,8 @@ def _has_own_schema(session: Session) -> bool:
 def uninstall_objects(url: str) -> None:
     """Remove the peer's schema and triggers from the database at `url`. The member's rows stay."""
     try:
-        with closing(Connection(url)) as connection, connection.open_session() as session:
-            lock_database(session)
-            session.execute(f"DROP SCHEMA IF EXISTS {OWN_SCHEMA} CASCADE")
-    except psycopg.Error as error:
+        with closing(Connection(url)) as connection:
+            lock_database(connection)
+            connection.execute_command(*build_call(f"DROP SCHEMA IF EXISTS {OWN_SCHEMA} CASCADE"))
+    except ServerError as error:
         raise DejimaError(f"cannot drop schema {OWN_SCHEMA}: {error}") from None

@@ -1,6 +1,7 @@
 """The queries that describe a member's schema. What a partition declares counts for its root table."""
 
 OWN_SCHEMA = "dejima_internal"
+COMMITS_TABLE, RESULTS_TABLE = f"{OWN_SCHEMA}.commits", f"{OWN_SCHEMA}.results"
 
 _IS_MEMBER_SCHEMA = f"nspname !~ '^pg_' AND nspname NOT IN ('information_schema', '{OWN_SCHEMA}')"
 _WITH_RELATION = f"""
@@ -101,13 +102,3 @@ SELECT DISTINCT proname FROM pg_proc
 WHERE pronamespace::regnamespace::text = '{OWN_SCHEMA}' OR pronamespace = 'pg_catalog'::regnamespace
     AND (provolatile = 'v' OR proname ~ '_to_xml') AND NOT 'internal'::regtype = ANY (proargtypes)
     AND proname !~ 'random|^uuidv|^nextval$|^clock_timestamp$|^timeofday$|^array_|_size$'"""
-
-FINGERPRINT = """
-SELECT md5(string_agg(item, ',' ORDER BY item)) FROM unnest($1::oid[]) AS root, LATERAL (
-    SELECT concat(root, attname, atttypid, atttypmod, attnotnull) FROM pg_attribute
-    WHERE attrelid = root AND attnum > 0
-    UNION ALL SELECT indexrelid::text FROM pg_index WHERE indrelid = root AND indisunique
-    UNION ALL SELECT oid::text FROM pg_constraint WHERE conrelid = root
-    UNION ALL SELECT concat(oid, tgenabled, (SELECT xmin FROM pg_proc WHERE oid = tgfoid))
-    FROM pg_trigger WHERE tgrelid = root) AS definition (item)"""
-"""Covers the definitions that locks and replay rely on. Plain indexes and partitions are not among them."""

@@ -4,6 +4,7 @@ A thread per query would pass the interpreter lock back and forth at every call 
 """
 
 import asyncio
+import math
 import os
 from collections.abc import Callable
 from contextlib import suppress
@@ -12,7 +13,7 @@ from typing import Any
 from psycopg import pq
 
 from dejima.database.interface import Reader
-from dejima.database.postgresql.connection import Call, Command, Connection, decode_rows
+from dejima.database.postgresql.connection import Call, Command, Connection, decode_rows, is_reusable
 from dejima.database.postgresql.errors import STALE_RESULT_TYPE, ServerError
 from dejima.database.postgresql.reader import CACHE_SIZE, PostgresqlReader
 from dejima.database.postgresql.statements import Query, build_result
@@ -61,7 +62,7 @@ class QueryPipeline:
         if retry_time is None:
             if len(self._retry_times) >= _MAX_SQL_COUNT:
                 self._retry_times.clear()
-            self._retry_times[statement.sql] = 0.0
+            self._retry_times[statement.sql] = 0.0 if is_reusable(statement.sql) else math.inf
             return reply(None)
         if retry_time > self._loop.time() or self._is_preparing or len(self._waiting) >= _MAX_BATCH_SIZE:
             return reply(None)

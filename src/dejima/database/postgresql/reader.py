@@ -27,7 +27,7 @@ from dejima.database.postgresql.statements import (
     create_shared_view,
     describe_query,
 )
-from dejima.database.postgresql.store import PostgresqlStore
+from dejima.database.postgresql.store import PostgresqlStore, check_writer_session
 from dejima.database.postgresql.values import encode_parameters
 from dejima.database.refusals import StepError, collect_result_rows
 from dejima.errors import DatabaseUnavailableError
@@ -40,6 +40,7 @@ SharedViews = dict[str, tuple[list[str], str]]
 """The columns and the SELECT of each shared table."""
 
 CACHE_SIZE = 256
+_SETTINGS = {"default_transaction_read_only": "on", "synchronous_commit": "off"}
 _BATCHES_SQL = f"SELECT position, commits FROM {OWN_SCHEMA}.commits WHERE position > $1 ORDER BY 1 LIMIT 32"
 
 
@@ -84,13 +85,8 @@ class PostgresqlReader:
         return self._url, self._peer, schema, self._shared_views, _StoreCopy(self._store.session_key)
 
     def _connect(self) -> Connection:
-        """Only the server that the peer writes to is known to have all of its commits."""
-        connection = self.connection = Connection(self._url)
-        with connection.open_session() as session:
-            sql = "SELECT WHERE pg_try_advisory_xact_lock_shared(%s)"
-            if session.execute(sql, (self._store.session_key,)).rowcount:
-                raise DatabaseUnavailableError("the database has restarted, and the peer has yet to recover")
-        connection.change_settings({"default_transaction_read_only": "on", "synchronous_commit": "off"})
+        connection = self.connection = Connection(self._url, _SETTINGS)
+        check_writer_session(connection, self._store.session_key)
         connection.on_wait = self._cancel_if_due
         self._undefined_views = dict(self._shared_views)
         return connection
@@ -121,7 +117,7 @@ class PostgresqlReader:
 
     def _cancel_if_due(self, elapsed_seconds: float) -> None:
         is_due = self._is_interrupted or elapsed_seconds > self._timeout_seconds
-        if is_due and self._cancellation is None and self.connection is not None:
+        if is_due and self.connection is not None:
             code, message = "query_timeout", f"the query exceeds timeout_seconds={self._timeout_seconds:g}"
             if self._is_interrupted:
                 code, message = "query_canceled", "the query was canceled"
@@ -135,7 +131,8 @@ class PostgresqlReader:
         check_client_sql(sql, self._schema.system_functions)
         folded_sql = sql.lower()
         for name in [name for name in self._undefined_views if name in folded_sql]:
-            create_shared_view(connection, name, *self._undefined_views.pop(name))
+            create_shared_view(connection, name, *self._undefined_views[name])
+            del self._undefined_views[name]
         text, literals = self._lifter.lift_literals(sql) if lifts_literals else (sql, {})
         return build_query(text), literals
 

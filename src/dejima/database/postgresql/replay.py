@@ -13,6 +13,7 @@ from typing import Any
 from msgspec import json
 
 from dejima.config.model import ColumnType
+from dejima.database.postgresql.sequences import SEQUENCE_TABLE
 from dejima.database.postgresql.tables import StoredTable
 from dejima.database.postgresql.values import get_column_type
 from dejima.database.refusals import MAX_RESULT_BYTES
@@ -187,6 +188,7 @@ class Replayer:
         operations_by_table: dict[str, list[Any]] = {}
         for operation in operations:
             operations_by_table.setdefault(operation[0], []).append(operation)
+        operations_by_table.pop(SEQUENCE_TABLE, None)
         statements: list[ReplayStatement] = []
         for table in sorted(operations_by_table, key=self._ranks.__getitem__):
             self._planners[table].add_statements(operations_by_table[table], statements)

@@ -41,10 +41,13 @@ class RowCache:
         self._fetch_rows = fetch_rows
 
     def load_rows(self, name: str, keys: Collection[Row]) -> None:
-        """Read the committed rows of table `name` in one round trip. No trial may be open."""
-        table = self._tables[name]
+        """Read the committed rows of table `name` in one round trip. No trial may be open.
+
+        An apply during the round trip stores newer images, or replaces `images`.
+        """
+        table, images = self._tables[name], self.images
         for row in self._fetch_rows(table.lookup_sql, [json.encode(list(keys)).decode()]):
-            self.images[name, table.get_key(row)] = row + table.padding
+            images.setdefault((name, table.get_key(row)), row + table.padding)
 
     def add_operations(self, operations: Iterable[Any], images: Images) -> None:
         for name, old, new in operations:
@@ -58,4 +61,4 @@ class RowCache:
         for commit in commits:
             self.add_operations(commit.operations, self.images)
             if commit.chunks or len(self.images) > _MAX_ROW_COUNT:
-                self.images.clear()
+                self.images = {}

@@ -5,7 +5,7 @@ from contextlib import closing, contextmanager
 from itertools import count
 
 from dejima.changes import Row
-from dejima.database.postgresql.connection import Connection
+from dejima.database.postgresql.connection import Connection, build_call
 from dejima.database.postgresql.triggers import REPLAY_SETTINGS
 from dejima.sql.text import quote_text
 
@@ -29,8 +29,8 @@ def open_scan_transaction(url: str, script: str = "") -> Iterator[Callable[[str]
 
     def stream_rows(sql: str) -> Iterator[Row]:
         cursor = f"scan_{next(cursor_numbers)}"
-        connection.execute_command(connection.prepare_command(f"DECLARE {cursor} NO SCROLL CURSOR FOR {sql}"))
-        fetch_command = connection.prepare_command(f"FETCH {_CHUNK_ROW_COUNT} FROM {cursor}")
+        connection.execute_command(*build_call(f"DECLARE {cursor} NO SCROLL CURSOR FOR {sql}"))
+        fetch_command = connection.get_command(f"FETCH {_CHUNK_ROW_COUNT} FROM {cursor}")
         while rows := connection.execute_command(fetch_command)[0]:
             yield from rows
 

@@ -29,12 +29,11 @@ class MemberSchema:
         }
         self._managed_names = {relation.name for relation in roots.values()}
         self._views = {each.name: each.view_sql.strip(" ;") for each in relations if each.view_sql}
-        self._graph = AccessGraph(
-            relations, session.execute(queries.FUNCTIONS).fetchall(), config.function_tables
-        )
+        functions = session.execute(queries.FUNCTIONS).fetchall()
+        self._graph = AccessGraph(relations, functions, config.function_tables)
         self.guarded_relations = [relation for relation in relations if relation.root in roots]
         """The managed tables and their partitions."""
-        self.can_undo_writes = self._graph.can_undo_writes
+        self.may_defer_constraints = any("constraints" in function.body.lower() for function in functions)
         self.system_functions = frozenset(name for (name,) in session.execute(queries.SYSTEM_FUNCTIONS))
         columns, indexes, constraints, triggers = (
             _group_by_table(session, sql)
@@ -46,6 +45,10 @@ class MemberSchema:
             oid: list(self._list_calls(name, columns[oid], constraints[oid], triggers[oid]))
             for oid, name in self._names.items()
         }
+        self.table_functions = {
+            name: [each for _, names in calls[oid] for each in names] for oid, name in self._names.items()
+        }
+        """The functions that the triggers, defaults and checks of each table or view call."""
         self.tables = {
             relation.name: StoredTable(
                 relation,

@@ -3,11 +3,11 @@
 from collections.abc import Collection, Iterable, Sequence
 from typing import Any
 
-import psycopg
 from msgspec import Struct
 
 from dejima.changes import Row
-from dejima.database.postgresql.connection import Command, Connection
+from dejima.database.postgresql.connection import Command, Connection, build_call
+from dejima.database.postgresql.errors import ServerError
 from dejima.database.postgresql.queries import OWN_SCHEMA
 from dejima.database.postgresql.values import UNKNOWN_OID, get_column_type
 from dejima.database.refusals import StepError
@@ -26,25 +26,17 @@ _PRIVATE_NAMES = (
 )
 
 
-class LearnedLookup(Struct):
-    query: "Query"
-    source_keys: dict[str, str]
-    """For each parameter, the parameter of the earlier query that had its value."""
-    remaining_count: int
-
-
 class Query(Struct):
     sql: str
     """With `$N` placeholders."""
     keys: Sequence[Any]
     """The key of each placeholder in the parameters."""
     final_count: int = 0
-    """The number of consecutive executions after which its step ran no unplanned statement."""
+    """The number of consecutive executions after which its step ran no further statement."""
     has_succeeded: bool = False
-    is_lookup: bool = False
-    """A SELECT of a view or a rule, whose result depends only on its parameters and the rows."""
-    lookups: dict[str, LearnedLookup] = {}
-    """By SQL, those that have followed this query in a step."""
+    audit_scope: Any = None
+    audit_version: object = None
+    """Both belong to `Auditor.get_scope`."""
 
 
 def build_query(sql: str) -> Query:
@@ -84,14 +76,22 @@ def build_result(command: Command, rows: list[Row], row_count: int) -> Statement
     return StatementResult(command.columns, rows, len(rows), column_types)
 
 
+def build_shared_view_sql(name: str, columns: Iterable[str], select_sql: str) -> tuple[str, str]:
+    """Return the statements that define `name` for one connection. A write to it only sends a notice."""
+    return (
+        f"CREATE OR REPLACE TEMP VIEW {quote_name(name)} ({quote_names(columns)}) AS {select_sql}",
+        f"CREATE OR REPLACE TRIGGER dejima INSTEAD OF INSERT OR UPDATE OR DELETE ON {quote_name(name)} "
+        f"FOR EACH ROW EXECUTE FUNCTION {OWN_SCHEMA}.dejima_capture_view_write()",
+    )
+
+
 def create_shared_view(connection: Connection, name: str, columns: Iterable[str], select_sql: str) -> None:
-    """Define `name` for this connection only. A write to it changes nothing and is reported as a notice."""
-    sql = f"""SET TRANSACTION READ WRITE;
-        CREATE TEMP VIEW {quote_name(name)} ({quote_names(columns)}) AS {select_sql};
-        CREATE TRIGGER dejima INSTEAD OF INSERT OR UPDATE OR DELETE ON {quote_name(name)}
-        FOR EACH ROW EXECUTE FUNCTION {OWN_SCHEMA}.dejima_capture_view_write()"""
+    definitions = build_shared_view_sql(name, columns, select_sql)
+    statements = "BEGIN READ WRITE", "SET LOCAL lock_timeout = '1s'", *definitions, "COMMIT"
     try:
-        with connection.open_session() as session:
-            session.execute(sql)
-    except psycopg.Error as error:
-        raise StepError("rule_failed", f"the shared table {name} cannot be defined", str(error)) from None
+        connection.queue += map(build_call, statements)
+        connection.execute_queue()
+    except ServerError as error:
+        connection.execute_command(*build_call("ROLLBACK"))
+        error.was_queued = False
+        raise

@@ -1,29 +1,34 @@
 """Applies commits, and stores the applied position, the change feed and idempotency results with them."""
 
+import logging
 import secrets
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import AbstractContextManager, ExitStack, nullcontext, suppress
 from hashlib import blake2b
+from typing import NamedTuple
 
 from msgspec import json
 
-from dejima.changes import Row
+from dejima.database import waiting
 from dejima.database.chunks import iterate_operations
-from dejima.database.feed import FEED_RETENTION_BYTES, encode_batch
+from dejima.database.feed import encode_batch
 from dejima.database.interface import Commit, Operations
-from dejima.database.postgresql.connection import Call, Connection
-from dejima.database.postgresql.errors import DEADLOCK_DETECTED, QUERY_CANCELED, ServerError
+from dejima.database.postgresql.connection import Connection
+from dejima.database.postgresql.errors import DEADLOCK_DETECTED, QUERY_CANCELED, ServerError, describe_cause
+from dejima.database.postgresql.expiry import Expiry
+from dejima.database.postgresql.installation import lock_database
 from dejima.database.postgresql.key_filter import KeyFilter
-from dejima.database.postgresql.queries import OWN_SCHEMA
+from dejima.database.postgresql.queries import COMMITS_TABLE, OWN_SCHEMA, RESULTS_TABLE
 from dejima.database.postgresql.replay import ROW_COUNT_MISMATCH, Replayer
 from dejima.database.postgresql.scans import build_script_command
+from dejima.database.postgresql.sequences import SequenceTracker
 from dejima.database.postgresql.tables import StoredTable
 from dejima.database.postgresql.triggers import REPLAY_SETTINGS
 from dejima.database.postgresql.values import encode_parameters
-from dejima.errors import StorageError
+from dejima.errors import DatabaseUnavailableError, StorageError
 from dejima.sql.catalog import Table
 
-_EXPIRY_INTERVAL_SECONDS = 1.0
-_MIN_EXPIRY_ROW_COUNT = 64
+RETRY_INTERVAL_SECONDS = 0.2
 _SETTINGS = {
     **REPLAY_SETTINGS,
     # Every statement finds its rows by key, so its plan must not depend on the size that a table once had.
@@ -31,24 +36,47 @@ _SETTINGS = {
     **dict.fromkeys(("enable_seqscan", "enable_bitmapscan", "enable_hashjoin", "enable_mergejoin"), "off"),
     **dict.fromkeys(("enable_material", "enable_memoize"), "off"),
 }
-_COMMITS, _RESULTS = f"{OWN_SCHEMA}.commits", f"{OWN_SCHEMA}.results"
-_INSERT_BATCH_SQL = f"INSERT INTO {_COMMITS} VALUES ($1, $2, $3, $4)"
+_INSERT_BATCH_SQL = f"INSERT INTO {COMMITS_TABLE} VALUES ($1, $2, $3, $4)"
 _INSERT_POSITION_SQL = f"{_INSERT_BATCH_SQL} ON CONFLICT (position) DO NOTHING"
-_INSERT_RESULTS_SQL = f"""INSERT INTO {_RESULTS}
+_INSERT_RESULTS_SQL = f"""INSERT INTO {RESULTS_TABLE}
 SELECT decode(key, 'base64'), $1, decode(value, 'base64') FROM json_each_text($2)
 ON CONFLICT (key_digest) DO UPDATE SET stored_at = excluded.stored_at, result = excluded.result"""
-_EXPIRE_FEED_SQL = f"""DELETE FROM {_COMMITS}
-WHERE position < (SELECT position FROM {_COMMITS} WHERE end_offset > $1 ORDER BY position LIMIT 1)"""
-_EXPIRE_RESULTS_SQL = f"""DELETE FROM {_RESULTS} WHERE ctid = ANY
-(ARRAY(SELECT ctid FROM {_RESULTS} WHERE stored_at < $1 ORDER BY stored_at LIMIT $2))"""
+_RESULTS_SQL = f"""SELECT key_digest, result FROM {RESULTS_TABLE}
+WHERE key_digest = ANY (ARRAY(SELECT decode(json_array_elements_text($1), 'base64')))"""
+_STATE_SQL = f"""
+SELECT concat(inet_server_addr(), current_setting('port'), '{COMMITS_TABLE}'::regclass::oid),
+    coalesce(position, 0), coalesce(applied_at, 0), coalesce(end_offset, 0)
+FROM (SELECT) AS one
+LEFT JOIN (SELECT * FROM {COMMITS_TABLE} ORDER BY position DESC LIMIT 1) AS last ON true"""
 _SET_METADATA_SQL = f"""INSERT INTO {OWN_SCHEMA}.metadata VALUES ($1, $2)
 ON CONFLICT (name) DO UPDATE SET value = excluded.value"""
-_DIGESTS_SQL = f"SELECT key_digest FROM {_RESULTS} WHERE key_digest >= $1 ORDER BY 1 LIMIT $2"
-_SYNC_SQL = f"""UPDATE {_COMMITS} SET end_offset = end_offset
-WHERE position = (SELECT max(position) FROM {_COMMITS})
+_DIGESTS_SQL = f"SELECT key_digest FROM {RESULTS_TABLE} WHERE key_digest >= $1 ORDER BY 1 LIMIT $2"
+_SYNC_SQL = f"""UPDATE {COMMITS_TABLE} SET end_offset = end_offset
+WHERE position = (SELECT max(position) FROM {COMMITS_TABLE})
 AND current_setting('synchronous_commit') = 'off' RETURNING set_config('synchronous_commit', 'on', true)"""
-_ADVANCE_SEQUENCE_SQL = """SELECT setval(seqrelid, $2) FROM pg_sequence WHERE seqrelid = $1::regclass
-AND coalesce(sign($2::bigint - pg_sequence_last_value(seqrelid)::numeric) = sign(seqincrement), true)"""
+
+Statement = tuple[str, Sequence[bytes | None]]
+"""SQL and the text of its parameters."""
+
+logger = logging.getLogger(__name__)
+
+
+class _StoredState(NamedTuple):
+    identity: str
+    """Of the server and the installation. Readers may still be connected to a server that was replaced."""
+    position: int
+    applied_time: float
+    end_offset: int
+
+
+def check_writer_session(connection: Connection, session_key: int) -> None:
+    """Raise an error unless `connection` has the writer's server, which is known to have all commits."""
+    if connection.fetch_rows("SELECT pg_try_advisory_xact_lock_shared($1::bigint)", session_key)[0][0]:
+        raise DatabaseUnavailableError("the database has restarted, and the peer has yet to recover")
+
+
+def _bind_values(sql: str, *values: object) -> Statement:
+    return sql, encode_parameters(range(len(values)), values)[1]
 
 
 def _digest_key(idempotency_key: str) -> bytes:
@@ -66,148 +94,209 @@ class PostgresqlStore:
     """Implements `CommitStore` on a connection with triggers and foreign keys off."""
 
     def __init__(
-        self, connection: Connection, tables: Mapping[str, StoredTable], result_retention_seconds: float
+        self,
+        url: str,
+        connection: Connection,
+        tables: Mapping[str, StoredTable],
+        result_retention_seconds: float,
     ) -> None:
         connection.change_settings(_SETTINGS)
+        self.connection = connection
         self.replayer = Replayer(tables)
+        self.sequences = SequenceTracker(connection, tables)
         self.is_recovering = True
         """No trial has run, so commits come from the log and may be ahead of the sequences."""
+        self.repeats_failures = False
+        """If set, a failed apply sets `problem` and is repeated until it succeeds."""
+        self.problem = ""
         self.session_key = secrets.randbits(63)
-        """An advisory lock that is held for as long as the connection lasts."""
+        """An advisory lock that is held while the connection lasts, once its server has been verified."""
         self.running_position: int | None = None
-        """The position of `send_commits`, until `apply_commits` returns."""
-        self._running_calls: list[Call] = []
-        self._connection = connection
+        """The position that is being applied."""
+        self._url = url
         self._tables = tables
-        self._result_retention_seconds = result_retention_seconds
-        self._fetch_rows("SELECT pg_advisory_lock($1)", self.session_key)
-        self._end_offset: int = self._read_last_batch("end_offset", (0,))[0]
-        self._last_expiry_time = 0.0
-        self._new_result_count = 0
+        self._expiry = Expiry(result_retention_seconds)
+        self._state = self._read_state(connection)
+        connection.fetch_rows("SELECT pg_advisory_lock($1::bigint)", self.session_key)
         self.key_filter = KeyFilter(
-            lambda *values: [row[0] for row in self._fetch_rows(_DIGESTS_SQL, *values)]
+            lambda *values: [row[0] for row in self.connection.fetch_rows(_DIGESTS_SQL, *values)]
         )
         self.key_filter.sweep_range()
 
-    def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
-        if self.running_position is None:
-            self.send_commits(commits, position, now)
-        self.collect_commits(blocks=True)
-        self.running_position = None
+    def apply_commits(
+        self,
+        commits: Sequence[Commit],
+        position: int,
+        now: float,
+        commit_in_session: Callable[[list[Statement]], bool] | None = None,
+    ) -> None:
+        """`commit_in_session` commits the given statements in a transaction that already has the rows.
 
-    def send_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
-        """Begin `apply_commits`. All statements and the commit take one round trip."""
-        get_command = self._connection.get_command
-        calls: list[Call] = []
+        If it returns False, that transaction may or may not have committed, and the operations are replayed.
+        """
+        for operations in _group_operations(commits) if self.is_recovering else ():
+            self.reserve_keys(operations)
+        results = {_digest_key(key): result for commit in commits for key, result in commit.results}
+        for digest in results:
+            self.key_filter.add_digest(digest)
+        self._expiry.record_results(len(results), now)
+        batch_statement, state = self._encode_batch(commits, position, now)
+        statements = [batch_statement]
+        if results:
+            statements.append((_INSERT_RESULTS_SQL, [b"%r" % now, json.encode(results)]))
+        self.running_position = position
+        if commit_in_session is not None and commit_in_session(statements):
+            self._state, self.running_position = state, None
+            return
         for operations in _group_operations(commits):
-            if self.is_recovering:
-                self.reserve_keys(operations)
-            calls += [(get_command(sql), [rows]) for sql, rows in self.replayer.list_statements(operations)]
-        if results := {_digest_key(key): result for commit in commits for key, result in commit.results}:
-            calls.append((get_command(_INSERT_RESULTS_SQL), [b"%r" % now, json.encode(results)]))
-            self._new_result_count += len(results)
-            for digest in results:
-                self.key_filter.add_digest(digest)
-        feed, byte_count = encode_batch(commits)
-        self._end_offset += byte_count
-        batch_sql = _INSERT_BATCH_SQL if commits else _INSERT_POSITION_SQL
-        calls.append(self._build_call(batch_sql, position, now, self._end_offset, feed))
-        if abs(now - self._last_expiry_time) >= _EXPIRY_INTERVAL_SECONDS:
-            calls += self._list_expiry_calls(now)
-        self._send_calls(calls, position)
+            statements += [(sql, [rows]) for sql, rows in self.replayer.list_statements(operations)]
+            waiting.yield_if_due()
+        self._store_state(statements, state)
+        with suppress(
+            StorageError
+        ):  # The next step repeats it, and a lasting failure also stops the applies.
+            self._expiry.expire_rows(self.connection, state.end_offset, now)
 
     def apply_migration(self, commit: Commit, position: int, now: float) -> None:
-        feed, byte_count = encode_batch([commit])
-        calls = [
-            self._build_call(build_script_command(commit.migration)),
-            self._build_call(f"DELETE FROM {_COMMITS}"),
-            self._build_call(_INSERT_BATCH_SQL, position, now, self._end_offset + byte_count, feed),
-        ]
-        self._send_calls(calls, position)
-        self.apply_commits([commit], position, now)
+        batch_statement, state = self._encode_batch([commit], position, now)
+        script_sql = build_script_command(commit.migration)
+        self._store_state([(script_sql, ()), (f"DELETE FROM {COMMITS_TABLE}", ()), batch_statement], state)
 
-    def _send_calls(self, calls: list[Call], position: int | None) -> None:
-        self._running_calls, self.running_position = calls, position
-        self._connection.queue += calls
-        self._connection.send_queue()
+    def _encode_batch(
+        self, commits: Sequence[Commit], position: int, now: float
+    ) -> tuple[Statement, _StoredState]:
+        """Return the statement that stores `position` and the feed entry, and the resulting state."""
+        feed, byte_count = encode_batch(commits)
+        state = _StoredState(self._state.identity, position, now, self._state.end_offset + byte_count)
+        statement = _bind_values(_INSERT_BATCH_SQL if commits else _INSERT_POSITION_SQL, *state[1:], feed)
+        return statement, state if commits or position > self._state.position else self._state
 
-    def collect_commits(self, *, blocks: bool) -> bool:
-        """Return whether the server has committed all that was sent.
+    def _store_state(self, statements: Sequence[Statement], state: _StoredState) -> None:
+        """Commit `statements`, which lead to `state`, exactly once. A decided commit cannot be refused."""
+        self.running_position = state.position
+        try:
+            while (error := self._try_statements(statements)) is not None:
+                if self._check_connection(state) and self._state == state:
+                    break
+                sqlstate = error.sqlstate if isinstance(error, ServerError) else ""
+                if sqlstate in (DEADLOCK_DETECTED, QUERY_CANCELED):
+                    continue
+                cause = "one names a missing row" if sqlstate == ROW_COUNT_MISMATCH else describe_cause(error)
+                if not self.repeats_failures:
+                    error_type = StorageError if sqlstate else DatabaseUnavailableError
+                    raise error_type(f"applying commits up to position={state.position} failed: {cause}")
+                self._set_problem(f"decided commits cannot be applied: {cause}")
+                waiting.sleep(RETRY_INTERVAL_SECONDS)
+            self._state, self.problem = state, ""
+        finally:
+            self.running_position = None
 
-        Repeat after a deadlock or a cancellation: a decided commit cannot be refused.
-        """
-        position = self.running_position
-        while self._running_calls:
-            try:
-                if not self._connection.collect_results(blocks=blocks):
-                    return False
-                self._running_calls = []
-            except ServerError as error:
-                if error.sqlstate not in (DEADLOCK_DETECTED, QUERY_CANCELED):
-                    cause = "one names a missing row" if error.sqlstate == ROW_COUNT_MISMATCH else error
-                    self._running_calls, self.running_position = [], None
-                    raise StorageError(f"applying commits up to {position=} failed: {cause}") from None
-                self._send_calls(self._running_calls, position)
+    def _try_statements(self, statements: Sequence[Statement]) -> StorageError | None:
+        """All statements and the commit take one round trip."""
+        connection = self.connection
+        try:
+            connection.queue += [(connection.get_command(sql), arguments) for sql, arguments in statements]
+            connection.send_queue()
+            connection.collect_results(blocks=True, results=[])
+        except StorageError as error:
+            return error
+        return None
+
+    def check_server(self) -> bool:
+        """Reopen a lost connection, and update `problem`. Return whether there is a connection."""
+        self.repeats_failures = True
+        if not self._check_connection(self._state):
+            return False
+        with suppress(StorageError):
+            [(is_read_only,)] = self.connection.fetch_rows(
+                "SELECT current_setting('transaction_read_only')::bool"
+            )
+            self._set_problem("the database server is read-only" if is_read_only else "")
+            self.key_filter.sweep_range()
         return True
+
+    def _check_connection(self, next_state: _StoredState) -> bool:
+        """Reconnect if necessary, read the stored state, and return whether that succeeded.
+
+        Raise `DatabaseUnavailableError` unless that is the known state or `next_state`. Only a start of the
+        peer can recover a server that has lost commits.
+        """
+        try:
+            state = self._read_state(self.connection)
+        except StorageError:
+            try:
+                state = self._reconnect(next_state)
+            except StorageError as error:
+                self._set_problem(f"the database is unreachable: {describe_cause(error)}")
+                return False
+        if state not in (self._state, next_state):
+            raise DatabaseUnavailableError(f"the database has another history: position={state.position}")
+        self._state = state
+        return True
+
+    def _reconnect(self, next_state: _StoredState) -> _StoredState:
+        self.connection.close()
+        connection = Connection(self._url, self.connection.settings)
+        with ExitStack() as cleanup:
+            cleanup.callback(connection.close)
+            lock_database(connection)
+            if (state := self._read_state(connection)) in (self._state, next_state):
+                self.sequences.advance_sequences(connection)
+                connection.fetch_rows("SELECT pg_advisory_lock($1::bigint)", self.session_key)
+                connection.on_wait, self.connection = self.connection.on_wait, connection
+                cleanup.pop_all()
+                logger.info("database_reconnected")
+        return state
+
+    def _set_problem(self, problem: str) -> None:
+        if problem not in ("", self.problem):
+            logger.warning("database_problem", extra={"cause": problem})
+        self.problem = problem
+
+    def _read_state(self, connection: Connection) -> _StoredState:
+        return _StoredState(*connection.fetch_rows(_STATE_SQL)[0])
 
     def sync_commits(self) -> None:
         """A synchronous commit that writes a row also flushes the log records of all earlier commits."""
-        self._fetch_rows(_SYNC_SQL)
-
-    def _list_expiry_calls(self, now: float) -> list[Call]:
-        """Delete up to twice as many results as were added, so that expiry keeps up in bounded steps."""
-        row_count = _MIN_EXPIRY_ROW_COUNT + 2 * self._new_result_count
-        self._last_expiry_time, self._new_result_count = now, 0
-        return [
-            self._build_call(_EXPIRE_RESULTS_SQL, now - self._result_retention_seconds, row_count),
-            self._build_call(_EXPIRE_FEED_SQL, self._end_offset - FEED_RETENTION_BYTES),
-        ]
-
-    def _build_call(self, sql: str, *values: object) -> Call:
-        return self._connection.get_command(sql), encode_parameters(range(len(values)), values)[1]
-
-    def _fetch_rows(self, sql: str, *values: object) -> list[Row]:
-        self.collect_commits(blocks=True)
-        return self._connection.execute_command(*self._build_call(sql, *values))[0]
-
-    def _read_last_batch(self, columns: str, default: Row) -> Row:
-        rows = self._fetch_rows(f"SELECT {columns} FROM {_COMMITS} ORDER BY position DESC LIMIT 1")
-        return rows[0] if rows else default
+        while self._try_statements([(_SYNC_SQL, ())]) is not None:
+            self._check_connection(self._state)
+            waiting.sleep(RETRY_INTERVAL_SECONDS)
 
     def get_applied_position(self) -> int:
-        return int(self._read_last_batch("position", (0,))[0])
+        return self._state.position
 
     def get_applied_time(self) -> float:
-        return float(self._read_last_batch("applied_at", (0,))[0])
+        return self._state.applied_time
 
     def get_result(self, idempotency_key: str) -> bytes | None:
-        digest = _digest_key(idempotency_key)
-        if not self.key_filter.may_contain(digest):
-            return None
-        rows = self._fetch_rows(f"SELECT result FROM {_RESULTS} WHERE key_digest = $1", digest)
-        return rows[0][0] if rows else None
+        return self.read_results([idempotency_key], lambda: nullcontext(self.connection))[0]
+
+    def read_results(
+        self,
+        idempotency_keys: Sequence[str],
+        use_connection: Callable[[], AbstractContextManager[Connection]],
+    ) -> list[bytes | None]:
+        """This takes one round trip, or none if the key filter rules out all keys."""
+        digests = list(map(_digest_key, idempotency_keys))
+        results: dict[bytes, bytes] = {}
+        if candidates := list(filter(self.key_filter.may_contain, digests)):
+            with use_connection() as connection:
+                results = dict(connection.fetch_rows(_RESULTS_SQL, json.encode(candidates).decode()))
+        return list(map(results.get, digests))
 
     def get_metadata(self, name: str) -> bytes:
-        rows = self._fetch_rows(f"SELECT value FROM {OWN_SCHEMA}.metadata WHERE name = $1", name)
+        rows = self.connection.fetch_rows(f"SELECT value FROM {OWN_SCHEMA}.metadata WHERE name = $1", name)
         return rows[0][0] if rows else b""
 
     def set_metadata(self, name: str, value: bytes) -> None:
-        self._fetch_rows(_SET_METADATA_SQL, name, value)
+        self.connection.fetch_rows(_SET_METADATA_SQL, name, value)
 
     def list_tables(self) -> list[Table]:
         return [table.definition for table in self._tables.values()]
 
     def reserve_keys(self, operations: Operations) -> None:
-        """A crash or a failover loses the progress that only rolled-back trials made in a sequence."""
-        last_values: dict[str, list[int]] = {}
-        for name, _, new in operations:
-            table = self._tables[name]
-            for sequence, value in zip(table.sequences, (new or ())[len(table.columns) :], strict=False):
-                if value is not None:
-                    last_values.setdefault(sequence, []).append(value)
-        for sequence, values in last_values.items():
-            for value in {min(values), max(values)}:
-                self._fetch_rows(_ADVANCE_SEQUENCE_SQL, sequence, value)
+        if self.sequences.record_values(operations):
+            self.sequences.advance_sequences(self.connection)
 
     def close(self) -> None:
-        self._connection.close()
+        self.connection.close()

@@ -26,6 +26,7 @@ class StoredTable:
         self.oid: int = relation.oid
         self.name: str = relation.name
         self.schema_name: str = relation.nspname
+        self.relation_name: str = relation.relname
         self.sql_name: str = relation.sql_name
         self.is_partitioned: bool = relation.relkind == "p"
         self.columns = {column.attname: column for column in columns}

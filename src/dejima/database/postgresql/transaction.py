@@ -5,17 +5,21 @@ they are queued in front of the next statement.
 """
 
 from dejima.database.backend import Operation
-from dejima.database.postgresql.connection import Connection
+from dejima.database.postgresql.connection import Call, Connection, build_call, build_settings_call
 from dejima.database.postgresql.replay import Replayer
-from dejima.database.postgresql.triggers import REPLAY_FLAG
+from dejima.database.postgresql.triggers import REPLAY_FLAG, REPLAY_SETTINGS
 
-_SWITCH_SQL = (
-    f"SELECT set_config('session_replication_role', '{{}}', true), set_config('{REPLAY_FLAG}', '{{}}', true)"
+ROLLBACK, _BEGIN, _SAVE, _RELEASE, _RESTORE = map(
+    build_call, ("ROLLBACK", "BEGIN", "SAVEPOINT step", "RELEASE step", "ROLLBACK TO step")
 )
+_DISABLE_TRIGGERS = build_settings_call(REPLAY_SETTINGS, is_local=True)
+_ENABLE_TRIGGERS = build_call("SET LOCAL session_replication_role = origin")
+_END_REPLAY = build_call(f"SET LOCAL {REPLAY_FLAG} = off")
 
 
 class TrialTransaction:
-    def __init__(self, connection: Connection, replayer: Replayer) -> None:
+    def __init__(self, connection: Connection, replayer: Replayer, sentinel_sql: str) -> None:
+        """`sentinel_sql` reports a possible schema change. See `SchemaMonitor`."""
         self.operations: list[Operation] = []
         self.savepoints: list[int] = []
         """The length of `operations` at each of the engine's savepoints."""
@@ -23,47 +27,34 @@ class TrialTransaction:
         self.sent_count = 0
         """The number of `operations` that the server's transaction holds, once the queue has run."""
         self.has_failed = False
+        self.first_calls: list[Call] = []
+        """They follow each BEGIN."""
         self._sent_savepoints: list[int] = []
         self._connection = connection
         self._queue = connection.queue
         self._replayer = replayer
-        self.rollback_command = connection.prepare_command("ROLLBACK")
-        (
-            self._begin,
-            self._save,
-            self._release,
-            self._restore,
-            self._disable_triggers,
-            self._enable_triggers,
-        ) = (
-            (connection.prepare_command(sql), None)
-            for sql in (
-                "BEGIN",
-                "SAVEPOINT step",
-                "RELEASE step",
-                "ROLLBACK TO step",
-                _SWITCH_SQL.format("replica", "on"),
-                _SWITCH_SQL.format("origin", "off"),
-            )
-        )
+        self._sentinel_sql = sentinel_sql
 
     def queue_state(self) -> None:
         """Queue the commands after which the server holds all `operations` and `savepoints`."""
         if not self.is_open:
+            self._queue += (_BEGIN, self._get_sentinel_call(), *self.first_calls)
             self.is_open = True
-            self._queue.append(self._begin)
         if not self.operations:
             return
         sent_savepoints = self._sent_savepoints
         while sent_savepoints and sent_savepoints[-1] not in self.savepoints:
             sent_savepoints.pop()
-            self._queue.append(self._release)
+            self._queue.append(_RELEASE)
         for operation_count in self.savepoints:
             if operation_count >= max(self.sent_count, 1) and operation_count not in sent_savepoints:
                 self._queue_replay(operation_count)
                 sent_savepoints.append(operation_count)
-                self._queue.append(self._save)
+                self._queue.append(_SAVE)
         self._queue_replay(len(self.operations))
+
+    def _get_sentinel_call(self) -> Call:
+        return self._connection.get_command(self._sentinel_sql), None
 
     def _queue_replay(self, operation_count: int) -> None:
         """Triggers stay on unless they interfere, because switching them expires all cached plans."""
@@ -71,7 +62,13 @@ class TrialTransaction:
             statements = self._replayer.list_statements(operations)
             calls = [(self._connection.get_command(sql), [rows]) for sql, rows in statements]
             if self._replayer.needs_replica_role(operations):
-                self._queue += [self._disable_triggers, *calls, self._enable_triggers]
+                self._queue += [
+                    _DISABLE_TRIGGERS,
+                    *calls,
+                    _ENABLE_TRIGGERS,
+                    self._get_sentinel_call(),
+                    _END_REPLAY,
+                ]
             else:
                 self._queue += calls
             self.sent_count = operation_count
@@ -87,14 +84,14 @@ class TrialTransaction:
             return
         while sent_savepoints[-1] > operation_count:
             sent_savepoints.pop()
-            self._queue += [self._restore, self._release]
-        self._queue.append(self._restore)
+            self._queue += [_RESTORE, _RELEASE]
+        self._queue.append(_RESTORE)
         self.sent_count, self.has_failed = sent_savepoints[-1], False
 
     def queue_rollback(self) -> None:
         """End the server's transaction. `operations` stay, and `queue_state` would replay them."""
         if self.is_open:
-            self._queue[:] = [(self.rollback_command, None)]
+            self._queue[:] = [ROLLBACK]
         self.record_rollback()
 
     def record_rollback(self) -> None:

@@ -1,194 +1,230 @@
-"""Runs the statements of trials in as few round trips as possible."""
+"""Runs the statements of one trial at a time on one connection."""
 
-from collections.abc import Sequence
-from itertools import takewhile
+import time
+from abc import ABC, abstractmethod
+from collections.abc import Mapping
 from typing import Any
+
+from psycopg import pq
 
 from dejima.changes import Row
 from dejima.database import refusals
-from dejima.database.backend import ViewWrite
-from dejima.database.interface import Step
+from dejima.database.backend import Operation, ViewWrite
+from dejima.database.postgresql.audit import ACTIVITY_SQL, Auditor, AuditScope
 from dejima.database.postgresql.capture import Capture
-from dejima.database.postgresql.connection import Call, Command, Connection, RowCollector
-from dejima.database.postgresql.errors import ServerError
-from dejima.database.postgresql.lookahead import Lookahead, learn_lookup
-from dejima.database.postgresql.prefetch import Prefetcher, StepPlan
-from dejima.database.postgresql.replay import Replayer
-from dejima.database.postgresql.schema import MemberSchema
+from dejima.database.postgresql.connection import (
+    Call,
+    Command,
+    Connection,
+    RowCollector,
+    build_call,
+    build_settings_call,
+)
+from dejima.database.postgresql.errors import QUERY_CANCELED, ServerError, build_busy_error
+from dejima.database.postgresql.schema_monitor import SchemaMonitor
 from dejima.database.postgresql.statements import Query
-from dejima.database.postgresql.transaction import TrialTransaction
-from dejima.database.postgresql.triggers import CAPTURE_SETTINGS
+from dejima.database.postgresql.transaction import ROLLBACK, TrialTransaction
+from dejima.database.postgresql.triggers import CAPTURE_SETTINGS, PLANNING_NOTICE
 from dejima.database.postgresql.values import encode_parameters
+from dejima.database.refusals import StepError
 
-LOCK_TIMEOUT_SECONDS = 0.1
+QueryResult = tuple[Command, list[Row], int, list[ViewWrite]]
+"""The command, its rows, its row count and its writes to shared tables."""
+
+LOCK_TIMEOUT_SECONDS = 0.003
+"""The protocol repeats a trial that is refused for a lock, so that it delays no other trial."""
+_LARGE_TIMEOUT_CALL = build_call("SET LOCAL statement_timeout = '120s'")
+_SECONDS_PER_CHANGED_ROW = 0.001
+"""In a large transaction, each row that a statement changes extends the statement's time limit by this."""
 _MIN_FINAL_COUNT = 3
-"""After this many steps in a row with no unplanned statement behind it, a statement is presumed final."""
-_MAX_WINDOW_STEP_COUNT = 256
+"""After this many consecutive steps that it has ended, a statement is presumed to end the next one."""
+_RESET_CALLS = list(map(build_call, ("CLOSE ALL", "RESET ROLE", "RESET ALL", "DISCARD SEQUENCES")))
 
 
-def _is_complete(plan: StepPlan) -> bool:
-    return bool(plan.requests) and plan.requests[-1].query.final_count >= _MIN_FINAL_COUNT
+def build_trial_settings() -> Mapping[str, str]:
+    return {
+        **CAPTURE_SETTINGS,
+        "enable_seqscan": "off",  # Rolled-back trials fill even a tiny table with dead rows.
+        "lock_timeout": f"{LOCK_TIMEOUT_SECONDS}s",
+        "max_parallel_workers_per_gather": "0",  # The audit does not see the scans of a worker.
+        "session_replication_role": "origin",
+        "statement_timeout": f"{refusals.STATEMENT_TIMEOUT_SECONDS}s",
+        "synchronous_commit": "off",
+    }
 
 
-class TrialRunner:
-    def __init__(
-        self, connection: Connection, schema: MemberSchema, replayer: Replayer, max_changed_rows: int
-    ) -> None:
-        connection.change_settings(
-            {
-                **CAPTURE_SETTINGS,
-                "enable_seqscan": "off",  # Rolled-back trials fill even a tiny table with dead rows.
-                "lock_timeout": f"{LOCK_TIMEOUT_SECONDS}s",
-                "session_replication_role": "origin",
-                "statement_timeout": f"{refusals.STATEMENT_TIMEOUT_SECONDS}s",
-                "synchronous_commit": "off",
-            }
-        )
-        self.transaction = TrialTransaction(connection, replayer)
-        self.view_type_oids: dict[str, list[int]] = {}
-        self.capture = Capture(
-            schema.tables, self.view_type_oids, max_changed_rows, needs_confirmation=schema.can_undo_writes
-        )
-        connection.on_wait = lambda _: connection.cancel_command() if self.capture.is_over_limit else None
-        self.prefetcher = Prefetcher(connection, self.transaction, self.capture)
-        self.lookahead: Lookahead | None = None
-        self._steps: Sequence[Step] = ()
-        self._step_index = self._window_start = 0
-        self._step_operation_count = 0
-        """The number of operations before the running step."""
-        self._has_window = self._ends_trial = False
-        self.is_in_trial = False
-        self._connection = connection
-        self._last_query: Query | None = None
+class TrialState(ABC):
+    """The transaction in which the engine's statements run."""
 
-    def announce_steps(self, steps: Sequence[Step], *, ends_trial: bool) -> None:
-        """`begin_step` follows once for each of `steps`. With `ends_trial`, no later step runs SQL."""
-        self._steps, self._step_index, self._window_start, self._ends_trial = steps, 0, 0, ends_trial
+    def __init__(self, operations: list[Operation], savepoints: list[int], row_limit: int) -> None:
+        self.operations = operations
+        self.savepoints = savepoints
+        """The length of `operations` at each of the engine's savepoints."""
+        self.row_limit = row_limit
+        self.remaining_statement_count = 0
+        """The client statements that the step has yet to run. They must all see the same `now()`."""
+        self.has_unchecked_replay = False
+        self.last_query: Query | None = None
 
-    def begin_trial(self, base: Sequence[Any]) -> None:
-        if self.prefetcher.reader is None:
-            self._connection.trim_commands()
-        self.is_in_trial = True
-        self.transaction.operations += base
+    @abstractmethod
+    def execute_query(
+        self, query: Query, parameters: Any, collect_rows: RowCollector | None = None
+    ) -> QueryResult:
+        """Run `query` on the state after `operations`, and append its operations, even if it fails."""
 
-    def end_trial(self) -> None:
-        transaction, prefetcher = self.transaction, self.prefetcher
-        prefetcher.trial_plans.clear()
-        if self._has_window or not prefetcher.announced_plans:
-            prefetcher.release_connection()
-        self.is_in_trial = self._has_window = False
-        self._steps, self._last_query = (), None
-        transaction.operations.clear()
-        transaction.savepoints.clear()
-        if self.lookahead is not None:
-            self.lookahead.diverged_keys.clear()
-        transaction.queue_rollback()
-        if self._connection.queue:
-            self._connection.send_queue()
-
-    def begin_step(self) -> None:
-        index, prefetcher = self._step_index, self.prefetcher
-        self._step_index += 1
-        if self.lookahead is None or index >= len(self._steps):
-            return
-        previous_count, self._step_operation_count = (
-            self._step_operation_count,
-            len(self.transaction.operations),
-        )
-        if index:
-            has_operations = self._step_operation_count > previous_count
-            self.lookahead.record_outcome(self._steps[index - 1], has_operations=has_operations)
-        if not prefetcher.select_plan(self._steps[index]):
-            self._prefetch_window(self.lookahead, index)
-
-    def _prefetch_window(self, lookahead: Lookahead, start: int) -> None:
-        """Prefetch from step `start`. A refusal wastes the rest of a window, so the next one is shorter."""
-        steps, prefetcher = self._steps, self.prefetcher
-        step_count = 2 * (start - self._window_start) if start else _MAX_WINDOW_STEP_COUNT
-        self._window_start = start
-        plans = []
-        for plan in lookahead.plan_steps(steps[start : start + step_count]):
-            if plan.requests:
-                plans.append(plan)
-            if not _is_complete(plan):
-                break
-        self._last_query = None
-        if self.transaction.has_failed:  # By a lookup of `lookahead`.
-            self.transaction.queue_rollback()
-        if len(plans) > 1 or (plans and len(plans[0].requests) > 1):
-            rolls_back = self._ends_trial and start + len(plans) == len(steps) and _is_complete(plans[-1])
-            self._has_window = True
-            prefetcher.start_plans(plans, are_announced=False, rolls_back=rolls_back)
-            prefetcher.select_plan(steps[start])
-        elif plans:
-            prefetcher.current_plan = plans[0]
+    @abstractmethod
+    def truncate_operations(self, operation_count: int) -> None:
+        """Undo all but the first `operation_count` operations, and recover from a failed statement."""
 
     def end_step(self) -> None:
-        self.prefetcher.current_plan = None
-        if self._last_query is not None:
-            self._last_query.final_count += 1
-            self._last_query = None
+        if self.last_query is not None:
+            self.last_query.final_count += 1
+            self.last_query = None
 
-    def prefetch_trials(self, trials: Sequence[Sequence[Step]]) -> None:
-        """Replace all prefetched results with those of `trials`, each of which starts on committed state."""
-        if self.prefetcher.announced_plans:
-            self.prefetcher.announced_plans.clear()
-            self.end_trial()
-        if len(trials) > 1 and self.lookahead is not None:
-            plans: list[StepPlan] = []
-            for steps in trials:
-                plans += takewhile(_is_complete, self.lookahead.plan_steps(steps[:_MAX_WINDOW_STEP_COUNT]))
-            if len(plans) > 1:
-                self.end_trial()
-                self._connection.trim_commands()
-                self.prefetcher.start_plans(plans, are_announced=True, rolls_back=True)
+    def record_query(self, query: Query) -> bool:
+        """Return whether `query`, which the step runs next, is presumably its last statement."""
+        if self.last_query is not None:
+            self.last_query.final_count = 0
+        self.last_query = query
+        return query.final_count >= _MIN_FINAL_COUNT and not self.remaining_statement_count
+
+
+class TrialRunner(TrialState):
+    def __init__(
+        self,
+        connection: Connection,
+        transaction: TrialTransaction,
+        capture: Capture,
+        auditor: Auditor,
+        monitor: SchemaMonitor,
+    ) -> None:
+        super().__init__(transaction.operations, transaction.savepoints, capture.max_changed_rows)
+        self.connection = connection
+        self.transaction = transaction
+        self.auditor = auditor
+        self.may_roll_back = False
+        """A presumably last statement may end the server's transaction. A later one would replay it."""
+        self.is_single_statement = False
+        self._monitor = monitor
+        self._capture = capture
+        self._is_capturing = self._has_run_member_code = False
+        connection.libpq.notice_handler = self._handle_notice
+        connection.on_wait = self._cancel_if_over_limit
+
+    def _handle_notice(self, notice: pq.abc.PGresult) -> None:
+        if not (self._is_capturing and self._capture.handle_notice(notice)):
+            self._monitor.notice_count += notice.error_field(pq.DiagnosticField.SQLSTATE) == PLANNING_NOTICE
+
+    def extend_timeout(self) -> None:
+        """Until `end_trial`, let the time limit of a statement grow with the rows that it changes."""
+        self.transaction.first_calls = [_LARGE_TIMEOUT_CALL]
+
+    def _cancel_if_over_limit(self, elapsed_seconds: float) -> None:
+        capture = self._capture
+        if capture.is_over_limit or (
+            self.transaction.first_calls
+            and elapsed_seconds - refusals.STATEMENT_TIMEOUT_SECONDS
+            > capture.count_rows() * _SECONDS_PER_CHANGED_ROW
+        ):
+            self.connection.cancel_command()
+
+    def truncate_operations(self, operation_count: int) -> None:
+        self.transaction.truncate_operations(operation_count)
+
+    def end_step(self) -> None:
+        """The next step shares the server's transaction, but must not see the settings of this one."""
+        super().end_step()
+        if self._has_run_member_code and self.transaction.is_open:
+            self.connection.queue += [*_RESET_CALLS, build_settings_call(self.connection.settings)]
+        self._has_run_member_code = False
+
+    def end_trial(self) -> None:
+        self.operations.clear()
+        self.savepoints.clear()
+        self.last_query, self.remaining_statement_count = None, 0
+        self.may_roll_back = self.is_single_statement = self.has_unchecked_replay = False
+        self.transaction.first_calls.clear()
+        self.transaction.queue_rollback()
+        if self.connection.queue:
+            self.connection.send_queue()
 
     def execute_query(
-        self, query: Query, parameters: Any, may_roll_back: bool, collect_rows: RowCollector = list
-    ) -> tuple[Command, list[Row], int, list[ViewWrite]]:
-        """Return the command, its rows, its row count and its view writes, or raise `ServerError`.
-
-        `may_roll_back` permits ending the server's transaction early. A later statement then replays it.
-        """
-        connection, transaction, capture = self._connection, self.transaction, self.capture
-        previous_query, self._last_query, prefetcher = self._last_query, query, self.prefetcher
-        if (plan := prefetcher.current_plan) and (result := prefetcher.take_result(plan, query, parameters)):
-            return *result, []
-        if previous_query is not None:
-            previous_query.final_count = 0
-        type_oids, arguments = encode_parameters(query.keys, parameters)
-        if plan and query.is_lookup:
-            learn_lookup(plan.requests, query, parameters)
-        prefetcher.release_connection()
-        is_final = not self.is_in_trial or (may_roll_back and query.final_count >= _MIN_FINAL_COUNT)
+        self, query: Query, parameters: Any, collect_rows: RowCollector | None = None
+    ) -> QueryResult:
+        is_final = (self.is_single_statement or self.record_query(query)) and self.may_roll_back
+        transaction = self.transaction
         try:
-            transaction.queue_state()
-            command = connection.get_command(query.sql, type_oids)
-            calls: list[Call] = [(command, arguments)]
-            if is_final:
-                calls.append((transaction.rollback_command, None))
-            (_, rows, row_count), *_ = connection.execute_calls(calls, collect_rows, capture.handle_notice)
-            start = len(transaction.operations)
-            view_writes = capture.move_operations(transaction.operations)
-            if capture.needs_confirmation and len(transaction.operations) > start:
-                sql, values = capture.build_confirmation()
-                list(
-                    connection.execute_calls(
-                        [(connection.get_command(sql), values)], list, capture.handle_notice
-                    )
-                )
-                transaction.operations[start:] = capture.take_confirmed_operations(is_whole_transaction=False)
-        except (ServerError, refusals.StepError) as error:
+            call = self.prepare_call(query, parameters)
+            if scope := self.auditor.get_scope(query, self.connection):
+                result, is_final = self._execute_audited_call(call, collect_rows, scope), False
+            else:
+                result = self._execute_call(call, collect_rows, is_final)
+        except (ServerError, StepError) as error:
             transaction.has_failed = True
             if not isinstance(error, ServerError) or error.was_queued:
                 transaction.queue_rollback()  # The server's savepoints are unknown.
-            try:
-                capture.move_operations(transaction.operations)
-            finally:
-                capture.reset()
             raise
         if is_final:
             transaction.record_rollback()
         else:
-            transaction.sent_count = len(transaction.operations)
+            transaction.sent_count = len(self.operations)
+        return result
+
+    def prepare_call(self, query: Query, parameters: Any) -> Call:
+        type_oids, arguments = encode_parameters(query.keys, parameters)
+        return self.connection.get_command(query.sql, type_oids), arguments
+
+    def _execute_call(self, call: Call, collect_rows: RowCollector | None, rolls_back: bool) -> QueryResult:
+        try:
+            self.transaction.queue_state()
+            self.connection.start_calls((call, ROLLBACK) if rolls_back else (call,))
+            return self.read_result(call[0], collect_rows, self)
+        finally:
+            self.connection.finish_calls()
+
+    def read_result(
+        self, command: Command, collect_rows: RowCollector | None, state: TrialState
+    ) -> QueryResult:
+        """Read the result of the next started call, and append its operations to those of `state`."""
+        capture = self._capture
+        capture.row_limit, self._is_capturing = state.row_limit, True
+        try:
+            rows, row_count = self.connection.read_rows(command, collect_rows)
+        except ServerError as error:
+            # A blocked apply cancels a trial, and the server reports some lock timeouts as cancellations.
+            elapsed_seconds = time.monotonic() - self.connection.send_time
+            if error.sqlstate == QUERY_CANCELED and elapsed_seconds < refusals.STATEMENT_TIMEOUT_SECONDS:
+                raise build_busy_error(str(error)) from None
+            raise
+        finally:
+            self._is_capturing = False
+            view_writes = capture.move_operations(state.operations)
         return command, rows, row_count, view_writes
+
+    def _execute_audited_call(
+        self, call: Call, collect_rows: RowCollector | None, scope: AuditScope
+    ) -> QueryResult:
+        """Let the server confirm the operations, and report what else the statement read and wrote."""
+        connection, capture, start = self.connection, self._capture, len(self.operations)
+        self.transaction.queue_state()
+        activity_before = connection.fetch_rows(ACTIVITY_SQL)
+        self._has_run_member_code = capture.needs_confirmation = True
+        try:
+            result = self._execute_call(call, collect_rows, rolls_back=False)
+            if len(self.operations) > start:
+                sql, arguments = capture.build_confirmation()
+                connection.queue.append(build_call(sql, *arguments))
+            self._is_capturing = True
+            activity_after = connection.fetch_rows(ACTIVITY_SQL)
+            self.operations[start:] = capture.take_confirmed_operations(is_whole_transaction=False)
+        except ServerError:
+            self.auditor.lock_tables(scope.reachable_tables)  # A failed transaction reports nothing.
+            raise
+        finally:
+            self._is_capturing = capture.needs_confirmation = False
+            capture.reset()
+        operations = self.operations[start:]
+        self.auditor.lock_tables(
+            self.auditor.check_activity(scope, activity_before, activity_after, operations)
+        )
+        return result

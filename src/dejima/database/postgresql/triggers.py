@@ -19,6 +19,7 @@ from dejima.database.postgresql.tables import StoredTable
 from dejima.sql.text import quote_text
 
 ROW_NOTICE, VIEW_NOTICE, CONFIRMATION_NOTICE = NOTICE_CODES = b"DJ001", b"DJ002", b"DJ003"
+PLANNING_NOTICE = b"DJ004"
 CAPTURE_SETTINGS = {"dejima.is_trial": "on"}
 """Without them, a write fails at once. With them, it fails at COMMIT unless it was confirmed."""
 REPLAY_FLAG = "dejima.is_replay"
@@ -37,6 +38,7 @@ _IMAGE_SETTINGS = (
 _IS_CAPTURING = "current_setting('dejima.is_trial', true) = 'on'"
 _IS_NOT_REPLAY = f"current_setting('{REPLAY_FLAG}', true) IS DISTINCT FROM 'on'"
 _REFUSE_FUNCTION, _GUARD_FUNCTION = f"{OWN_SCHEMA}.dejima_refuse_write()", f"{OWN_SCHEMA}.dejima_guard_row()"
+_REFUSAL = f"WHEN ({_IS_NOT_REPLAY}) EXECUTE FUNCTION {_REFUSE_FUNCTION}"
 _DEFERRALS = f"{OWN_SCHEMA}.deferrals"
 _DEFERRALS_SQL = f"""DROP TABLE IF EXISTS {_DEFERRALS};
 CREATE UNLOGGED TABLE {_DEFERRALS} (name text, row_id text, statement_time timestamptz, count int);
@@ -55,6 +57,22 @@ class TriggerDefinition(NamedTuple):
 
     def get_name(self) -> str:
         return f"dejima_{zlib.crc32(self.sql.encode()):08x}"
+
+    def list_statements(self) -> list[str]:
+        kind = "CONSTRAINT" if self.sql.endswith(_GUARD_FUNCTION) else "OR REPLACE"
+        statements = [f"CREATE {kind} TRIGGER {self.get_name()} {self.sql}"]
+        if self.firing_mode:
+            statements.append(
+                f"ALTER TABLE {self.relation_name} ENABLE {self.firing_mode} TRIGGER {self.get_name()}"
+            )
+        return statements
+
+
+def define_truncate_trigger(oid: int, sql_name: str, *, is_owned: bool) -> TriggerDefinition:
+    """Each partition needs its own."""
+    return TriggerDefinition(
+        oid, sql_name, f"BEFORE TRUNCATE ON {sql_name} {_REFUSAL}", "ALWAYS" if is_owned else ""
+    )
 
 
 def define_capture_trigger(table: StoredTable, event: str) -> TriggerDefinition:
@@ -80,17 +98,15 @@ def define_capture_trigger(table: StoredTable, event: str) -> TriggerDefinition:
 
 
 def _list_definitions(schema: MemberSchema) -> Iterator[TriggerDefinition]:
-    refusal = f"WHEN ({_IS_NOT_REPLAY}) EXECUTE FUNCTION {_REFUSE_FUNCTION}"
     foreign_roots = {relation.root for relation in schema.guarded_relations if not relation.is_owned}
     for table in schema.tables.values():
         for event in ("INSERT", "UPDATE", "DELETE"):
             yield define_capture_trigger(table, event)
         if table.oid not in foreign_roots:
-            sql = f"AFTER INSERT OR UPDATE OR DELETE ON {table.sql_name} FOR EACH ROW {refusal}"
+            sql = f"AFTER INSERT OR UPDATE OR DELETE ON {table.sql_name} FOR EACH ROW {_REFUSAL}"
             yield TriggerDefinition(table.oid, table.sql_name, sql, "REPLICA")
     for relation in schema.guarded_relations:
-        sql = f"BEFORE TRUNCATE ON {relation.sql_name} {refusal}"
-        yield TriggerDefinition(relation.oid, relation.sql_name, sql)
+        yield define_truncate_trigger(relation.oid, relation.sql_name, is_owned=relation.is_owned)
 
 
 def install_triggers(session: Session, schema: MemberSchema, peer: str) -> None:
@@ -118,11 +134,7 @@ def install_triggers(session: Session, schema: MemberSchema, peer: str) -> None:
         session.execute(_DEFERRALS_SQL)
         installed.clear()
     for trigger in (trigger for key, trigger in expected.items() if key not in installed):
-        kind = "CONSTRAINT TRIGGER" if trigger.sql.endswith(_GUARD_FUNCTION) else "TRIGGER"
-        name, mode = trigger.get_name(), trigger.firing_mode
-        session.execute(f"CREATE {kind} {name} {trigger.sql}")
-        if mode:
-            session.execute(f"ALTER TABLE {trigger.relation_name} ENABLE {mode} TRIGGER {name}")
+        session.execute(";".join(trigger.list_statements()))
 
 
 def _create_functions(session: Session, peer: str) -> None:
@@ -178,6 +190,12 @@ def _create_functions(session: Session, peer: str) -> None:
             secret := set_config('dejima.secret', secret, true);
             EXECUTE format('SET CONSTRAINTS %s IMMEDIATE; SET CONSTRAINTS %1$s DEFERRED', names);
             secret := set_config('dejima.secret', '', true);
+        END""",
+        f"{OWN_SCHEMA}.dejima_report_planning() RETURNS boolean IMMUTABLE": f"""BEGIN
+            IF {_IS_NOT_REPLAY} THEN
+                RAISE INFO USING ERRCODE = '{PLANNING_NOTICE.decode()}';
+            END IF;
+            RETURN true;
         END""",
         f"{OWN_SCHEMA}.dejima_capture_view_write() RETURNS trigger {image_settings}": f"""BEGIN
             IF {_IS_CAPTURING} THEN

@@ -1,0 +1,254 @@
+"""Lets the server report what a statement read and wrote, where it can run code that the peer cannot analyze.
+
+The report takes two more round trips, so `Auditor.find_scope` exempts built-in code and simple triggers.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from itertools import pairwise
+from typing import NamedTuple
+
+from msgspec import json
+
+from dejima.changes import Row
+from dejima.database.backend import Operation
+from dejima.database.postgresql.capture import UNCAPTURED_EFFECT
+from dejima.database.postgresql.connection import Connection
+from dejima.database.postgresql.queries import OWN_SCHEMA
+from dejima.database.postgresql.schema import MemberSchema
+from dejima.database.postgresql.statements import Query
+from dejima.database.refusals import StepError
+from dejima.sql.tokens import split_words
+from dejima.transactions import Status
+
+ACTIVITY_SQL = f"""
+SELECT root::bigint, root::regclass::text, sum(scan_count), sum(block_count), sum(write_count),
+    coalesce(bool_or(has_read_lock), false), count(*) FILTER (WHERE has_ddl_lock OR has_write_lock
+        AND relkind = 'f')
+FROM (
+    SELECT oid, relkind, pg_stat_get_xact_numscans(oid) AS scan_count,
+        CASE relkind WHEN 'r' THEN pg_stat_get_xact_blocks_fetched(oid) ELSE 0 END AS block_count,
+        pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid)
+            + pg_stat_get_xact_tuples_deleted(oid) AS write_count
+    FROM pg_class WHERE relkind IN ('r', 'p', 'i', 'm', 'f') AND relnamespace <> '{OWN_SCHEMA}'::regnamespace
+) AS counters LEFT JOIN (
+    SELECT relation, bool_or(mode IN ('AccessShareLock', 'RowShareLock')) AS has_read_lock,
+        bool_or(mode = 'RowExclusiveLock') AS has_write_lock,
+            bool_or(mode = 'AccessExclusiveLock') AS has_ddl_lock
+    FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation' GROUP BY relation
+) AS locks ON relation = oid, LATERAL (
+    SELECT coalesce(pg_partition_root(heap)::oid, heap) AS root
+    FROM coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = counters.oid), oid) AS heap) AS roots
+WHERE write_count > 0 OR oid >= 16384 AND (scan_count + block_count > 0 OR relation IS NOT NULL)
+GROUP BY root"""
+"""The counters of this backend by table. Unlike locks, they survive the rollback of a subtransaction."""
+
+_VERSION_SQL = """SELECT count(*), sum(xmin::text::bigint) FROM (
+    SELECT xmin FROM pg_proc WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
+    UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_rewrite
+    WHERE oid >= 16384 AND (SELECT relpersistence FROM pg_class WHERE oid = ev_class) <> 't') AS code"""
+_CODE_SQL = f"""
+WITH function AS (
+    SELECT p.*, lanname FROM pg_proc AS p JOIN pg_language AS l ON l.oid = prolang
+    WHERE p.oid >= 16384 AND pronamespace <> '{OWN_SCHEMA}'::regnamespace
+        AND NOT ((lanname IN ('c', 'internal') OR provolatile = 'i')
+            AND EXISTS (SELECT FROM pg_depend
+            WHERE classid = p.tableoid AND objid = p.oid AND deptype = 'e')))
+SELECT CASE WHEN lanname IN ('sql', 'plpgsql') THEN 'function' ELSE 'opaque' END, proname::text,
+    concat_ws(';', coalesce(pg_get_function_sqlbody(oid), prosrc) || chr(10), array_to_string(proconfig, ';'),
+        'DO ' || pg_get_expr(proargdefaults, 0))
+FROM function
+UNION ALL SELECT 'implicit', proname, '' FROM function
+JOIN pg_depend ON refclassid = 'pg_proc'::regclass AND refobjid = function.oid
+WHERE classid IN ('pg_operator'::regclass, 'pg_cast'::regclass, 'pg_type'::regclass)
+    OR classid = 'pg_constraint'::regclass AND objid IN (SELECT oid FROM pg_constraint WHERE contypid <> 0)
+UNION ALL SELECT 'view', relname, to_json(ARRAY(
+    SELECT coalesce(proname, used.relname) FROM pg_depend
+    LEFT JOIN pg_proc ON (pg_proc.tableoid, pg_proc.oid) = (refclassid, refobjid)
+    LEFT JOIN pg_class AS used ON (used.tableoid, used.oid) = (refclassid, refobjid)
+    WHERE classid = rule.tableoid AND objid = rule.oid))::text
+FROM pg_rewrite AS rule JOIN pg_class ON pg_class.oid = ev_class
+WHERE rule.oid >= 16384 AND relpersistence <> 't'"""
+"""The kind, the name and the text of each object. An implicit function runs without being named."""
+
+_STATEMENT_STARTS = {";", "begin", "then", "else", "loop", "atomic"}
+_UTILITY_WORDS = {
+    *(
+        "alter",
+        "analyze",
+        "cluster",
+        "comment",
+        "copy",
+        "create",
+        "discard",
+        "do",
+        "drop",
+        "exception",
+        "grant",
+    ),
+    *("import", "open", "reassign", "refresh", "reindex", "reset", "revoke", "security", "set", "truncate"),
+}
+
+
+class AuditScope(NamedTuple):
+    planned_tables: frozenset[str]
+    """The tables whose reads the statement's lock plan covers."""
+    reachable_tables: frozenset[str]
+    """The tables that functions which the statement calls might read."""
+
+
+class Auditor:
+    def __init__(self, schema: MemberSchema, shared_views: Mapping[str, tuple[list[str], str]]) -> None:
+        self.lock_tables: Callable[[Iterable[str]], None] = lambda names: None
+        self._shared_views = shared_views
+        self._system_functions = schema.system_functions - {"pg_notify"}
+        self._names_by_oid = {table.oid: name for name, table in schema.tables.items()}
+        self._tables_by_word: dict[str, set[str]] = {}
+        self._table_calls: dict[str, set[str]] = {}
+        """By the unqualified name of a table or partition, the names that a write to it can reach."""
+        self._linked_tables: dict[str, set[str]] = {name: {name} for name in schema.tables}
+        for relation in schema.guarded_relations:
+            table = schema.tables[self._names_by_oid[relation.root]]
+            self._tables_by_word.setdefault(relation.relname, set()).add(table.name)
+            self._table_calls.setdefault(relation.relname, set()).update(
+                schema.table_functions[table.name], [table.relation_name]
+            )
+        for name, table in schema.tables.items():
+            for key in (key for key in table.definition.foreign_keys if key.parent_table in schema.tables):
+                self._linked_tables[name].add(key.parent_table)
+                self._linked_tables[key.parent_table].add(name)
+                if {key.on_update, key.on_delete} - {"NO ACTION", "RESTRICT"}:
+                    self._table_calls[schema.tables[key.parent_table].relation_name].add(table.relation_name)
+        for name in schema.catalog.views.keys() & schema.table_functions.keys():
+            self._table_calls.setdefault(name.rpartition(".")[2], set()).update(schema.table_functions[name])
+        self._version: object = None
+        self._code = _MemberCode((), self._system_functions)
+        self._initial_views: Mapping[str, set[str]] | None = None
+
+    def refresh_code(self, connection: Connection) -> None:
+        """Read the member's functions and views again if they have changed."""
+        if (version := connection.fetch_rows(_VERSION_SQL)) != self._version:
+            self._code = _MemberCode(connection.fetch_rows(_CODE_SQL), self._system_functions)
+            self._version = version
+            if self._initial_views is None:
+                self._initial_views = self._code.views
+
+    def list_trigger_functions(self) -> list[str]:
+        """Return the names of all functions that a write can run without naming them."""
+        return sorted(self._find_names(self._table_calls, self._table_calls) & self._code.functions.keys())
+
+    def get_scope(self, query: Query, connection: Connection) -> AuditScope | None:
+        """Like `find_scope`, but cached. New SQL may call a function that was only just created."""
+        if query.audit_version is not self._version:
+            self.refresh_code(connection)
+            query.audit_scope, query.audit_version = self.find_scope(query.sql), self._version
+        scope: AuditScope | None = query.audit_scope
+        return scope
+
+    def find_scope(self, sql: str) -> AuditScope | None:
+        """Return None if the lock plan and the provisional operations of `sql` are certainly complete.
+
+        Raise `StepError` if `sql` can switch the capture off.
+        """
+        code, words = self._code, set(split_words(sql))
+        named = self._find_names(words | code.implicit_functions, {})
+        called = self._find_names(named & code.functions.keys(), self._table_calls)
+        if "constraints" in words:
+            words |= self._table_calls.keys()
+        is_write = not words.isdisjoint(("insert", "update", "delete", "merge", "copy", "constraints"))
+        reached = called | (self._find_names(words | named, self._table_calls) if is_write else named)
+        function_words = set().union(*(code.functions.get(name, ()) for name in reached))
+        if any("session_replication_role" in word for word in function_words):
+            raise _build_effect_error("a function changes session_replication_role")
+        reachable_tables = self._find_tables(
+            self._tables_by_word if called & code.opaque_functions else called
+        )
+        if shared_names := function_words & self._shared_views.keys():
+            reachable_tables |= self._find_tables(self._find_names(shared_names, {}))
+        for name in named & code.views.keys():
+            if code.views[name] != (self._initial_views or {}).get(name):
+                reachable_tables |= self._find_tables(self._find_names([name], {}))
+        if not reachable_tables and reached.isdisjoint(code.complex_functions):
+            return None
+        planned_tables = (self._linked_tables[name] for name in self._find_tables(reached))
+        return AuditScope(frozenset().union(*planned_tables), reachable_tables)
+
+    def _find_names(self, names: Iterable[str], table_calls: Mapping[str, set[str]]) -> set[str]:
+        """Return `names` and all words of the functions and views that they lead to."""
+        found = set(names)
+        pending = list(found)
+        while pending:
+            name = pending.pop()
+            words = set(split_words(self._shared_views[name][1]) if name in self._shared_views else ())
+            words.update(
+                *(each.get(name, ()) for each in (self._code.functions, self._code.views, table_calls))
+            )
+            pending += words - found
+            found |= words
+        return found
+
+    def _find_tables(self, words: Iterable[str]) -> frozenset[str]:
+        return frozenset(name for word in words for name in self._tables_by_word.get(word, ()))
+
+    def check_activity(
+        self, scope: AuditScope, before: Sequence[Row], after: Sequence[Row], operations: Sequence[Operation]
+    ) -> list[str]:
+        """Return the tables that need a read lock, or raise `StepError` for an effect beyond `operations`.
+
+        `before` and `after` are the rows of `ACTIVITY_SQL` around one statement, in one transaction.
+        """
+        earlier_rows = {row[0]: row[2:] for row in before}
+        operation_counts = Counter(operation[0] for operation in operations)
+        planned_tables = scope.planned_tables.union(*(self._linked_tables[name] for name in operation_counts))
+        read_tables = []
+        for oid, label, scan_count, block_count, write_count, has_read_lock, lock_count in after:
+            old_scan_count, old_block_count, old_write_count, _, old_lock_count = earlier_rows.get(
+                oid, (0,) * 5
+            )
+            name = self._names_by_oid.get(oid)
+            if lock_count > old_lock_count or (name is None and write_count != old_write_count):
+                raise _build_effect_error(f"it changes {label}")
+            if name is None or name in planned_tables - scope.reachable_tables:
+                continue
+            is_scanned = scan_count > old_scan_count or (
+                block_count > old_block_count and (has_read_lock or not operation_counts[name])
+            )
+            if is_scanned or write_count - old_write_count > operation_counts[name]:
+                read_tables.append(name)  # A write that was undone may have tested a unique constraint.
+        return read_tables
+
+
+class _MemberCode:
+    """The rows of `_CODE_SQL`. Objects that have one name count as one."""
+
+    def __init__(self, rows: Iterable[Row], system_functions: frozenset[str]) -> None:
+        self.functions: dict[str, set[str]] = {}
+        self.views: dict[str, set[str]] = {}
+        """Both map a name to the words that its definition has."""
+        self.implicit_functions: set[str] = set()
+        self.opaque_functions: set[str] = set()
+        """They can access objects that they do not name."""
+        bodies = []
+        for kind, name, text in rows:
+            if kind == "view":
+                self.views.setdefault(name, set()).update(filter(None, json.decode(text)))
+            elif kind == "implicit":
+                self.implicit_functions.add(name)
+            else:
+                bodies.append((name, words := split_words(text)))
+                self.functions.setdefault(name, set()).update(words)
+                if kind == "opaque" or "execute" in words or any("_to_xml" in word for word in words):
+                    self.opaque_functions.add(name)
+        self.complex_functions = self.opaque_functions | {
+            name
+            for name, words in bodies
+            for word, following in pairwise([";", *words, ";"])
+            if (word in _STATEMENT_STARTS and following in _UTILITY_WORDS)
+            or (word in system_functions if following == "(" else word in self.functions and word != name)
+        }
+        """They may undo writes, have other effects than writes, or make calls that the lock plan misses."""
+
+
+def _build_effect_error(detail: str) -> StepError:
+    message = "a statement has an effect other than changing rows of managed tables"
+    return StepError(UNCAPTURED_EFFECT, message, detail, Status.INVALID)

@@ -1,0 +1,93 @@
+"""The connections on which trials run."""
+
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+
+from dejima.database.postgresql.audit import Auditor
+from dejima.database.postgresql.capture import Capture
+from dejima.database.postgresql.connection import Connection
+from dejima.database.postgresql.reader import SharedViews
+from dejima.database.postgresql.schema import MemberSchema
+from dejima.database.postgresql.schema_monitor import SchemaMonitor
+from dejima.database.postgresql.statements import create_shared_view
+from dejima.database.postgresql.store import PostgresqlStore, check_writer_session
+from dejima.database.postgresql.transaction import TrialTransaction
+from dejima.database.postgresql.trials import TrialRunner, build_trial_settings
+from dejima.errors import DatabaseUnavailableError
+
+
+class RunnerPool:
+    """Opens a connection when all others are in use or lost."""
+
+    def __init__(self, url: str, schema: MemberSchema, store: PostgresqlStore, max_changed_rows: int) -> None:
+        self.shared_views: SharedViews = {}
+        self.auditor = Auditor(schema, self.shared_views)
+        self.auditor.refresh_code(store.connection)
+        self.monitor = SchemaMonitor(store.connection, schema, self.auditor.list_trigger_functions())
+        self.runners: list[TrialRunner] = []
+        self._used_runners: set[TrialRunner] = set()
+        self._view_type_oids: dict[str, list[int]] = {}
+        self._url = url
+        self._schema = schema
+        self._store = store
+        self._max_changed_rows = max_changed_rows
+
+    def create_capture(self, *, needs_confirmation: bool) -> Capture:
+        return Capture(
+            self._schema.tables,
+            self._view_type_oids,
+            self._max_changed_rows,
+            needs_confirmation=needs_confirmation,
+        )
+
+    def define_shared_view(
+        self, name: str, columns: list[str], select_sql: str, type_oids: list[int]
+    ) -> None:
+        for runner in self.runners:
+            create_shared_view(runner.connection, name, columns, select_sql)
+        self.shared_views[name], self._view_type_oids[name] = (columns, select_sql), type_oids
+
+    def acquire_runner(self) -> TrialRunner:
+        """Return the oldest unused runner, whose caches are the warmest."""
+        for runner in self.runners:
+            if runner not in self._used_runners:
+                break
+        else:
+            self.runners.append(runner := self._open_runner())
+        self._used_runners.add(runner)
+        return runner
+
+    def release_runner(self, runner: TrialRunner) -> None:
+        if not runner.connection.is_closed():
+            with suppress(DatabaseUnavailableError):
+                runner.end_trial()
+                runner.connection.trim_commands()
+        self._used_runners.remove(runner)
+        if runner.connection.is_closed():
+            self.close_unused_runners()
+
+    @contextmanager
+    def use_connection(self) -> Iterator[Connection]:
+        runner = self.acquire_runner()
+        try:
+            yield runner.connection
+        finally:
+            self.release_runner(runner)
+
+    def _open_runner(self) -> TrialRunner:
+        connection = Connection(self._url, build_trial_settings())
+        with ExitStack() as cleanup:
+            cleanup.callback(connection.close)
+            check_writer_session(connection, self._store.session_key)
+            for name, definition in self.shared_views.items():
+                create_shared_view(connection, name, *definition)
+            cleanup.pop_all()
+        transaction = TrialTransaction(connection, self._store.replayer, self.monitor.sentinel_sql)
+        return TrialRunner(
+            connection, transaction, self.create_capture(needs_confirmation=False), self.auditor, self.monitor
+        )
+
+    def close_unused_runners(self) -> None:
+        for runner in [runner for runner in self.runners if runner not in self._used_runners]:
+            runner.connection.close()
+            self.runners.remove(runner)

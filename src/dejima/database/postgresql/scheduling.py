@@ -1,0 +1,159 @@
+"""Decides which steps run interleaved, and repeats those whose results were not valid."""
+
+from collections.abc import Iterable, Mapping, Sequence
+
+from dejima.changes import EXCLUSIVE, READ, WRITE, LockKey, LockSet
+from dejima.database import claims
+from dejima.database.execution import SqlExecutor
+from dejima.database.interface import Step, StepResult, Trial, TrialRequest
+from dejima.database.postgresql.backend import PostgresqlBackend
+from dejima.database.postgresql.interleaving import (
+    InterleavedBatch,
+    InterleavingError,
+    StepTask,
+    TaskSequence,
+)
+from dejima.database.postgresql.trials import TrialRunner
+from dejima.database.steps import StepRunner
+from dejima.errors import DatabaseUnavailableError
+
+_MAX_ROW_COUNT = 64
+"""A larger step runs alone. It may undo many statements, and only then has savepoints on the server."""
+_MAX_INTERLEAVED_RUN_COUNT = 2
+"""The second run orders the steps by the locks of the first. Steps that are still invalid run alone."""
+_PAUSE_CALL_COUNT = 16
+"""After an `InterleavingError`, this many calls do not try to interleave."""
+
+
+def _is_small(step: Step) -> bool:
+    row_count = len(step.replay or ()) + len(step.statements)
+    return row_count + sum(len(changes) for _, changes in step.incoming) <= _MAX_ROW_COUNT
+
+
+def _merge_locks(tasks: Iterable[StepTask], locks: LockSet) -> LockSet:
+    for task in tasks:
+        for key, mode in task.locks.items():
+            locks[key] = locks.get(key, 0) | mode
+    return locks
+
+
+def _find_conflicting_indexes(lock_sets: Sequence[LockSet]) -> set[int]:
+    readers: dict[LockKey, list[int]] = {}
+    for index, locks in enumerate(lock_sets):
+        for key, mode in locks.items():
+            if mode & READ:
+                readers.setdefault(key, []).append(index)
+    indexes = set()
+    for index, locks in enumerate(lock_sets):
+        for key, mode in locks.items():
+            if mode & WRITE and key in readers and readers[key] != [index]:
+                indexes.update([index, *readers[key]])
+    return indexes
+
+
+class StepScheduler:
+    def __init__(self, backend: PostgresqlBackend, step_runner: StepRunner, executor: SqlExecutor) -> None:
+        self._backend = backend
+        self._run_step = step_runner.run_step
+        self._executor = executor
+        self._can_interleave = backend.is_replay_complete and not step_runner.totals
+        self._remaining_pause_count = 0
+        self._intention_keys = {(table, None) for table in backend.layouts}
+
+    def run_independent_trials(self, requests: Mapping[int, TrialRequest]) -> dict[int, Trial]:
+        """Run some of `requests` together, and return the valid results under the same keys."""
+        sequences: dict[int, TaskSequence] = {}
+        used_keys: set[LockKey] = set()
+        for index, request in requests.items():
+            if not request.base and all(map(_is_small, request.steps)):
+                expected_locks = list(map(self._estimate_locks, request.steps))
+                if all(map(used_keys.isdisjoint, expected_locks)):
+                    used_keys.update(*expected_locks)
+                    claims.current_request.set(request)
+                    sequences[index] = TaskSequence(request.steps, expected_locks)
+        if len(sequences) < 2 or not self._should_interleave():
+            return {}
+        try:
+            self._backend.begin_trial(())
+            runner = self._backend.get_runner()
+            runner.may_roll_back = True
+            if not self._run_batch(InterleavedBatch(runner, list(sequences.values()), self._run_task)):
+                return {}
+        finally:
+            self._backend.end_trial()
+        trials = [
+            Trial(each.list_valid_results(), _merge_locks(each.tasks, {})) for each in sequences.values()
+        ]
+        conflicting = _find_conflicting_indexes([trial.locks for trial in trials])
+        for trial in trials:
+            self._executor.add_intention_locks(trial.locks)
+        return {
+            index: trial
+            for number, (index, trial) in enumerate(zip(sequences, trials, strict=True))
+            if number not in conflicting and len(trial.steps) == len(requests[index].steps)
+        }
+
+    def run_steps(self, steps: Sequence[Step], *, ends_trial: bool) -> list[StepResult]:
+        """Like `StepRunner.run_steps`. With `ends_trial`, the open trial runs no statement afterwards."""
+        runner = self._backend.get_runner()
+        results: list[StepResult] = []
+        if len(steps) > 1 and all(map(_is_small, steps)) and self._should_interleave():
+            runner.may_roll_back = ends_trial
+            results = self._interleave_steps(runner, steps)
+        for step in steps[len(results) :]:
+            is_last = ends_trial and len(results) == len(steps) - 1
+            runner.may_roll_back = is_last and self._backend.is_replay_complete
+            runner.remaining_statement_count = len(step.statements)
+            results.append(self._run_step(step))
+        return results
+
+    def _interleave_steps(self, runner: TrialRunner, steps: Sequence[Step]) -> list[StepResult]:
+        """Return the results of a prefix of `steps`."""
+        results: list[StepResult] = []
+        expected_locks = list(map(self._estimate_locks, steps))
+        for _ in range(_MAX_INTERLEAVED_RUN_COUNT):
+            sequence = TaskSequence(steps[len(results) :], expected_locks)
+            batch = InterleavedBatch(runner, [sequence], self._run_task)
+            has_finished = self._run_batch(batch)
+            valid_results = sequence.list_valid_results() if has_finished else []
+            batch.keep_operations([operation for result in valid_results for operation in result.operations])
+            _merge_locks(sequence.tasks[: len(valid_results)], self._executor.locks)
+            results += valid_results
+            expected_locks = [task.locks for task in sequence.tasks[len(valid_results) :]]
+            if not has_finished or len(expected_locks) < 2:
+                break
+        return results
+
+    def _should_interleave(self) -> bool:
+        self._remaining_pause_count = max(self._remaining_pause_count - 1, 0)
+        return self._can_interleave and not self._remaining_pause_count
+
+    def _run_batch(self, batch: InterleavedBatch) -> bool:
+        """Return whether all steps have ended."""
+        try:
+            batch.run_tasks()
+        except (InterleavingError, DatabaseUnavailableError):
+            self._remaining_pause_count = _PAUSE_CALL_COUNT
+            return False
+        return True
+
+    def _run_task(self, task: StepTask) -> StepResult:
+        self._backend.current_state.set(task)
+        self._executor.locks = task.locks
+        task.remaining_statement_count = len(task.step.statements)
+        result = self._run_step(task.step)
+        if not self._intention_keys.isdisjoint(task.locks):  # The other steps have no intention locks yet.
+            raise InterleavingError
+        return result
+
+    def _estimate_locks(self, step: Step) -> LockSet:
+        """Return keys that `step` shares with the steps that probably write the same rows."""
+        locks = (
+            self._executor.estimate_locks(step.statements, self._backend.layouts) if step.statements else {}
+        )
+        for _, changes in step.incoming:
+            for change in changes:
+                locks[change[:2]] = EXCLUSIVE
+        if update := step.prediction or step.expected:
+            locks[update.table, update.key] = EXCLUSIVE
+        return locks

@@ -1,0 +1,149 @@
+"""Notices when another connection changes the definitions that capture, locks and replay rely on.
+
+Definitions are compared without names of indexes and constraints, so that maintenance changes nothing.
+"""
+
+from collections.abc import Collection, Iterable, Sequence
+
+from msgspec import json
+
+from dejima.changes import Row
+from dejima.database.postgresql.connection import Connection, build_call
+from dejima.database.postgresql.queries import OWN_SCHEMA
+from dejima.database.postgresql.schema import MemberSchema
+from dejima.database.postgresql.triggers import define_truncate_trigger
+
+_DEFINITIONS_SQL = """
+WITH RECURSIVE tree (root, oid) AS (
+    SELECT oid, oid FROM unnest($1::oid[]) AS oid
+    UNION ALL SELECT root, inhrelid FROM tree JOIN pg_inherits ON inhparent = oid AND NOT inhdetachpending
+), index AS (
+    SELECT root, oid, indisunique OR indisexclusion AS is_constraint, concat(ARRAY(
+        SELECT (SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND attnum = number)
+        FROM unnest(indkey::int2[]) AS number), indnkeyatts, indisunique, indimmediate, indnullsnotdistinct,
+        indclass, indcollation, regexp_replace(concat(indexprs, indpred), ':location -?\\d+', '', 'g')) AS
+            item
+    FROM tree JOIN pg_index ON indrelid = oid
+)
+SELECT root::bigint, kind, md5(string_agg(DISTINCT item, ',')) FROM (
+    SELECT root, 'the definition' AS kind,
+        concat(relnamespace, relname, relpersistence, relhasrules, row_security_active(oid)) AS item
+    FROM tree JOIN pg_class USING (oid)
+    WHERE oid = root OR NOT relispartition OR relkind = 'f' OR relpersistence <> 'p'
+    UNION ALL SELECT root, 'a column',
+        concat(attname, ROW(atttypid, atttypmod, attnotnull, attcollation, attgenerated, attidentity))
+    FROM tree JOIN pg_attribute ON attrelid = oid AND attnum > 0 WHERE oid = root
+    UNION ALL SELECT root, 'an enum label', concat(pg_enum.oid, enumlabel)
+    FROM tree JOIN pg_attribute ON attrelid = tree.oid
+    JOIN pg_type ON pg_type.oid = atttypid AND atttypid >= 16384
+    JOIN pg_enum ON enumtypid IN (atttypid, typelem, typbasetype) AND pg_enum.oid = ANY ($2::oid[])
+    WHERE tree.oid = root
+    UNION ALL SELECT root, CASE WHEN is_constraint THEN 'a unique index' ELSE '' END,
+        concat(item, CASE WHEN NOT EXISTS (SELECT FROM index AS parent
+        WHERE parent.oid = index.root AND parent.item = index.item) THEN oid END)
+    FROM index
+    UNION ALL SELECT root, CASE WHEN contype <> 'c' OR conbin::text ~ ':funcid \\d{5}' THEN 'a constraint'
+        ELSE '' END,
+        concat(ROW(conrelid, conkey, confrelid, confkey, confupdtype, confdeltype, condeferrable,
+            condeferred, conexclop, conbin))
+    FROM tree JOIN pg_constraint ON conrelid = tree.oid AND contype IN ('c', 'f', 'x')
+        AND conparentid = 0 AND coninhcount = 0
+    UNION ALL SELECT root, 'a default', concat(adnum, refobjid) FROM tree
+    JOIN pg_attrdef AS d ON adrelid = root AND tree.oid = root
+    JOIN pg_depend ON classid = d.tableoid AND objid = d.oid AND refobjid <> root
+        AND refclassid <> 'pg_type'::regclass
+    UNION ALL SELECT root, 'a trigger',
+        concat(t.oid, tgenabled, CASE WHEN tgname ~ '^dejima_' THEN t.xmin::text END, tgfoid, tgtype)
+    FROM tree JOIN pg_trigger AS t ON tgrelid = tree.oid
+    WHERE CASE WHEN tgisinternal THEN tgenabled <> 'O' WHEN tree.oid = root THEN true
+        WHEN tgparentid = 0 THEN tgname !~ '^dejima_' OR tgenabled = 'D'
+        ELSE tgenabled <> (SELECT tgenabled FROM pg_trigger WHERE oid = t.tgparentid) END
+) AS definitions GROUP BY root, kind
+UNION ALL SELECT root::bigint, 'a partition', oid::text FROM tree JOIN pg_class USING (oid)
+WHERE relispartition
+UNION ALL SELECT 0, 'function ' || proname, md5(concat(prosrc, prosqlbody)) FROM pg_proc
+WHERE proname = ANY (ARRAY(SELECT json_array_elements_text($3))::name[]) AND oid >= 16384"""
+"""The table, the kind and the digest of each definition. The kind is empty for plain indexes and checks."""
+_PARTITION = "a partition"
+_PARTITION_SQL = """SELECT format('%s.%I', relnamespace::regnamespace, relname), pg_has_role(relowner,
+    'USAGE'),
+    has_table_privilege(oid, 'TRIGGER'), pg_relation_size(oid) = 0, pg_get_partition_constraintdef(oid)
+FROM pg_class WHERE oid = $1"""
+_TRIGGER_FUNCTIONS_SQL = """SELECT DISTINCT format('%s.%I()', pronamespace::regnamespace, proname)
+FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
+WHERE tgrelid = ANY ($1::oid[]) AND NOT tgisinternal AND has_schema_privilege(pronamespace, 'USAGE')"""
+_LOCK_TIMEOUT_CALL = build_call("SELECT set_config('lock_timeout', '20ms', true)")
+
+
+def _format_array(oids: Iterable[object]) -> str:
+    return "{" + ",".join(map(str, oids)) + "}"
+
+
+class SchemaMonitor:
+    def __init__(self, connection: Connection, schema: MemberSchema, function_names: Sequence[str]) -> None:
+        """`function_names` are the functions whose text has determined the locks of triggers."""
+        self.problem = ""
+        """Names a change after which the peer must not write."""
+        self.tables_with_new_checks: set[str] = set()
+        """They have other plain indexes or CHECK constraints than at start-up, which only the server
+            tests."""
+        self.shared_tables: Collection[str] = ()
+        """The tables that shared views read."""
+        self.notice_count = self.checked_notice_count = 0
+        """The number of times that `sentinel_sql` has sent its notice, now and before the last check."""
+        self._tables = {table.oid: table for table in schema.tables.values()}
+        label_oids = _format_array(oid for (oid,) in connection.fetch_rows("SELECT oid FROM pg_enum"))
+        self._parameters = _format_array(self._tables), label_oids, json.encode(function_names).decode()
+        self._definitions = set(connection.fetch_rows(_DEFINITIONS_SQL, *self._parameters))
+        relations = [f"'{relation.oid}'::regclass IS NULL" for relation in schema.guarded_relations]
+        calls = [
+            f"{call} IS NULL"
+            for (call,) in connection.fetch_rows(_TRIGGER_FUNCTIONS_SQL, self._parameters[0])
+        ]
+        self.sentinel_sql = (
+            f"SELECT WHERE {' AND '.join([f'NOT {OWN_SCHEMA}.dejima_report_planning()', *relations, *calls])}"
+        )
+        """Sends `PLANNING_NOTICE` when the server plans it, which it does again after any change of a
+        table or function that it names. Otherwise it does nothing, and it locks no table."""
+
+    def check_schema(self, connection: Connection) -> None:
+        """Update `problem` and `tables_with_new_checks`. No transaction may be open."""
+        notice_count = self.notice_count
+        definitions = set(connection.fetch_rows(_DEFINITIONS_SQL, *self._parameters))
+        changes = []
+        for definition in sorted(definitions ^ self._definitions):
+            oid, kind, _ = definition
+            if kind == _PARTITION and self._accept_partition(
+                connection, definition, definition in definitions
+            ):
+                continue
+            if kind:
+                changes.append(f"{kind} of table {self._tables[oid].name}" if oid else kind)
+            else:
+                self.tables_with_new_checks.add(self._tables[oid].name)
+        remedy = "undo that or restart the peer, and run `dejima verify` if shared rows may have changed"
+        self.problem = f"another connection changed {changes[0]}: {remedy}" if changes else ""
+        self.checked_notice_count = notice_count
+
+    def _accept_partition(self, connection: Connection, definition: Row, is_new: bool) -> bool:
+        """Return whether the change leaves all shared rows as they were. Guard a new partition."""
+        table, oid = self._tables[definition[0]], int(definition[2])
+        if not is_new:
+            if table.name not in self.shared_tables:
+                self._definitions.discard(definition)
+            return table.name not in self.shared_tables
+        connection.queue.append(_LOCK_TIMEOUT_CALL)
+        for sql_name, is_owned, may_create_trigger, is_empty, condition in connection.fetch_rows(
+            _PARTITION_SQL, oid
+        ):
+            row_sql = (
+                f"SELECT 1 FROM {table.sql_name} WHERE tableoid = {oid} AND {condition or 'true'} LIMIT 1"
+            )
+            if table.name in self.shared_tables and not is_empty and connection.fetch_rows(row_sql):
+                return False
+            if may_create_trigger:
+                statements = define_truncate_trigger(oid, sql_name, is_owned=is_owned).list_statements()
+                connection.queue += [_LOCK_TIMEOUT_CALL, *map(build_call, statements)]
+                connection.execute_queue()
+        self._definitions.add(definition)
+        return True

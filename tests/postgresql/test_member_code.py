@@ -1,0 +1,170 @@
+"""Functions and schema changes whose effects the peer cannot derive from the text of a statement."""
+
+from contextlib import ExitStack, closing
+
+import psycopg
+import pytest
+
+from dejima.database.interface import Step
+from tests.database.members import Member, build_step, have_conflict
+from tests.database.test_postgresql import CAB_SCHEMA, CAB_SHARE, INCREMENT, define_trigger
+
+
+def define_function(name, body):
+    return f"""CREATE FUNCTION {name}() RETURNS int LANGUAGE plpgsql
+        AS $$ DECLARE n int; BEGIN {body}; RETURN n; END $$;"""
+
+
+UNDONE = "BEGIN {}; RAISE 'undo'; EXCEPTION WHEN OTHERS THEN END"
+READS = {
+    "dynamic": "EXECUTE 'SELECT fare FROM c' || 'ab WHERE id = 1' INTO n",
+    "shared_table": "n := (SELECT fare FROM pool_cab WHERE id = 1)",
+    "undone": UNDONE.format("EXECUTE 'SELECT fare FROM cab' INTO n"),
+    "by_ctid": "EXECUTE 'SELECT fare FROM cab WHERE ctid = ''(0,1)''' INTO n",
+    "undone_by_ctid": UNDONE.format("EXECUTE 'SELECT fare FROM cab WHERE ctid = ''(0,1)''' INTO n"),
+    "unique_test": UNDONE.format("EXECUTE 'INSERT INTO cab VALUES (1)'"),
+}
+EFFECTS = {
+    "large_object": "n := lo_from_bytea(0, 'abc')",
+    "new_table": "CREATE TABLE archive AS TABLE cab",
+    "new_comment": "COMMENT ON TABLE cab IS 'x'",
+    "exempt_write": "EXECUTE 'INSERT INTO cache VALUES (1)'",
+    "replica_role": "SET LOCAL session_replication_role = replica",
+}
+FUNCTIONS = READS | EFFECTS | {"set_user": "PERFORM set_config('app.user', 'ann', true)"}
+
+
+@pytest.fixture(scope="module")
+def member(create_postgresql_database):
+    schema = f"""{CAB_SCHEMA} CREATE TABLE cache (id int); CREATE TABLE note (id int PRIMARY KEY, n int);
+    INSERT INTO note VALUES (1), (2);
+    CREATE FUNCTION add_fare(int, int) RETURNS int STABLE RETURN $1 + (SELECT fare FROM cab WHERE id = $2);
+    CREATE AGGREGATE sum_fare(int) (SFUNC = add_fare, STYPE = int, INITCOND = 0);"""
+    schema += "".join(define_function(*item) for item in FUNCTIONS.items())
+    options = {"exempt_tables": ("cache",), "function_tables": dict.fromkeys([*FUNCTIONS, "sum_fare"], ())}
+    with closing(Member(create_postgresql_database(), schema, CAB_SHARE, **options)) as member:
+        yield member
+
+
+@pytest.mark.parametrize("call", [*(f"{name}()" for name in READS), "sum_fare(1)"])
+def test_hazard_60_server_reports_the_reads_that_no_plan_has(member, call):
+    trial = member.run_statements(f"SELECT {call}")
+    assert trial.steps[0].refusal is None
+    assert have_conflict(trial, member.run_statements("DELETE FROM cab WHERE id = 1"))
+
+
+def test_reported_reads_keep_the_row_locks_of_the_statement_itself(member):
+    trials = [member.run_statements(f"UPDATE note SET n = add_fare(0, 1) WHERE id = {key}") for key in (1, 2)]
+    assert all(trial.operations for trial in trials) and not have_conflict(*trials)
+
+
+@pytest.mark.parametrize("name", EFFECTS)
+def test_effect_that_operations_do_not_reproduce_is_refused(member, name):
+    assert member.get_refusal(INCREMENT, f"SELECT {name}()").code == "uncaptured_effect"
+    assert member.get_refusal("SELECT dynamic()") is None
+
+
+def test_steps_of_a_batch_share_no_settings(member):
+    read = "SELECT nullif(current_setting('app.user', true), '')"
+    steps = [build_step("SELECT set_user()", read), build_step(INCREMENT, read)] * 2
+    results = member.database.run_trial(steps).steps
+    assert [result.results[1].rows for result in results] == [[("ann",)], [(None,)]] * 2
+
+
+PARTITIONED_SCHEMA = """CREATE TYPE color AS ENUM ('red');
+CREATE TABLE cab (id int PRIMARY KEY, fare int, color color) PARTITION BY LIST (id);
+CREATE TABLE cab_1 PARTITION OF cab FOR VALUES IN (1); CREATE TABLE cab_2 PARTITION OF cab FOR VALUES IN (2);
+CREATE TABLE trip (id int PRIMARY KEY, cab_id int REFERENCES cab);
+CREATE UNIQUE INDEX ON trip ((id + cab_id));
+CREATE TABLE log (day int) PARTITION BY LIST (day); CREATE TABLE log_1 PARTITION OF log FOR VALUES IN (1);
+INSERT INTO cab VALUES (1, 10), (2, 20); INSERT INTO log VALUES (1);""" + define_trigger(
+    "AFTER UPDATE", "NULL"
+)
+
+
+@pytest.fixture
+def open_member(postgresql_url):
+    with ExitStack() as stack:
+        connection = stack.enter_context(psycopg.connect(postgresql_url, autocommit=True))
+        yield lambda schema: (
+            stack.enter_context(closing(Member(postgresql_url, schema, CAB_SHARE))),
+            connection,
+        )
+
+
+def test_maintenance_does_not_stop_writes(open_member):
+    member, connection = open_member(PARTITIONED_SCHEMA)
+    for sql in (
+        *("REINDEX TABLE CONCURRENTLY trip", "REINDEX TABLE CONCURRENTLY cab", "VACUUM FULL cab, trip"),
+        *("CREATE TABLE cab_3 PARTITION OF cab FOR VALUES IN (3)", "DROP TABLE log_1", "ANALYZE cab"),
+        *(
+            "ALTER TYPE color ADD VALUE 'blue'",
+            "CREATE INDEX ON cab (fare)",
+            "ALTER INDEX trip_pkey RENAME TO key",
+        ),
+    ):
+        connection.execute(sql)
+        member.commit_statements(INCREMENT)
+        member.database.check_server()
+        assert member.database.get_problem() == "", sql
+    member.commit_statements("INSERT INTO cab VALUES (3, 30)")
+    with pytest.raises(psycopg.errors.InsufficientPrivilege, match="cab_3"):
+        connection.execute("TRUNCATE cab_3 CASCADE")
+
+
+@pytest.mark.parametrize(
+    ("sql", "cause"),
+    [
+        ("ALTER TABLE cab DETACH PARTITION cab_2", "a partition of table cab"),
+        (
+            "CREATE TABLE t (LIKE cab); INSERT INTO t VALUES (3); ALTER TABLE cab ATTACH PARTITION t DEFAULT",
+            "a partition",
+        ),
+        ("CREATE TABLE t PARTITION OF cab (UNIQUE (fare)) DEFAULT", "a unique index"),
+        ("CREATE UNIQUE INDEX ON cab_1 (fare)", "a unique index"),
+        ("CREATE TABLE t () INHERITS (trip)", "the definition of table trip"),
+        ("ALTER TABLE trip DISABLE TRIGGER USER; ALTER TABLE trip ENABLE TRIGGER USER", "a trigger"),
+        (define_trigger("AFTER UPDATE", "NULL", name="second"), "a trigger of table cab"),
+        (
+            "CREATE OR REPLACE FUNCTION react() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN OLD; END'",
+            "function react",
+        ),
+    ],
+    ids=lambda value: value[-20:],
+)
+def test_next_trial_notices_a_schema_change(open_member, sql, cause):
+    member, connection = open_member(PARTITIONED_SCHEMA)
+    member.commit_statements(INCREMENT)
+    connection.execute(sql)
+    assert member.get_refusal(INCREMENT).code == "schema_changed"
+    assert cause in member.database.get_problem()
+
+
+def test_periodic_check_notices_a_renamed_enum_label(open_member):
+    member, connection = open_member(PARTITIONED_SCHEMA)
+    connection.execute("ALTER TYPE color RENAME VALUE 'red' TO 'green'")
+    member.database.check_server()
+    assert "an enum label of table cab" in member.database.get_problem()
+
+
+def test_new_check_applies_to_updates_of_cached_rows(open_member):
+    member, connection = open_member(CAB_SCHEMA)
+    update = "pool", [("cab", (1,), (1, 10), (1, 99))]
+    assert member.run_incoming(update).operations == member.run_incoming(update).operations != []
+    connection.execute("ALTER TABLE cab ADD CHECK (fare < 50)")
+    member.database.check_server()
+    assert member.run_incoming(update).steps[0].refusal.code == "check_violation"
+
+
+@pytest.mark.parametrize("value", ["nextval('free')", "nextval('cab_n_seq')", "DEFAULT"])
+def test_recovery_restores_a_sequence_that_an_update_advanced(open_member, value):
+    member, connection = open_member(f"{CAB_SCHEMA} CREATE SEQUENCE free; ALTER TABLE cab ADD n serial")
+    sql = f"UPDATE cab SET n = {value} WHERE id = 1 RETURNING n"
+    trial = member.run_statements(sql)
+    [(number,)] = trial.steps[0].results[0].rows
+    assert member.database.run_trial([Step([])], trial.operations).steps[0].refusal is None
+    connection.execute("ALTER SEQUENCE free RESTART; ALTER SEQUENCE cab_n_seq RESTART")
+    member.restart()
+    member.apply_trial(trial)
+    assert member.commit_statements(sql).results[0].rows == [(number + 1,)]
+    assert [len(rows) for rows in member.reader.read_changes(0, 1)[0].transactions.values()] == [1]
