@@ -44,6 +44,8 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     """Admission control refuses a write that has waited this long to start."""
     max_changed_rows: int = 1_200_000
     """Row operations of one transaction at one peer."""
+    max_transaction_bytes: int = 100 * 2**20
+    """Estimated memory of the rows that one transaction holds uncompressed at one peer."""
     large_transaction_rows: int = 4000
     """A write that changes more rows runs and travels in chunks, and locks whole tables."""
     chunk_rows: int = 500

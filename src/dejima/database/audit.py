@@ -23,7 +23,8 @@ def audit_trial(
     accepted = [
         (step, result) for step, result in pairs if isinstance(result, Accepted) and result.operations
     ]
-    if not accepted or any(step.is_partial for step, _ in accepted):
+    # Replayed operations may come from another state, in which case the protocol discards the trial.
+    if not accepted or any(step.is_partial or step.replay for step, _ in accepted):
         return
     try:
         backend.begin_trial(base)

@@ -12,6 +12,7 @@ from dejima.changes import RowChange
 from dejima.config.model import Settings
 from dejima.database.backend import Operation
 from dejima.database.interface import Commit, Operations, Step
+from dejima.database.memory import MemoryBudget
 from dejima.database.refusals import TRANSACTION_TOO_LARGE, StepError, build_row_limit_error
 from dejima.transactions import Status
 
@@ -94,8 +95,14 @@ def get_chunks(changes: Sequence[RowChange]) -> tuple[bytes, ...]:
     return (changes[0][3] or ()) if len(changes) == 1 and not changes[0][0] else ()
 
 
-def expand_changes(changes: Sequence[RowChange]) -> list[RowChange]:
-    return [change for chunk in get_chunks(changes) for change in unpack_changes(chunk)] or list(changes)
+def expand_changes(changes: Sequence[RowChange], budget: MemoryBudget | None = None) -> list[RowChange]:
+    """Return `changes` as ordinary changes, or raise `StepError` as soon as they exceed `budget`."""
+    expanded = []
+    for part in map(unpack_changes, get_chunks(changes)):
+        expanded += part
+        if budget:
+            budget.add_rows(row for change in part for row in change[1:])
+    return expanded or list(changes)
 
 
 def iterate_operations(commit: Commit) -> Iterator[Operations]:

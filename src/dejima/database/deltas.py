@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from itertools import chain
 from operator import itemgetter
 
@@ -10,6 +11,7 @@ from dejima.changes import Row, RowChange, create_key_update_marker
 from dejima.database.backend import Operation
 from dejima.database.execution import SqlExecutor
 from dejima.database.joins import KeyJoin
+from dejima.database.memory import MemoryBudget
 from dejima.database.projections import (
     ImageCompiler,
     Projection,
@@ -97,7 +99,8 @@ _Pending = dict[SharedView, list[tuple[KeyFinder, Row | None, Row | None]]]
 
 
 class ViewMaintainer:
-    def __init__(self, views: Iterable[SharedView], executor: SqlExecutor) -> None:
+    def __init__(self, views: Iterable[SharedView], executor: SqlExecutor, max_bytes: int) -> None:
+        self._max_bytes = max_bytes
         backend = self._backend = executor.backend
         compiler, layouts = ImageCompiler(backend), backend.layouts
         branches: dict[tuple[JoinedTable, ...], list[tuple[SharedView, Branch]]] = {}
@@ -155,8 +158,9 @@ class ViewMaintainer:
             if not are_distinct_rows:
                 yield_if_due()
         if joined_operations:
+            budget = MemoryBudget(self._max_bytes)
             for join in self.joins.values():
-                needs_merge |= join.add_changes(joined_operations, changes)
+                needs_merge |= join.add_changes(joined_operations, changes, budget)
         if needs_merge:
             changes = {
                 view: merged for view, found in changes.items() if (merged := merge_changes(view, found))
@@ -216,13 +220,14 @@ class ViewMaintainer:
                 changes[view] = found
         if not remaining:
             return
+        run_lookups = partial(self._run_lookups, MemoryBudget(self._max_bytes))
         new_lookups = [finder.find_lookups(new) if new else [] for finder, _, new in remaining]
-        new_rows = self._run_lookups(chain.from_iterable(new_lookups))
+        new_rows = run_lookups(chain.from_iterable(new_lookups))
         self._backend.rollback_to_savepoint()
         old_lookups = [finder.find_lookups(old) if old else [] for finder, old, _ in remaining]
-        old_rows = self._run_lookups(chain(new_rows, chain.from_iterable(old_lookups)))
+        old_rows = run_lookups(chain(new_rows, chain.from_iterable(old_lookups)))
         self._backend.replay_operations(operations)
-        new_rows |= self._run_lookups([lookup for lookup in old_rows if lookup not in new_rows])
+        new_rows |= run_lookups([lookup for lookup in old_rows if lookup not in new_rows])
         found_changes: dict[tuple[SharedView, RowChange], None] = {}
         for lookup, after in new_rows.items():
             view, before = lookup[0], old_rows[lookup]
@@ -239,15 +244,17 @@ class ViewMaintainer:
         for view, change in found_changes:
             changes.setdefault(view, []).append(change)
 
-    def _run_lookups(self, lookups: Iterable[_Lookup]) -> dict[_Lookup, dict[Row, Row]]:
+    def _run_lookups(self, budget: MemoryBudget, lookups: Iterable[_Lookup]) -> dict[_Lookup, dict[Row, Row]]:
         """Return the rows of each lookup by key. A lookup that returns a key returns all its rows."""
         results: dict[_Lookup, dict[Row, Row]] = {lookup: {} for lookup in lookups}
         for (view, columns, values), rows in results.items():
+            budget.add_rows((values,))
             for raw_row in self.totals.get(view, view).fetch_raw_rows(columns, values):
                 key, row = view.convert_row(raw_row)
                 if key in rows:
                     raise view.build_duplicate_error(key)
                 rows[key] = row
+                budget.add_rows((row,))
                 yield_if_due()
         return results
 

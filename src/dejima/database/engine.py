@@ -33,10 +33,9 @@ class Engine:
         self._config = config
         self._chunk_rows = alliance.settings.chunk_rows
         self._predictor = Predictor(views, config.shares, self._executor)
-        self._runner = StepRunner(
-            config.name, views, self._executor, self._predictor, alliance.settings.max_changed_rows
-        )
+        self._runner = StepRunner(config.name, views, self._executor, self._predictor, alliance.settings)
         self._execute_steps = self._runner.run_steps
+        self.joins = self._runner.maintainer.joins
         self._totals = self._runner.totals
 
     def run_trial(self, steps: Sequence[Step], base: Sequence[Any] = ()) -> Trial:

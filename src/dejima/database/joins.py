@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from dejima.changes import Row
 from dejima.database.backend import Operation
 from dejima.database.execution import SqlExecutor
+from dejima.database.memory import MemoryBudget
 from dejima.database.projections import ImageCompiler, Projection, TableProjections, ViewChanges
 from dejima.database.routing import Router
 from dejima.database.shares import SharedView
@@ -112,7 +113,9 @@ class KeyJoin:
     def list_statements(self) -> list[str]:
         return [lookup.sql for link in self._links.values() for lookup in (link.to_table, link.to_referrer)]
 
-    def add_changes(self, operations: Mapping[str, Sequence[Operation]], changes: ViewChanges) -> bool:
+    def add_changes(
+        self, operations: Mapping[str, Sequence[Operation]], changes: ViewChanges, budget: MemoryBudget
+    ) -> bool:
         """Append the effect of a step's net `operations`. Return whether `changes` need `merge_changes`."""
         written: dict[_Input, list[_RowPair]] = {}
         changed = []
@@ -125,7 +128,7 @@ class KeyJoin:
                         changed.append((each, pair))
         if not changed:
             return False
-        rows, needs_merge = _StepRows(written, self._executor), False
+        rows, needs_merge = _StepRows(written, self._executor, budget), False
         add_changes = self._projections.add_changes
         for old, new in self._find_root_rows(changed, rows):
             yield_if_due()
@@ -173,7 +176,10 @@ class KeyJoin:
 class _StepRows:
     """The tables before and after one step. The database must be in the state after it."""
 
-    def __init__(self, written: dict[_Input, list[_RowPair]], executor: SqlExecutor) -> None:
+    def __init__(
+        self, written: dict[_Input, list[_RowPair]], executor: SqlExecutor, budget: MemoryBudget
+    ) -> None:
+        self._budget = budget
         self._written = written
         self._executor = executor
         self._indexes: dict[_Lookup, dict[Row, list[_RowPair]]] = {}
@@ -195,6 +201,8 @@ class _StepRows:
         get_identity = lookup.target.get_identity
         identities = {get_identity(new) for _, new in written if new}
         rows = self._executor.execute_rule(lookup.sql, dict(zip(lookup.parameter_names, values, strict=True)))
+        if not lookup.is_unique:
+            self._budget.add_rows(rows * len(_STATES))
         return written + [(row, row) for row in rows if get_identity(row) not in identities]
 
     def _get_index(self, lookup: _Lookup) -> dict[Row, list[_RowPair]]:

@@ -20,6 +20,7 @@ from dejima.database.chunks import (
 )
 from dejima.database.interface import Accepted, Database, Refused, Step, Trial, TrialRequest
 from dejima.database.jobs import RunLargeStep
+from dejima.database.memory import MemoryBudget
 from dejima.transactions import StatementResult
 
 BUCKET_COUNT = 64
@@ -92,7 +93,8 @@ def run_large_step(database: Database, settings: Settings, job: RunLargeStep) ->
     merger, list_steps = TrialMerger(settings), partial(unpack_steps, job.step, job.chunks)
     if job.chunks and (trial := database.run_serial_trial(list_steps, merger)) is not None:
         return trial if trial.steps[0].refusal else merger.build_trial(job.results, trial.locks)
-    incoming = [(group, expand_changes(changes)) for group, changes in job.step.incoming]
+    budget = MemoryBudget(settings.max_transaction_bytes)
+    incoming = [(group, expand_changes(changes, budget)) for group, changes in job.step.incoming]
     step = Step(job.step.replay, job.step.statements, incoming=incoming)
     [trial] = database.run_trials([TrialRequest([step], connection_id=job.connection_id)])
     if isinstance(result := trial.steps[0], Refused):

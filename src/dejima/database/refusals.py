@@ -32,17 +32,26 @@ def build_row_limit_error(max_changed_rows: int) -> StepError:
     return StepError(TRANSACTION_TOO_LARGE, message, status=Status.INVALID)
 
 
+def estimate_row_bytes(row: Row) -> int:
+    byte_count = _VALUE_OVERHEAD_BYTES * len(row)
+    for value in row:
+        if type(value) is str or type(value) is bytes:
+            byte_count += len(value)
+    return byte_count
+
+
+def build_result_limit_error() -> StepError:
+    message = f"the result exceeds the limit of {MAX_RESULT_BYTES} bytes"
+    return StepError("result_too_large", message, status=Status.INVALID)
+
+
 def collect_result_rows(rows: Iterable[Row]) -> list[Row]:
     """Return `rows` as a list, or raise `StepError` as soon as they exceed `MAX_RESULT_BYTES` of memory."""
     collected = []
     byte_count = 0
     for row in rows:
-        byte_count += _VALUE_OVERHEAD_BYTES * len(row)
-        for value in row:
-            if type(value) is str or type(value) is bytes:
-                byte_count += len(value)
+        byte_count += estimate_row_bytes(row)
         if byte_count > MAX_RESULT_BYTES:
-            message = f"the result exceeds the limit of {MAX_RESULT_BYTES} bytes"
-            raise StepError("result_too_large", message, status=Status.INVALID)
+            raise build_result_limit_error()
         collected.append(row)
     return collected

@@ -5,6 +5,8 @@ from collections.abc import Sequence
 from msgspec import structs
 
 from dejima.changes import Row, RowChange, RowUpdate, is_key_update_marker
+from dejima.config.model import Settings
+from dejima.database import refusals
 from dejima.database.backend import Operation
 from dejima.database.deltas import ViewMaintainer
 from dejima.database.execution import SqlExecutor
@@ -17,6 +19,7 @@ from dejima.database.putbacks import Request, check_net_changes, run_putbacks, w
 from dejima.database.refusals import StepError, build_row_limit_error
 from dejima.database.row_rules import RejectCheck
 from dejima.database.shares import SharedView
+from dejima.database.waiting import yield_if_due
 from dejima.rules.putbacks.form import RULE_REJECTED
 from dejima.transactions import RefusalError, Statement, StatementResult, Status
 
@@ -30,7 +33,7 @@ class StepRunner:
         views: dict[str, SharedView],
         executor: SqlExecutor,
         predictor: Predictor,
-        max_changed_rows: int,
+        settings: Settings,
     ) -> None:
         self.views = {(view.group, view.table): view for view in views.values()}
         self._peer = peer
@@ -40,10 +43,10 @@ class StepRunner:
         self._executor = executor
         self._evaluate_update = predictor.evaluate_update
         self._backend = executor.backend
-        self.maintainer = ViewMaintainer(views.values(), executor)
+        self.maintainer = ViewMaintainer(views.values(), executor, settings.max_transaction_bytes)
         self.partial_inputs = PartialInputAnalysis(views.values(), executor.backend.catalog)
         self.totals = tuple(self.maintainer.totals.values())
-        self._max_changed_rows = max_changed_rows
+        self._max_changed_rows = settings.max_changed_rows
 
     def run_steps(self, steps: Sequence[Step]) -> list[StepResult]:
         return [self.run_step(step) for step in steps]
@@ -179,6 +182,7 @@ class StepRunner:
             for _, _, old, new in changes:
                 if old is new or is_refuted(old, new):  # A key update's marker has no rows.
                     continue
+                yield_if_due()
                 if execute_rule(statement.sql, statement.bind_parameters(old, new)):
                     raise StepError(RULE_REJECTED, message)
 
@@ -187,8 +191,15 @@ class StepRunner:
         return self.maintainer.compute_changes(self._backend.operations[start:])
 
     def _execute_statements(self, step: Step, markers: Markers) -> list[StatementResult]:
+        results, byte_count = [], 0
         try:
-            return [self._execute_statement(statement, markers) for statement in step.statements]
+            for statement in step.statements:
+                results.append(result := self._execute_statement(statement, markers))
+                byte_count += sum(map(refusals.estimate_row_bytes, result.rows))
+                if byte_count > refusals.MAX_RESULT_BYTES:
+                    raise refusals.build_result_limit_error()
+                yield_if_due()
+            return results
         except (StepError, RefusalError):
             if step.expected is None:
                 raise

@@ -112,6 +112,8 @@ class ObservedDatabase:
         """End each transaction at once, because the checkers read through the same connection."""
         trials: list[Trial] = self.storage.adapter.run_trials(requests)
         self.storage.adapter.run_trials([])
+        for request, trial in zip(requests, trials, strict=True):
+            self.storage.adapter.audit_trial(request, trial)
         return trials
 
     def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:

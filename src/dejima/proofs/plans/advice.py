@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, cast
 
-from dejima.database.deltas import KeyFinder, ViewMaintainer
+from dejima.database.deltas import KeyFinder
 from dejima.database.engine import Engine
 from dejima.database.shares import SharedView
 from dejima.database.sqlite.database import SqliteDatabase
@@ -41,7 +41,7 @@ class IndexAdvisor:
 
     def __init__(self, database: Engine) -> None:
         self._executor = database.executor
-        self._joins = ViewMaintainer(database.views.values(), database.executor).joins
+        self._joins = database.joins
         self._catalog = database.executor.backend.catalog
         self._explain_statement = _create_planner(database).explain_statement
 

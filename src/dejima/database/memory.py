@@ -1,0 +1,35 @@
+"""Bounds the memory of the uncompressed rows that one step holds."""
+
+from collections.abc import Iterable
+
+from dejima.changes import Row
+from dejima.database.refusals import TRANSACTION_TOO_LARGE, StepError, estimate_row_bytes
+from dejima.transactions import Status
+
+_ROW_OVERHEAD_BYTES = 64
+
+
+class MemoryBudget:
+    """Adds up the estimated bytes of rows. Its `add` methods raise `StepError` past `max_bytes`."""
+
+    __slots__ = ("byte_count", "max_bytes")
+
+    def __init__(self, max_bytes: int) -> None:
+        self.byte_count = 0
+        self.max_bytes = max_bytes
+
+    def add_rows(self, rows: Iterable[Row | None]) -> None:
+        for row in rows:
+            if row:
+                self.byte_count += _ROW_OVERHEAD_BYTES + estimate_row_bytes(row)
+        if self.byte_count > self.max_bytes:
+            message = f"the transaction needs more than max_transaction_bytes={self.max_bytes} of memory"
+            raise StepError(TRANSACTION_TOO_LARGE, message, status=Status.INVALID)
+
+    def add_result(self, rows: Iterable[Row]) -> list[Row]:
+        """Return `rows` as a list, and stop reading them at the limit."""
+        collected = []
+        for row in rows:
+            self.add_rows((row,))
+            collected.append(row)
+        return collected
