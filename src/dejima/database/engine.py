@@ -8,6 +8,7 @@ from dejima.config.model import Alliance, PeerConfig, SharedTable
 from dejima.database import audit
 from dejima.database.backend import Backend, SupportsSerialChunks
 from dejima.database.chunks import ChunkList, PackedEffects, iterate_operations
+from dejima.database.claims import current_request
 from dejima.database.interface import Accepted, Commit, Operations, Reader, Refused, Step, Trial, TrialRequest
 from dejima.database.prediction import Predictor
 from dejima.database.refusals import StepError
@@ -55,10 +56,11 @@ class Engine:
                 totals.follow_trial()
 
     def run_trials(self, requests: Sequence[TrialRequest]) -> list[Trial]:
-        if len(requests) > 1:
-            self.prefetch_trials(request.steps for request in requests if not request.base)
-        trials = [self.run_trial(request.steps, request.base) for request in requests]
-        self.prefetch_trials(())
+        trials = []
+        with self._executor.claims.open_batch(requests):
+            for request in requests:
+                current_request.set(request)
+                trials.append(self.run_trial(request.steps, request.base))
         return trials
 
     def audit_trial(self, request: TrialRequest, trial: Trial) -> None:
@@ -101,9 +103,6 @@ class Engine:
 
     def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet:
         return self._executor.coarsen_locks(locks, max_key_count)
-
-    def prefetch_trials(self, trials: Iterable[Sequence[Step]]) -> None:
-        """An embedded database has no round trips to save."""
 
     def predict_updates(
         self, source: Sequence[Statement] | RowUpdate, groups: Iterable[str] | None = None
