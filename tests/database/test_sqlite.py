@@ -440,3 +440,58 @@ def test_session_continues_its_open_transaction_until_other_work_needs_it(open_m
     assert execute_in_session("SELECT count(*) FROM scratch").results[0].rows == [(90,)]
     member.database.apply_commits([Commit("other", [], [])], 2, 1000.0)
     assert member.select_rows("SELECT count(*) FROM scratch") == [(0,)]
+
+
+FTS5_INSERT = "INSERT INTO words (rowid, plate) VALUES (new.id, new.plate);"
+FTS5_DELETE = "INSERT INTO words (words, rowid, plate) VALUES ('delete', old.id, old.plate);"
+ROWID_DELETE = "DELETE FROM words WHERE rowid = old.id;"
+
+
+@pytest.mark.parametrize(
+    ("module", "timing", "deletion"),
+    [
+        ("fts5(plate, content='cab', content_rowid='id')", "AFTER", FTS5_DELETE),
+        ("fts5(plate)", "AFTER", ROWID_DELETE),
+        ("fts4(plate, content='cab')", "BEFORE", ROWID_DELETE),
+    ],
+)
+def test_triggers_maintain_a_full_text_index_also_in_a_snapshot(
+    open_member, tmp_path, module, timing, deletion
+):
+    index = f"""CREATE VIRTUAL TABLE words USING {module}; DELETE FROM cab;
+        CREATE TRIGGER t1 AFTER INSERT ON cab BEGIN {FTS5_INSERT} INSERT INTO scratch VALUES (1); END;
+        CREATE TRIGGER t2 AFTER UPDATE ON cab BEGIN {FTS5_INSERT} END;
+        CREATE TRIGGER t3 {timing} UPDATE ON cab BEGIN {deletion} END;
+        CREATE TRIGGER t4 {timing} DELETE ON cab BEGIN {deletion} END;"""
+    member = open_member(SCHEMA + index, SHARE)
+    copy_database(get_sqlite_path(member.url), tmp_path / "snapshot.db")
+    trial = member.run_steps(
+        [
+            build_step(f"{NUMBERS} INSERT INTO cab SELECT i, 'van ' || i FROM n LIMIT 20"),
+            build_step("INSERT INTO cab VALUES (30, 'refused van'), (1, 'duplicate')"),
+            Step(incoming=[("pool", [("cab", (2,), (2, "van 2"), (2, "bus"))])]),
+            build_step("DELETE FROM pool_cab WHERE id > 3"),
+        ]
+    )
+    member.apply_trial(trial)
+    with closing(open_snapshot(tmp_path / "snapshot.db")) as snapshot:
+        snapshot.apply_commits([Commit("t1", trial.operations, [])], 1, 0.0)
+    for copy in (member, open_member("", url=f"sqlite:///{tmp_path}/snapshot.db")):
+        assert copy.select_rows("SELECT rowid FROM words WHERE plate MATCH 'van'") == [(1,), (3,)]
+        assert copy.select_rows("SELECT rowid FROM words WHERE plate MATCH 'bus'") == [(2,)]
+        assert copy.select_rows("SELECT count(*) FROM scratch") == [(20,)]
+    assert member.get_refusal("DELETE FROM words").status == Status.INVALID
+    assert not have_conflict(*(member.run_statements(f"DELETE FROM cab WHERE id = {key}") for key in (1, 2)))
+
+
+def test_migration_drops_a_trigger_and_its_column(open_member):
+    member = open_member(SCHEMA)
+    script = "DROP TRIGGER log_cab; DROP TABLE audit; ALTER TABLE cab RENAME plate TO label"
+    member.database.apply_migration(Commit("t1", [], [], migration=script), 1, 0.0)
+    member.restart()
+    assert member.select_rows("SELECT label FROM cab") == [("a",)]
+
+
+def test_existing_text_in_another_encoding_is_named(open_member):
+    with pytest.raises(ConfigurationError, match=r"table scratch .* UTF-8, in columns=\['note'\]"):
+        open_member(SCHEMA + "INSERT INTO scratch VALUES (CAST(x'636166e9' AS TEXT))")

@@ -75,3 +75,5 @@ class Catalog(Struct, frozen=True):
     """The tables that each user-defined function may read or write, by unqualified lower-case name."""
     qualified_names: dict[str, str] = {}
     """The full name of each table or view that PostgreSQL's search_path finds outside schema public."""
+    virtual_tables: frozenset[str] = frozenset()
+    """SQLite's full-text and spatial indexes. Only triggers use them, in apply order and without locks."""

@@ -11,7 +11,7 @@ from msgspec import Struct
 from dejima.config.model import ColumnType
 from dejima.database.refusals import StepError
 from dejima.database.sqlite.collations import remove_collations
-from dejima.database.sqlite.schema import PROTOCOL_TABLES
+from dejima.database.sqlite.schema import PROTOCOL_TABLES, list_virtual_tables
 from dejima.sql.tokens import Tokens, fold_name
 from dejima.transactions import CHANGES_PARAMETER, Status
 
@@ -64,7 +64,15 @@ def _get_column_type(declared_type: str | None) -> str | None:
 class Inspector:
     """Installs its authorizer only while it inspects, because apsw often prepares cached statements again."""
 
-    def __init__(self, connection: apsw.Connection, exempt_tables: Collection[str]) -> None:
+    def __init__(
+        self,
+        connection: apsw.Connection,
+        exempt_tables: Collection[str],
+        index_triggers: Collection[str] = (),
+    ) -> None:
+        """The `index_triggers` may use the virtual tables among `exempt_tables`."""
+        self._index_triggers = index_triggers
+        self._virtual_tables = list_virtual_tables(connection)
         self._connection = connection
         self._exempt_tables = exempt_tables
 
@@ -104,6 +112,8 @@ class Inspector:
             statement.is_query = cursor.is_readonly
             return False
 
+        if self._virtual_tables:  # Listing connects them. The authorizer would refuse their own statements.
+            list_virtual_tables(self._connection)
         cursor = self._connection.cursor()
         cursor.exec_trace = describe_cursor
         self._connection.authorizer = partial(self._authorize_action, statement)
@@ -121,7 +131,8 @@ class Inspector:
         action: int,
         name: str | None,
         function: str | None,
-        *_: str | None,
+        _: str | None,
+        trigger: str | None,
     ) -> int:
         if action in _PASSIVE_ACTIONS:
             is_unbounded = _UNBOUNDED_FUNCTION_PATTERN.fullmatch(function or "")
@@ -134,6 +145,8 @@ class Inspector:
         if action != apsw.SQLITE_READ and action not in _WRITE_ACTIONS:
             raise build_forbidden_error("only SELECT, INSERT, UPDATE and DELETE are allowed")
         self._check_table(table)
+        if table in self._virtual_tables and trigger in self._index_triggers:
+            return apsw.SQLITE_OK
         if table in self._exempt_tables:
             raise build_forbidden_error(f"table {table} is exempt or virtual, so no transaction can use it")
         if action == apsw.SQLITE_READ:

@@ -26,7 +26,7 @@ from dejima.database.sqlite.capture import Capture
 from dejima.database.sqlite.client_state import ClientState
 from dejima.database.sqlite.connection import STATEMENT_ERRORS, translate_error
 from dejima.database.sqlite.foreign_keys import OrphanQueries, may_be_restricted
-from dejima.database.sqlite.guards import install_guards
+from dejima.database.sqlite.guards import has_guards, install_guards
 from dejima.database.sqlite.reader import SqliteReader
 from dejima.database.sqlite.replay import ReplayError
 from dejima.database.sqlite.rowids import rewrite_inserts
@@ -70,7 +70,7 @@ class SqliteBackend:
         self._cursor = connection.cursor()
         self._capture = Capture(connection, tables, self.store.rowids)
         self.operations = self._capture.operations
-        self._inspector = Inspector(connection, unmanaged_tables)
+        self._inspector = Inspector(connection, unmanaged_tables, self.store.index_triggers)
         has_deferred_keys = any(table.has_deferred_foreign_key for table in tables.values())
         self._orphan_queries = OrphanQueries(tables, is_deferred=True) if has_deferred_keys else None
         self._shared_views: triggers.SharedViews = {}
@@ -88,6 +88,8 @@ class SqliteBackend:
         )
         connection.create_scalar_function(triggers.VIEW_WRITE_FUNCTION, self._record_view_write)
         installation.copy_triggers(connection, self.catalog, tables, self._inspector, config.file)
+        if not has_guards(connection):
+            installation.check_encoding(connection, tables, config.file)
         install_guards(connection, [*tables, *PROTOCOL_TABLES], config.name)
         self.schema = SchemaWatcher(connection, {*tables, *self.catalog.views})
         self._data_version: int | None = None

@@ -51,7 +51,9 @@ class Capture:
     def _record_operation(self, update: Any) -> None:
         if self.unread_row is not None:
             self.complete_operation()
-        name, has_rowid, irregular_table = self._tables[update.table_name]
+        if (table := self._tables.get(update.table_name)) is None:
+            return  # The storage of a virtual table.
+        name, has_rowid, irregular_table = table
         if has_rowid and update.rowid_new > self._largest_rowids[name]:
             self._largest_rowids[name] = update.rowid_new
         old, new = (

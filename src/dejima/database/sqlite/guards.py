@@ -29,11 +29,19 @@ def _list_guards(table: str, peer: str) -> Iterator[tuple[str, str, str]]:
     yield "index", name, f"CREATE INDEX {quote_name(name)} ON {quote_name(table)} (0) WHERE 0"
 
 
+def _read_guards(connection: apsw.Connection) -> set[tuple[str, ...]]:
+    query = "SELECT type, name, sql FROM main.sqlite_schema WHERE name GLOB ?"
+    return {tuple(map(str, row)) for row in connection.execute(query, (GUARD_PREFIX + "*",))}
+
+
+def has_guards(connection: apsw.Connection) -> bool:
+    return bool(_read_guards(connection))
+
+
 def install_guards(connection: apsw.Connection, tables: Iterable[str], peer: str) -> None:
     """Make exactly `tables` refuse the writes of other connections. Nothing is written if they already do."""
     expected = {guard for table in tables for guard in _list_guards(table, peer)}
-    query = "SELECT type, name, sql FROM main.sqlite_schema WHERE name GLOB ?"
-    installed = {tuple(map(str, row)) for row in connection.execute(query, (GUARD_PREFIX + "*",))}
+    installed = _read_guards(connection)
     with connection:
         for object_type, name, _ in sorted(installed - expected):
             connection.execute(f"DROP {object_type} main.{quote_name(name)}", can_cache=False)

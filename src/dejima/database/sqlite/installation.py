@@ -1,5 +1,7 @@
 """Creates a member's schema, and checks that the peer can manage an existing one."""
 
+from collections import deque
+
 import apsw
 
 from dejima.config.model import PeerConfig
@@ -55,6 +57,24 @@ def check_tables(tables: dict[str, StoredTable], managed: dict[str, StoredTable]
             if name in managed and len(key.columns) != len(key.parent_columns):
                 cause = f"a foreign key of {name} does not match the primary key of {key.parent_table}"
                 raise ConfigurationError(file, "database", cause, "name the parent columns in REFERENCES")
+
+
+def check_encoding(connection: apsw.Connection, tables: dict[str, StoredTable], file: str) -> None:
+    """Refuse text that is not UTF-8. Its row could not be captured, so no statement could repair it later."""
+
+    def is_valid(table: str, columns: str) -> bool:
+        try:
+            deque(connection.execute(f"SELECT {columns} FROM main.{quote_name(table)}", can_cache=False), 0)
+        except UnicodeDecodeError:
+            return False
+        return True
+
+    for name, table in tables.items():
+        if not is_valid(name, "*"):
+            columns = [column for column in table.layout.columns if not is_valid(name, quote_name(column))]
+            cause = f"table {name} has text that is not valid UTF-8, in {columns=}"
+            fix = "convert its encoding, store it as a BLOB with CAST, or exempt the table"
+            raise ConfigurationError(file, "database", cause, fix)
 
 
 def copy_triggers(

@@ -9,7 +9,7 @@ from typing import Any
 import apsw
 
 from dejima.database.sqlite.rowids import RowidAllocator
-from dejima.database.sqlite.schema import StoredTable
+from dejima.database.sqlite.schema import StoredTable, list_virtual_tables
 from dejima.errors import StorageError
 from dejima.rules.rows import RowGetter, build_getter
 from dejima.sql.text import get_affinity, quote_name, quote_names
@@ -120,6 +120,7 @@ class Replayer:
         """SQLite's count of deferred violations is unreliable in this transaction. The caller resets it."""
         self._connection = connection
         self._execute = connection.cursor().execute
+        self._may_fire_triggers = bool(list_virtual_tables(connection))
         self._rowids = rowids
         self._largest_rowids = rowids.largest_rowids
         self._statements = {name: _TableStatements(table, tables) for name, table in tables.items()}
@@ -144,7 +145,7 @@ class Replayer:
             sql, get_parameters, can_cascade = statements.get_update(tuple(map(ne, old, new)))
         else:
             sql, get_parameters, can_cascade = statements.insert if new else statements.delete
-        if can_cascade or (old and statements.has_hidden_rowid):
+        if can_cascade or (old and statements.has_hidden_rowid) or self._may_fire_triggers:
             return 0
         if new and statements.rowid_index is not None:
             self._rowids.reserve_rowid(tables[0], max(new[statements.rowid_index]))

@@ -52,6 +52,10 @@ def list_table_names(connection: apsw.Connection, *types: str) -> list[str]:
     return [name for name in names if not name.startswith("sqlite_") and name not in PROTOCOL_TABLES]
 
 
+def list_virtual_tables(connection: apsw.Connection) -> frozenset[str]:
+    return frozenset(map(fold_name, list_table_names(connection, "virtual")))
+
+
 def read_tables(connection: apsw.Connection) -> dict[str, StoredTable]:
     triggers = _read_triggers(connection)
     return {
@@ -68,6 +72,7 @@ def read_catalog(connection: apsw.Connection, tables: Collection[StoredTable]) -
         {table.definition.name: table.definition for table in tables},
         views,
         view_triggers={name: found for name, found in _read_triggers(connection).items() if name in views},
+        virtual_tables=list_virtual_tables(connection),
     )
 
 

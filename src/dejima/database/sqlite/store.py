@@ -14,6 +14,7 @@ from dejima.database.feed import FEED_RETENTION_BYTES, encode_batch
 from dejima.database.interface import Commit, Operations
 from dejima.database.metadata import INSTALLATION_ID
 from dejima.database.refusals import MAX_RESULT_BYTES
+from dejima.database.sqlite import triggers
 from dejima.database.sqlite.checkpoints import Checkpointer
 from dejima.database.sqlite.connection import run_script, wait_while_busy
 from dejima.database.sqlite.damage import is_corruption, mark_corrupt
@@ -31,6 +32,7 @@ _MAX_UNINDEXED_RESULT_BYTES = 16 * 1024
 _CORRECTABLE_ERRORS = (
     apsw.BusyError,
     apsw.ConstraintError,
+    apsw.CorruptError,  # Of a full-text index, which the member can rebuild.
     apsw.FullError,
     apsw.MismatchError,
     apsw.SQLError,
@@ -78,6 +80,7 @@ class SqliteStore:
             connection.execute(_SCHEMA_SQL)
             if (version := connection.execute("SELECT version FROM dejima_format").get) != FORMAT_VERSION:
                 raise FormatVersionError(connection.filename, version, FORMAT_VERSION)
+        connection.create_scalar_function(triggers.IS_CAPTURING_FUNCTION, lambda *_: False, 0)
         self._load_tables(connection)
         self.commit_count = 0
         self._connection = connection
@@ -123,6 +126,7 @@ class SqliteStore:
         try:
             with self._open_transaction():
                 self._index_results([], now)
+                triggers.drop_copies(connection)
                 run_script(connection, commit.migration)
                 connection.execute("DELETE FROM dejima_commits")
                 feed, byte_count = encode_batch([commit])
@@ -138,6 +142,7 @@ class SqliteStore:
 
     def _load_tables(self, connection: apsw.Connection) -> None:
         self.tables = read_tables(connection)
+        self.index_triggers = triggers.create_replay_copies(connection, self.tables)
         self.rowids = RowidAllocator(connection, self.tables)
         self.replayer = Replayer(connection, self.tables, self.rowids)
 

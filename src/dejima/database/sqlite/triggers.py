@@ -1,23 +1,32 @@
 """Switchable copies of the member's triggers, and the triggers of shared tables.
 
 The peer's connection runs with stored triggers disabled (see `guards`), which leaves TEMP triggers working.
+
+No hook captures a write of a virtual table, such as a full-text index. So the statements with which a trigger
+maintains one also get a replay copy, which fires when the operations on the trigger's table are repeated.
 """
 
-from collections.abc import Collection
+import re
+from collections.abc import Callable, Collection
+from functools import partial
+from typing import NamedTuple
 
 import apsw
 
 from dejima.database.sqlite.rowids import rewrite_inserts
-from dejima.database.sqlite.schema import StoredTable
+from dejima.database.sqlite.schema import StoredTable, list_virtual_tables
 from dejima.sql.catalog import Catalog, Trigger
 from dejima.sql.text import quote_name, quote_names
-from dejima.sql.tokens import Tokens, fold_name
+from dejima.sql.tokens import Tokens, fold_name, split_statements, split_words
 
 SharedViews = dict[str, tuple[list[str], str]]
 """The columns and the SELECT of each shared table."""
 
 IS_CAPTURING_FUNCTION = "dejima_internal_is_capturing"
 VIEW_WRITE_FUNCTION = "dejima_internal_write_view"
+_COPY_PREFIX = "dejima_copy_"
+_REPLAY_PREFIX = "dejima_replay_"
+_DEPENDENCY_PATTERN = re.compile(r"\b(raise \( ignore|last_insert_rowid \(|changes \()")
 _EVENT_ROWS = {"insert": ("new",), "update": ("old", "new"), "delete": ("old",)}
 
 
@@ -31,28 +40,90 @@ def create_trigger_copies(
     reorders a bucket, so there are two passes, and this must be called again after any new TEMP trigger.
     """
     trigger_lists = [*(table.triggers for table in catalog.tables.values()), *catalog.view_triggers.values()]
+    _create_copies(connection, _COPY_PREFIX, trigger_lists, partial(_build_trial_copy, tables))
+    create_replay_copies(connection, tables)
+
+
+def create_replay_copies(connection: apsw.Connection, tables: dict[str, StoredTable]) -> set[str]:
+    """Create or replace the replay copies, and return the names of both copies of their triggers."""
+    build_copy = partial(_build_replay_copy, list_virtual_tables(connection))
+    trigger_lists = [table.definition.triggers for table in tables.values()]
+    names = _create_copies(connection, _REPLAY_PREFIX, trigger_lists, build_copy)
+    return {prefix + name for prefix in (_COPY_PREFIX, _REPLAY_PREFIX) for name in names}
+
+
+def drop_copies(connection: apsw.Connection) -> None:
+    """ALTER TABLE would refuse to drop a column that a copy names."""
+    for (name,) in connection.execute(
+        "SELECT name FROM temp.sqlite_schema WHERE type = 'trigger'"
+    ).fetchall():
+        connection.execute(f"DROP TRIGGER temp.{quote_name(str(name))}", can_cache=False)
+
+
+def _create_copies(
+    connection: apsw.Connection,
+    prefix: str,
+    trigger_lists: list[tuple[Trigger, ...]],
+    build_copy: Callable[["_TriggerParts"], str],
+) -> set[str]:
+    """Return the names of the copies without `prefix`. `build_copy` returns the SQL after the name, or ""."""
+    names = set()
     for triggers in trigger_lists * 2:
         for index, trigger in enumerate(reversed(triggers)):
-            suffix = f"{index:016b}".replace("0", "[").replace("1", "{")
-            name = quote_name(f"dejima_copy_{triggers[0].name}_{suffix}")
-            connection.execute(f"DROP TRIGGER IF EXISTS temp.{name}", can_cache=False)
-            connection.execute(_build_trigger_copy(trigger, name, tables), can_cache=False)
+            if definition := build_copy(_split_trigger(trigger)):
+                suffix = f"{index:016b}".replace("0", "[").replace("1", "{")
+                names.add(name := f"{triggers[0].name}_{suffix}")
+                name = quote_name(prefix + name)
+                connection.execute(f"DROP TRIGGER IF EXISTS temp.{name}", can_cache=False)
+                connection.execute(f"CREATE TEMP TRIGGER {name} {definition}", can_cache=False)
+    return names
 
 
-def _build_trigger_copy(trigger: Trigger, name: str, tables: dict[str, StoredTable]) -> str:
-    """Return the SQL of a TEMP copy of `trigger` that allocates rowids and does not fire during replay."""
+class _TriggerParts(NamedTuple):
+    header: str
+    condition: str
+    body: str
+
+
+def _split_trigger(trigger: Trigger) -> _TriggerParts:
     tokens = Tokens(trigger.sql)
     table = tokens.find_token(0, "on") + 1
     body = tokens.find_token(table + 1, "begin")
     while tokens[body - 1] == ".":
         body = tokens.find_token(body + 1, "begin")
     header_end = min(tokens.find_token(table, "when"), body)
-    condition = f" AND ({tokens.get_text(header_end + 1, body)})" if header_end < body else ""
-    return rewrite_inserts(
-        f"CREATE TEMP TRIGGER {name} {tokens.get_text(3, header_end)} "
-        f"WHEN {IS_CAPTURING_FUNCTION}(){condition} " + tokens.get_text(body, len(tokens.items) - 1),
-        tables,
+    condition = tokens.get_text(header_end + 1, body) if header_end < body else "1"
+    return _TriggerParts(
+        tokens.get_text(3, header_end), condition, tokens.get_text(body + 1, len(tokens.items) - 2)
     )
+
+
+def _build_trial_copy(tables: dict[str, StoredTable], parts: _TriggerParts) -> str:
+    sql = f"{parts.header} WHEN {IS_CAPTURING_FUNCTION}() AND ({parts.condition}) BEGIN {parts.body} END"
+    return rewrite_inserts(sql, tables)
+
+
+def _build_replay_copy(virtual_tables: Collection[str], parts: _TriggerParts) -> str:
+    """A trigger whose statements depend on each other gets none, so it cannot write a virtual table."""
+    if not virtual_tables or _DEPENDENCY_PATTERN.search(" ".join(split_words(parts.body, "sqlite"))):
+        return ""
+    statements = split_statements(parts.body, "sqlite")
+    statements = [
+        sql for sql in statements if any(word in virtual_tables for word in split_words(sql, "sqlite"))
+    ]
+    if not statements or any(_find_target(sql) not in virtual_tables for sql in statements):
+        return ""
+    condition = f"NOT {IS_CAPTURING_FUNCTION}() AND ({parts.condition})"
+    return f"{parts.header} WHEN {condition} BEGIN {'; '.join(statements)}; END"
+
+
+def _find_target(sql: str) -> str:
+    """Return the table that a statement of a trigger writes, or ""."""
+    tokens = Tokens(sql)
+    if tokens[0] == "update":
+        return tokens.get_name(3 if tokens[1] == "or" else 1)
+    is_write = tokens[0] in ("insert", "replace", "delete")
+    return tokens.get_name(tokens.find_token(0, "into", "from") + 1) if is_write else ""
 
 
 def list_named_views(sql: str, views: SharedViews) -> list[str]:

@@ -76,6 +76,8 @@ class QueryAnalyzer:
         self.graph.count_relation()
         if table := self._schema.tables.get(name):
             return Relation(list(self.graph.add_access(table, source).variables.items()), table)
+        if name in self._schema.catalog.virtual_tables:
+            return Relation()
         if name not in self._schema.catalog.views or name in self._expanding_views:
             # Drivers read the system catalogs, which no transaction writes.
             is_system = self._schema.dialect == "postgres" and name.startswith(("pg_", "information_schema."))
