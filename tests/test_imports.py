@@ -26,7 +26,7 @@ LAYERS = [
     {"database"},
     {"rules"},
     {"sql"},
-    {"values"},
+    {"spans", "values"},
     {"config", "changes", "transactions"},
     {"errors", "__init__"},
 ]

@@ -5,6 +5,7 @@ import apsw
 from dejima.changes import READ, WRITE
 from dejima.database.sqlite.schema import read_catalog, read_tables
 from dejima.rules.locks.planner import LockPlanner
+from dejima.spans import conflicts_by_span
 
 
 class LockedDatabase:
@@ -36,12 +37,12 @@ class LockedDatabase:
             assert "trigger recursion" in str(error) or "triggers nested" in str(error), error
             return None
 
-    def run_trial(self, sql, parameters=()):
+    def run_trial(self, sql, parameters=(), allows_spans=False):
         """Return the outcome and the lock set of a statement, and roll it back."""
         locks = {}
         plan = self.planner.compile_statement(sql)
         self.connection.execute("BEGIN")
-        plan.add_read_locks(parameters, locks)
+        (plan.read_plan.add_range_locks if allows_spans else plan.add_read_locks)(parameters, locks)
         outcome = self.execute_statement(sql, parameters)
         if outcome is None:
             plan.add_failure_locks(parameters, locks)
@@ -53,4 +54,6 @@ class LockedDatabase:
 
 def has_conflict(first, second):
     modes = ((first[key], second[key]) for key in first.keys() & second.keys())
-    return any((left & READ and right & WRITE) or (left & WRITE and right & READ) for left, right in modes)
+    return conflicts_by_span(first, second) or any(
+        (left & READ and right & WRITE) or (left & WRITE and right & READ) for left, right in modes
+    )

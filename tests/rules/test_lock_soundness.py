@@ -39,6 +39,8 @@ GRAMMAR = {
     "filter": [
         *["t.<column> = <value>"] * 8,
         "<column> IS <value>",
+        "t.<column> BETWEEN <value> AND <value>",
+        "<value> < t.<column>",
         "<column> IN (<value>, <value>)",
         "(x, y) = (<value>, <value>)",
         "<filter> AND <filter>",
@@ -129,7 +131,9 @@ def find_violations(seed):
     random = Random(seed)
     database, schema = generate_database(random)
     statements = [generate_statement(random) for _ in range(80)]
-    trials = [(statement, *database.run_trial(*statement)) for statement in statements]
+    trials = [
+        (statement, *database.run_trial(*statement, allows_spans=seed % 3 == 0)) for statement in statements
+    ]
     pair_count, violations = 0, []
     for first, first_outcome, first_locks in trials:
         if first_outcome is None or not first_outcome[1]:

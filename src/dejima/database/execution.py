@@ -1,15 +1,19 @@
 """Runs SQL in a trial and collects the locks that it needs."""
 
-from collections.abc import Callable, Collection, Container, Iterable, Sequence
+from collections.abc import Callable, Collection, Container, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import Any, NamedTuple, Protocol, runtime_checkable
 
 from dejima.changes import EXCLUSIVE, READ, LockSet, Row
 from dejima.database.backend import Backend, ViewWrite
+from dejima.database.chunks import unpack_operations
 from dejima.database.claims import ClaimRegistry, ClaimRunner
 from dejima.database.refusals import StepError
+from dejima.database.waiting import yield_if_due
 from dejima.rules.locks.escalation import MAX_LOCK_COUNT
 from dejima.rules.locks.planner import LockPlanner
+from dejima.rules.locks.reads import NO_LOOKUPS
 from dejima.rules.locks.statements import StatementPlan
 from dejima.sql.errors import StatementError
 from dejima.sql.locking import remove_locking_clauses
@@ -19,6 +23,7 @@ from dejima.transactions import Statement, StatementResult, Status
 _MAX_RULE_COUNT = 4096
 
 _locks: ContextVar[LockSet] = ContextVar("locks")
+_allows_spans = ContextVar("allows_spans", default=False)
 
 
 @runtime_checkable
@@ -115,7 +120,8 @@ class SqlExecutor:
                 parameters, locks, accepts_fewer=lock_plan.is_query
             )
             if outcome is None:
-                lock_plan.add_read_locks(parameters, locks)
+                reads = lock_plan.read_plan
+                (reads.add_range_locks if _allows_spans.get() else reads.add_locks)(parameters, locks)
                 outcome = backend.execute_client_statement(prepared, parameters)
         except StepError:
             lock_plan.add_failure_locks(parameters, locks)
@@ -126,16 +132,45 @@ class SqlExecutor:
     def estimate_locks(self, statements: Sequence[Statement], targets: Container[str | None]) -> LockSet:
         """Implement `Database.estimate_locks` for the writes of `targets`."""
         locks: LockSet = {}
-        for statement in statements:
-            try:
-                template, parameters = self.statement_cache.prepare_statement(
-                    statement.sql, statement.parameters
-                )
-            except StatementError:
-                return {}
-            if template.plan and template.target in targets:
-                template.plan.lock_plan.target_plan.add_locks(parameters, locks)
+        for target, lock_plan, parameters in self._find_plans(statements):
+            if target in targets:
+                lock_plan.target_plan.add_locks(parameters, locks)
         return dict.fromkeys(locks, EXCLUSIVE)
+
+    def estimate_read_locks(self, statements: Sequence[Statement]) -> LockSet:
+        """Implement `Database.estimate_read_locks`."""
+        locks: LockSet = {}
+        for _, lock_plan, parameters in self._find_plans(statements):
+            lock_plan.read_plan.add_range_locks(parameters, locks, NO_LOOKUPS)
+        return locks
+
+    def _find_plans(self, statements: Sequence[Statement]) -> list[tuple[str | None, StatementPlan, Any]]:
+        """Return the target, plan and parameters of each of `statements` that a trial has compiled."""
+        try:
+            prepared = [
+                self.statement_cache.prepare_statement(each.sql, each.parameters) for each in statements
+            ]
+        except StatementError:
+            return []
+        return [(each.target, each.plan.lock_plan, parameters) for each, parameters in prepared if each.plan]
+
+    @contextmanager
+    def allow_spans(self) -> Iterator[None]:
+        """Let the enclosed trial of client SQL lock spans (see `dejima.spans`) instead of tables."""
+        token = _allows_spans.set(True)
+        try:
+            yield
+        finally:
+            _allows_spans.reset(token)
+
+    def lock_chunks(self, statements: Sequence[Statement], chunks: Sequence[bytes], locks: LockSet) -> None:
+        """Lock the operations that a finished trial of `statements` moved to `chunks` while it ran."""
+        plans = self._find_plans(statements)
+        if len(plans) < len(statements) or any(plan.has_implicit_reads for _, plan, _ in plans):
+            for chunk in chunks:
+                self.planner.add_operation_locks(unpack_operations(chunk), locks, is_complete=False)
+                yield_if_due()
+            self.add_intention_locks(locks)
 
     def lock_tables(self, names: Iterable[str]) -> None:
         """Take a READ lock on each of the managed tables `names`."""

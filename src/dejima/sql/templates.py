@@ -96,11 +96,11 @@ class StatementCache:
                 f"table {min(exempt_tables)} is in exempt_tables: access it directly in the database",
             )
         targets = [get_table_name(get_target(write), self._catalog) for write in list_writes(tree)]
-        for name in targets:
+        for write, name in zip(list_writes(tree), targets, strict=True):
             if name not in self._known_tables:
                 raise StatementError("unknown_table", f"no such table: {name}")
-            if name in self._shared_tables and len(set(targets)) > 1:
-                message = f"a statement that writes the shared table {name} cannot write another table"
+            if name in self._shared_tables and write is not tree:
+                message = f"a WITH clause cannot write the shared table {name}: write its base tables"
                 raise StatementError("unsupported_statement", message)
         target = targets[-1] if targets else None
         names = (token[1:] for token in split_tokens(sql, self._dialect) if is_parameter(token))

@@ -29,6 +29,22 @@ def _cast_term(term: Term, data_type: exp.DataType) -> Term:
     return term._replace(domains=term.domains | {domain.name}) if isinstance(term, Bound) and domain else None
 
 
+def _find_inequalities(condition: exp.Expr) -> Iterator[tuple[exp.Expr, exp.Expr]]:
+    """Yield pairs of operands of which the first is at most the second wherever `condition` is true."""
+    match condition:
+        case exp.Paren():
+            yield from _find_inequalities(condition.this)
+        case exp.And():
+            for operand in condition.flatten(unnest=False):
+                yield from _find_inequalities(operand)
+        case exp.LT() | exp.LTE():
+            yield condition.this, condition.expression
+        case exp.GT() | exp.GTE():
+            yield condition.expression, condition.this
+        case exp.Between() if not condition.args.get("symmetric"):
+            yield from ((condition.args["low"], condition.this), (condition.this, condition.args["high"]))
+
+
 class ConditionAnalyzer:
     def __init__(self, graph: ConstraintGraph, names: NameResolver, dialect: str) -> None:
         self.subqueries: dict[int, Relation] = {}
@@ -80,6 +96,12 @@ class ConditionAnalyzer:
         for membership in self._find_memberships(condition, scope):
             if id(membership.variable) in variables:
                 self._graph.add_constraint(*membership)
+        for pair in _find_inequalities(condition):
+            match [self.resolve_term(operand, scope) for operand in pair]:
+                case [Variable() as variable, Bound() as limit] if id(variable) in variables:
+                    variable.maximum = limit
+                case [Bound() as limit, Variable() as variable] if id(variable) in variables:
+                    variable.minimum = limit
 
     def constrain_join(self, items: list[FromItem], index: int, scope: Scope) -> None:
         """Record the condition of the join whose right operand is `items[index]`."""

@@ -49,6 +49,13 @@ class Bound(NamedTuple):
         return types == {Constant}, Lookup in types, len(self.values)
 
 
+class KeyRange(NamedTuple):
+    prefix: Prefix
+    """It has one integer column."""
+    minimum: Bound | None
+    maximum: Bound | None
+
+
 NULL = Bound((Constant(None),))
 
 
@@ -58,6 +65,9 @@ class Variable:
 
     domains: frozenset[str]
     bound: Bound | None = None
+    minimum: Bound | None = None
+    maximum: Bound | None = None
+    """Single values. Rows whose column is outside them cannot affect the statement."""
 
 
 Term = Variable | Bound | None
@@ -76,6 +86,8 @@ class Access:
     has_locking_clause: bool = False
     prefix: Prefix | None = None
     bounds: list[Bound] = field(default_factory=list)
+    key_range: KeyRange | None = None
+    """Without a `prefix`, a large transaction may lock this instead of the table."""
 
     def needs_lookup(self) -> bool:
         return any(isinstance(value, Lookup) for bound in self.bounds for value in bound.values)
@@ -138,25 +150,44 @@ class ConstraintGraph:
             pending = [access for access, rank in zip(pending, ranks, strict=True) if rank != best_rank]
         remaining = dict.fromkeys(self.accesses)
         for access in self.accesses:
+            access.key_range = None if access.prefix else self._find_key_range(access)
             if (access.prefix is None or access.needs_lookup()) and not access.has_locking_clause:
-                sources = self.find_row_sources(access)
+                sources = self._find_row_sources(access)
                 if any(source in remaining and not source.needs_lookup() for source in sources):
                     del remaining[access]
         return list(remaining)
 
-    def find_row_sources(self, access: Access) -> list[Access]:
+    def _find_row_sources(self, access: Access) -> list[Access]:
         """Return the other accesses that supply a unique key of `access`, which reads only their rows."""
         table = access.table
         others = [other for other in self.accesses if other.table is table and other is not access]
         sources = []
         for name in table.list_identifying_columns() if others else ():
-            variables = [access.variables[name]]
-            for variable in variables:
-                for term in self._equal_variables.get(variable, ()):
-                    if term.domains == variable.domains and term not in variables:
-                        variables.append(term)
+            variables = self._list_equal_variables(access.variables[name])
             sources += [other for other in others if other.variables[name] in variables]
         return sources
+
+    def _list_equal_variables(self, start: Variable) -> list[Variable]:
+        """Return variables of the same domain whose values include all those of `start` that matter."""
+        variables = [start]
+        for variable in variables:
+            for term in self._equal_variables.get(variable, ()):
+                if term.domains == start.domains and term not in variables:
+                    variables.append(term)
+        return variables
+
+    def _find_key_range(self, access: Access) -> KeyRange | None:
+        table = access.table
+        for prefix in table.prefixes:
+            name, *other_names = prefix.columns
+            if other_names or not table.domains[name].name.startswith("integer"):
+                continue
+            # SQLite sorts text above all numbers, and the lock key of a text can be an integer.
+            may_hold_text = self._dialect == "sqlite" and name != table.rowid_column
+            for variable in self._list_equal_variables(access.variables[name]):
+                if variable.maximum or (variable.minimum and not may_hold_text):
+                    return KeyRange(prefix, variable.minimum, variable.maximum)
+        return None
 
     def _propagate_bounds(self) -> None:
         has_changed = True

@@ -8,6 +8,7 @@ from collections import Counter
 from operator import itemgetter
 
 from dejima.changes import EXCLUSIVE, READ, WRITE, LockSet
+from dejima.spans import HAS_SPANS, SPAN, pack_locks
 
 MAX_LOCK_COUNT = 10_000
 
@@ -16,8 +17,8 @@ _get_name = itemgetter(0)
 
 class LockEscalator:
     def __init__(self, tables_by_key_name: dict[str, str]) -> None:
-        self._tables = tables_by_key_name
-        self._table_keys = {name: ((table,), (table, None)) for name, table in tables_by_key_name.items()}
+        self._tables = tables_by_key_name | {SPAN: SPAN}
+        self._table_keys = {name: ((table,), (table, None)) for name, table in self._tables.items()}
 
     def add_intention_locks(self, locks: LockSet) -> None:
         """Call this once `locks` is complete."""
@@ -29,7 +30,15 @@ class LockEscalator:
                         locks[intention_key] = READ
 
     def escalate_locks(self, locks: LockSet) -> None:
-        """Lock the tables with the most keys, until at most half of `MAX_LOCK_COUNT` keys remain."""
+        """Lock the tables with the most keys, until at most half of `MAX_LOCK_COUNT` keys remain.
+
+        A set that may have spans is packed instead.
+        """
+        if HAS_SPANS in locks:
+            self.add_intention_locks(locks)
+            packed = pack_locks(locks)
+            locks.clear()
+            locks.update(packed)
         escalated_tables, remaining_count = set(), len(locks)
         for table, key_count in Counter(self._tables[key[0]] for key in locks).most_common():
             if remaining_count > MAX_LOCK_COUNT // 2:
@@ -47,6 +56,7 @@ class LockEscalator:
         return coarse_locks
 
     def _lock_tables(self, locks: LockSet, escalated_tables: set[str]) -> None:
+        escalated_tables.discard(SPAN)
         replaced = [
             (key[0], locks.pop(key)) for key in list(locks) if self._tables[key[0]] in escalated_tables
         ]

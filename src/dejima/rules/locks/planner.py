@@ -11,7 +11,7 @@ from functools import cached_property
 from dejima.changes import LockSet
 from dejima.rules.locks.constraints import Bound, Parameter, Term
 from dejima.rules.locks.escalation import MAX_LOCK_COUNT, LockEscalator
-from dejima.rules.locks.reads import ReadPlan, RowSource, RunLookup
+from dejima.rules.locks.reads import NO_LOOKUPS, ReadPlan, RowSource, RunLookup
 from dejima.rules.locks.rows import Image, RowPlan
 from dejima.rules.locks.schema import Schema, TableSchema
 from dejima.rules.locks.scopes import Relation
@@ -53,10 +53,12 @@ class LockPlanner:
     def sessions(self) -> SessionPlanner:
         return SessionPlanner(self._schema, self._run_lookup)
 
-    def add_operation_locks(self, operations: Sequence[RowOperation], locks: LockSet) -> None:
+    def add_operation_locks(
+        self, operations: Sequence[RowOperation], locks: LockSet, *, is_complete: bool = True
+    ) -> None:
         """Lock the rows of `operations`, their constraints and what their triggers read.
 
-        `operations` must be all that changed the database since the first of their statements began.
+        `is_complete` says that they are all that changed the database since their first statement began.
         """
         for table, old, new in operations:
             if table not in self._row_functions:
@@ -65,15 +67,17 @@ class LockPlanner:
             if len(locks) > MAX_LOCK_COUNT:
                 self.escalator.escalate_locks(locks)
         if self._trigger_tables:
-            self._add_trigger_locks(operations, locks)
+            self._add_trigger_locks(operations, locks, is_complete)
 
-    def _add_trigger_locks(self, operations: Sequence[RowOperation], locks: LockSet) -> None:
+    def _add_trigger_locks(
+        self, operations: Sequence[RowOperation], locks: LockSet, is_complete: bool
+    ) -> None:
         """Each row that a trigger has read is either still in the database or among the old images."""
         old_images: dict[str, list[Image]] = {}
         for table, old, _ in operations:
             if old is not None:
                 old_images.setdefault(table, []).append(old)
-        source = RowSource(self._run_lookup, old_images)
+        source = RowSource(self._run_lookup, old_images) if is_complete else NO_LOOKUPS
         for table, old, new in operations:
             if table in self._trigger_tables:
                 event = "insert" if old is None else "delete" if new is None else "update"

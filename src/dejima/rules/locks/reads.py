@@ -6,11 +6,12 @@ from dataclasses import replace
 from itertools import product
 from math import prod
 from types import MappingProxyType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, NoReturn
 
 from dejima.changes import READ, WRITE, LockKey, LockSet
 from dejima.rules.locks.constraints import Access, Bound, Constant, Lookup, Parameter
 from dejima.rules.locks.keys import UnboundedReadError
+from dejima.spans import HAS_SPANS, create_range_span
 from dejima.sql.text import quote_name, quote_table
 
 MAX_LOOKUP_COUNT = 64
@@ -30,6 +31,14 @@ class RowSource(NamedTuple):
     run_lookup: RunLookup
     old_images: Mapping[str, Sequence[Sequence[Any]]] = MappingProxyType({})
     """By table, the rows that have been updated or deleted since the reads took place."""
+
+
+def _refuse_lookup(sql: str, key: tuple[Any, ...]) -> NoReturn:
+    raise UnboundedReadError
+
+
+NO_LOOKUPS = RowSource(_refuse_lookup)
+"""Outside a trial, an access that needs a lookup locks its table."""
 
 
 class ReadPlan:
@@ -71,6 +80,26 @@ class ReadPlan:
             self._add_access_locks(access, parameters, locks, source or self._source)
         for key, mode in self._constant_locks:
             locks[key] = locks.get(key, 0) | mode
+
+    def add_range_locks(self, parameters: Any, locks: LockSet, source: RowSource | None = None) -> None:
+        """Like `add_locks`, with a span instead of a table lock for each access that has a key range."""
+        source = source or self._source
+        locks[HAS_SPANS] = READ
+        for access in self.accesses:
+            if access.prefix:
+                self._add_access_locks(access, parameters, locks, source)
+            added = _list_constant_locks(access)
+            if access.key_range and not access.has_locking_clause:
+                prefix, minimum, maximum = access.key_range
+                limits = self._evaluate_bound(minimum, parameters, source) if minimum else [-(2**63)]
+                limits += self._evaluate_bound(maximum, parameters, source) if maximum else [2**63 - 1]
+                if [type(limit) is int and -(2**63) <= limit < 2**63 for limit in limits] == [True, True]:
+                    added = [
+                        (create_range_span(prefix.name, *limits), READ),
+                        ((access.table.name, None), READ),
+                    ]
+            for key, mode in added:
+                locks[key] = locks.get(key, 0) | mode
 
     def _add_access_locks(self, access: Access, parameters: Any, locks: LockSet, source: RowSource) -> None:
         assert access.prefix

@@ -13,6 +13,7 @@ from dejima.rules.locks.writes import StatementAnalyzer
 from dejima.sql.errors import StatementError
 from dejima.sql.names import get_table_name
 from dejima.sql.parsing import parse_statement
+from dejima.sql.tokens import split_words
 from dejima.sql.tree import exp, get_target, list_writes
 
 
@@ -60,6 +61,14 @@ class StatementPlan:
     def tables(self) -> frozenset[str]:
         """The base tables that the statement, its constraint checks and its triggers can access."""
         return self._failure_plan.tables
+
+    @cached_property
+    def has_implicit_reads(self) -> bool:
+        """Whether its row operations can depend on rows that `read_plan` omits, as those of a trigger do."""
+        tables = [self._schema.tables[name].definition for name in self.tables]
+        return "replace" in split_words(self.sql, self._schema.dialect) or any(
+            table.triggers or table.foreign_keys or table.has_conflict_clause for table in tables
+        )
 
     @cached_property
     def target_plan(self) -> ReadPlan:

@@ -1,0 +1,115 @@
+"""Spans: lock keys that stand for many keys of one name, so that a large transaction need not lock tables.
+
+A span is `(SPAN, name, low, high, codes)`. Without `codes`, it covers `(name, value)` for each integer from
+`low` to `high`, and each key of that name that is not one integer. Otherwise `codes` is a sorted array, of
+those integers or, if `low` is None, of the checksums of the keys.
+
+Two lock sets can conflict through spans without a common key. Only the locks of large transactions have
+spans, and whatever compares those with other locks must call `conflicts_by_span` as well.
+"""
+
+from array import array
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterable
+from zlib import crc32
+
+from msgspec import msgpack
+
+from dejima.changes import EXCLUSIVE, READ, LockKey, LockSet
+
+SPAN = "dejima_span"
+HAS_SPANS: LockKey = (SPAN,)
+"""A lock set that has a span also has this key, for reading."""
+
+_MIN_PACKED_KEY_COUNT = 32
+
+_encode_key = msgpack.Encoder().encode
+
+
+def create_range_span(name: str, low: int, high: int) -> LockKey:
+    return SPAN, name, low, high, b""
+
+
+def pack_locks(locks: LockSet) -> LockSet:
+    """Return a set that covers `locks`, with one span for each name and mode that has many keys."""
+    groups: dict[tuple[str, int], list[LockKey]] = defaultdict(list)
+    for key, mode in locks.items():
+        groups[key[0], mode].append(key)
+    packed: LockSet = {}
+    for (name, mode), keys in groups.items():
+        if len(keys) >= _MIN_PACKED_KEY_COUNT and name != SPAN:
+            keys = [_pack_keys(name, keys)]
+            packed[HAS_SPANS] = READ
+        for key in keys:
+            packed[key] = packed.get(key, 0) | mode
+    return packed
+
+
+def _pack_keys(name: str, keys: list[LockKey]) -> LockKey:
+    values = sorted([key[1] for key in keys if len(key) == 2 and type(key[1]) is int])
+    if len(values) < len(keys):
+        return SPAN, name, None, None, array("q", sorted(map(_compute_checksum, keys))).tobytes()
+    is_consecutive = values[-1] - values[0] < len(values)
+    return SPAN, name, values[0], values[-1], b"" if is_consecutive else array("q", values).tobytes()
+
+
+def _compute_checksum(key: LockKey) -> int:
+    return crc32(_encode_key(key))
+
+
+class SpanIndex:
+    """The spans of one lock set."""
+
+    def __init__(self, locks: LockSet) -> None:
+        self._spans: dict[str, list[tuple[LockKey, int]]] = {}
+        self.add_spans(locks)
+
+    def add_spans(self, locks: LockSet) -> None:
+        for key, mode in locks.items():
+            if key[0] == SPAN and key != HAS_SPANS:
+                self._spans.setdefault(key[1], []).append((key, mode))
+
+    def has_conflict(self, locks: Iterable[tuple[LockKey, int]]) -> bool:
+        """Return whether a span conflicts with one of `locks`, whose keys may be spans too."""
+        for key, mode in locks:
+            name, overlaps = (key[1], _overlaps_span) if key[0] == SPAN and key[1:] else (key[0], _covers_key)
+            for span, span_mode in self._spans.get(name, ()):
+                if mode | span_mode == EXCLUSIVE and overlaps(span, key):
+                    return True
+        return False
+
+
+def conflicts_by_span(first: LockSet, second: LockSet) -> bool:
+    """Return whether a span of either set conflicts with a lock of the other."""
+    return (HAS_SPANS in first and SpanIndex(first).has_conflict(second.items())) or (
+        HAS_SPANS in second and SpanIndex(second).has_conflict(first.items())
+    )
+
+
+def _covers_key(span: LockKey, key: LockKey) -> bool:
+    _, _, low, high, codes = span
+    if low is None:
+        checksum = _compute_checksum(key)
+        return _has_code(codes, checksum, checksum)
+    if len(key) != 2 or type(value := key[1]) is not int:
+        return not codes
+    return low <= value <= high and (not codes or _has_code(codes, value, value))
+
+
+def _overlaps_span(first: LockKey, second: LockKey) -> bool:
+    if (first[2] is None) != (second[2] is None):
+        return True
+    if first[2] is not None:
+        low, high = max(first[2], second[2]), min(first[3], second[3])
+        if low > high or not (first[4] or second[4]):
+            return bool(low <= high)
+        if not (first[4] and second[4]):
+            return _has_code(first[4] or second[4], low, high)
+    return not set(memoryview(first[4]).cast("q")).isdisjoint(memoryview(second[4]).cast("q"))
+
+
+def _has_code(codes: bytes, low: int, high: int) -> bool:
+    values = memoryview(codes).cast("q")
+    index = bisect_left(values, low)
+    return index < len(values) and values[index] <= high
