@@ -134,3 +134,43 @@ def test_list_parameter_of_in_is_a_list_of_values(open_member):
         sql = expand_list_parameters(f"SELECT id FROM shift WHERE id {operator} (:ids)", parameters, dialect)
         [result] = member.run_statements(Statement(sql, parameters)).steps[0].results
         assert sorted(key for (key,) in result.rows) == expected_ids
+
+
+@on_postgresql
+@pytest.mark.parametrize(
+    ("timing", "body", "expected_ids"),
+    [
+        ("AFTER", "UPDATE shift SET hours = 1 WHERE id = NEW.id AND hours > 9", [3]),
+        (
+            "AFTER",
+            "SELECT hours INTO n FROM shift WHERE id = NEW.id; n := (SELECT 1 FROM shift WHERE id = 1)",
+            [1, 3],
+        ),
+        ("BEFORE", "IF NOT EXISTS (SELECT FROM shift WHERE id = NEW.id) THEN RAISE 'idle'; END IF", [3]),
+        ("BEFORE", "PERFORM FROM shift WHERE id = NEW.id; IF FOUND THEN RETURN NULL; END IF", [1, 2, 3]),
+        ("BEFORE", "NEW.id = 1; PERFORM FROM shift WHERE id = NEW.id; NEW.id = 3", [1, 2, 3]),
+        ("AFTER", "SELECT 1 INTO NEW.id; PERFORM FROM shift WHERE id = NEW.id", [1, 2, 3]),
+        ("AFTER", "FOR n IN SELECT hours FROM shift WHERE id = NEW.id LOOP END LOOP", [1, 2, 3]),
+        ("AFTER", "INSERT INTO shift VALUES (NEW.id + 10)", []),
+    ],
+)
+def test_trigger_locks_the_rows_that_its_statements_name(open_member, timing, body, expected_ids):
+    member = open_member(f"""{SCHEMA} INSERT INTO driver VALUES (3);
+        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql
+        AS $$ DECLARE n integer; BEGIN {body}; RETURN NEW; END $$;
+        CREATE TRIGGER t {timing} INSERT OR UPDATE ON driver FOR EACH ROW EXECUTE FUNCTION f();
+        """)
+    for sql in (
+        "UPDATE driver SET id = 3 WHERE id = 3",
+        "INSERT INTO driver VALUES (3) ON CONFLICT (id) DO UPDATE SET id = 3",
+    ):
+        assert list_locked_shifts(member, sql) == expected_ids, sql
+
+
+@on_postgresql
+def test_upsert_with_a_timestamp_trigger_locks_one_row(open_member):
+    member = open_member(f"""{SCHEMA} ALTER TABLE shift ADD updated_at timestamptz;
+        CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN NEW.updated_at := now(); RETURN NEW; END';
+        CREATE TRIGGER t BEFORE INSERT OR UPDATE ON shift FOR EACH ROW EXECUTE FUNCTION touch()""")
+    assert list_locked_shifts(member, "INSERT INTO shift (id) VALUES (2) ON CONFLICT DO NOTHING") == [2]

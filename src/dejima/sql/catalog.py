@@ -41,9 +41,12 @@ class Trigger(Struct, frozen=True):
     tables: tuple[str, ...] | None = None
     """The tables that a procedural trigger may read or write. None when `sql` is a SQLite trigger."""
     assigned_columns: tuple[str, ...] | None = None
-    """The columns that a procedural trigger may change in the row that fires it. None stands for all."""
+    """The columns that a procedural trigger may change in its row. None if it may also skip it."""
     events: tuple[str, ...] = ("insert", "update", "delete")
     """The writes that can fire a procedural trigger."""
+    statements: tuple[str, ...] = ()
+    """SQL over OLD and NEW that covers the accesses of a procedural row trigger, in place of `tables`."""
+    is_after: bool = False
 
 
 class Table(Struct, frozen=True):

@@ -17,6 +17,7 @@ from dejima.database.shares import get_sql_name
 from dejima.errors import ConfigurationError, DejimaError
 from dejima.proofs.obligations import list_obligations
 from dejima.proofs.plans.advice import IndexAdvisor
+from dejima.proofs.plans.contention import list_contention_warnings
 from dejima.proofs.verdicts import Outcome, Verdict
 from dejima.tools.initial_rows import Export, export_rows, list_differences
 from dejima.tools.laws import MemberRule, decide_rules
@@ -101,7 +102,8 @@ def _check_peer(space: ScratchSpace, max_bytes: int | None, peer: PeerConfig) ->
                 obligations = list_obligations(view, database.executor.backend.catalog, share.derives_rows)
                 result.rules += [MemberRule(peer, share, obligation) for obligation in obligations]
                 result.notes += [(note, label) for note in view.putback.notes]
-                result.warnings += [(warning, label) for warning in advisor.list_warnings(view)]
+                warnings = advisor.list_warnings(view) + list_contention_warnings(view, database.executor)
+                result.warnings += [(warning, label) for warning in warnings]
             if not has_rows or database.get_applied_position():
                 is_large = not has_rows and database.executor.backend.catalog.dialect == "sqlite"
                 command = "dejima check --all-rows" if is_large else "dejima verify"

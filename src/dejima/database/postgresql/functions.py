@@ -4,7 +4,13 @@ import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
+from dejima.sql.catalog import Catalog
+from dejima.sql.errors import StatementError
+from dejima.sql.names import NameResolver
+from dejima.sql.parsing import parse_statement
+from dejima.sql.plpgsql import extract_statements
 from dejima.sql.tokens import split_words
+from dejima.sql.tree import exp
 
 _Node = tuple[str, str]
 """("function", name), ("table", name), or ("insert", name) for a table that is only appended to."""
@@ -23,8 +29,8 @@ class AccessGraph:
             self._relations.setdefault(relation.relname, []).append((relation.nspname, names[relation.root]))
         self._edges: dict[_Node, set[_Node]] = {}
         self._opaque_functions: set[str] = set()
-        self.can_undo_writes = False
-        """Some function may catch an error, which rolls back the writes that preceded it."""
+        self._procedural_functions: set[str] = set()
+        """Their accesses are not just those of their SQL statements."""
         for relation in relations:
             self._edges["table", relation.name] = set(self._find_references(relation.view_sql or ""))
             self._edges["insert", relation.name] = {("table", relation.name)} if relation.view_sql else set()
@@ -32,9 +38,11 @@ class AccessGraph:
             self._add_function(function, declared.get(function.proname))
 
     def _add_function(self, function: Any, declared_tables: Sequence[str] | None) -> None:
-        is_readable = function.lanname in ("sql", "plpgsql") and "execute" not in split_words(function.body)
+        words = split_words(function.body)
+        is_readable = function.lanname in ("sql", "plpgsql") and "execute" not in words
         has_handler = re.search(r"\bexception\s+(when|--|/\*)", function.body, re.IGNORECASE) is not None
-        self.can_undo_writes |= not function.is_immutable and (has_handler or not is_readable)
+        if has_handler or declared_tables is not None or not is_readable or "variable_conflict" in words:
+            self._procedural_functions.add(function.proname)
         edges = self._edges.setdefault(("function", function.proname), set())
         if declared_tables is not None:
             edges.update(("table", name) for name in declared_tables)
@@ -59,6 +67,24 @@ class AccessGraph:
         calls = {node for node in self._find_references(sql) if node[0] == "function"}
         self._edges["insert", table] |= calls
         return sorted(name for _, name in calls)
+
+    def list_statements(self, function_name: str, body: str) -> tuple[str, ...]:
+        """Return SQL statements with all accesses of a PL/pgSQL function, or none if that is uncertain."""
+        statements = extract_statements(body, lambda sql: any(self._find_references(sql)))
+        if not statements or function_name in self._procedural_functions:
+            return ()
+        resolver = NameResolver(Catalog("postgres", {}))
+        try:
+            trees = [parse_statement(sql, "postgres") for sql in statements]
+        except StatementError:
+            return ()
+        nodes = [node for tree in trees for node in tree.walk() if not isinstance(node.parent, exp.Lock)]
+        tables = (resolver.resolve_table(node) for node in nodes if isinstance(node, exp.Table))
+        names = {name for name in tables if isinstance(name, str)}
+        names |= {
+            node.name.lower() for node in nodes if isinstance(node, exp.Anonymous)
+        } & self.function_names
+        return tuple(statements) if names == {name for _, name in self._find_references(body)} else ()
 
     def find_accesses(self, function_names: Iterable[str]) -> tuple[set[str], set[str], set[str]]:
         """Return the relations that may be read, those only appended to, and the unanalyzable functions."""

@@ -85,7 +85,9 @@ WHERE conparentid = 0 AND conislocal AND (contype <> 't' OR conname !~ '^dejima_
 ORDER BY conname"""
 
 TRIGGERS = f"""{_WITH_RELATION}
-SELECT root, tgname, tgenabled IN ('A', 'R') AS fires_in_replica, pg_get_triggerdef(t.oid) AS sql
+SELECT root, tgname, tgenabled IN ('A', 'R') AS fires_in_replica, pg_get_triggerdef(t.oid) AS sql,
+    tgtype, proname, relkind = 'r' AND NOT relispartition AS is_on_plain_table,
+    CASE (SELECT lanname FROM pg_language WHERE oid = prolang) WHEN 'plpgsql' THEN prosrc END AS body
 FROM relation r JOIN pg_trigger t ON tgrelid = r.oid JOIN pg_proc p ON p.oid = tgfoid
 WHERE NOT tgisinternal AND tgenabled <> 'D' AND pronamespace::regnamespace::text <> '{OWN_SCHEMA}'
 ORDER BY tgname"""

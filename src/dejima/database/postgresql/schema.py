@@ -4,6 +4,8 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import Any
 
+from msgspec import structs
+
 from dejima.config.model import PeerConfig
 from dejima.database.postgresql import queries
 from dejima.database.postgresql.connection import Session
@@ -11,6 +13,11 @@ from dejima.database.postgresql.functions import AccessGraph
 from dejima.database.postgresql.tables import StoredTable
 from dejima.errors import ConfigurationError
 from dejima.sql.catalog import Catalog, Trigger
+from dejima.sql.plpgsql import list_assigned_columns, list_returned_values
+
+_TRIGGER_ROW_BIT, _TRIGGER_BEFORE_BIT = 1, 2
+_TRIGGER_EVENT_BITS = {"insert": 4, "delete": 8, "update": 16}
+"""The bits of `pg_trigger.tgtype`."""
 
 
 class MemberSchema:
@@ -46,7 +53,7 @@ class MemberSchema:
             for oid, name in self._names.items()
         }
         self.table_functions = {
-            name: [each for _, names in calls[oid] for each in names] for oid, name in self._names.items()
+            name: [each for _, names, _ in calls[oid] for each in names] for oid, name in self._names.items()
         }
         """The functions that the triggers, defaults and checks of each table or view call."""
         self.tables = {
@@ -104,20 +111,21 @@ class MemberSchema:
 
     def _list_calls(
         self, table: str, columns: Sequence[Any], constraints: Sequence[Any], triggers: Sequence[Any]
-    ) -> Iterator[tuple[str, list[str]]]:
-        """Yield a label and the function names of each trigger, and of the defaults and checks together."""
+    ) -> Iterator[tuple[str, list[str], Any]]:
+        """Yield the label, function names and row of each trigger, and of the defaults and checks."""
         for trigger in triggers:
             yield (
                 f"trigger {trigger.tgname} on table {table}",
                 self._graph.add_table_calls(table, trigger.sql),
+                trigger,
             )
         expressions = [*(row.default_sql for row in columns), *(row.check_sql for row in constraints)]
         if functions := self._graph.add_table_calls(table, ", ".join(filter(None, expressions))):
-            yield f"a default or a check of table {table}", functions
+            yield f"a default or a check of table {table}", functions, None
 
-    def _build_triggers(self, calls: list[tuple[str, list[str]]]) -> list[Trigger]:
+    def _build_triggers(self, calls: list[tuple[str, list[str], Any]]) -> list[Trigger]:
         triggers = []
-        for label, functions in calls:
+        for label, functions, row in calls:
             tables, appended, opaque_functions = self._graph.find_accesses(functions)
             if opaque_functions:
                 name = min(opaque_functions)
@@ -128,8 +136,31 @@ class MemberSchema:
                 cause = f"{label} names the exempt table {min(exempt)}"
                 fix = "exempt all of its tables or none, or list its actual tables in function_tables"
                 raise ConfigurationError(self._config.file, "exempt_tables", cause, fix)
-            triggers.append(Trigger(label, "", tuple(sorted(tables))))
+            trigger = Trigger(label, "", tuple(sorted(tables)), assigned_columns=())
+            triggers.append(trigger if row is None else self._refine_trigger(trigger, functions, row))
         return triggers
+
+    def _refine_trigger(self, trigger: Trigger, functions: list[str], row: Any) -> Trigger:
+        """Add what the definition and the body of a trigger reveal, so that it locks fewer rows."""
+        events = tuple(event for event, bit in _TRIGGER_EVENT_BITS.items() if row.tgtype & bit)
+        is_row_trigger, is_after = bool(row.tgtype & _TRIGGER_ROW_BIT), not row.tgtype & _TRIGGER_BEFORE_BIT
+        assigned_columns = None if row.body is None else list_assigned_columns(row.body)
+        has_known_rows = assigned_columns == () if is_after else assigned_columns is not None
+        trigger = structs.replace(trigger, events=events, is_after=is_after)
+        if is_row_trigger and not is_after:
+            row_names = {"old" if event == "delete" else "new" for event in events}
+            keeps_row = len(row_names | list_returned_values(row.body or "")) == 1
+            trigger = structs.replace(trigger, assigned_columns=assigned_columns if keeps_row else None)
+        is_analyzable = (
+            is_row_trigger and row.is_on_plain_table and has_known_rows and functions == [row.proname]
+        )
+        if (
+            trigger.tables
+            and is_analyzable
+            and (statements := self._graph.list_statements(row.proname, row.body))
+        ):
+            return structs.replace(trigger, tables=(), statements=statements)
+        return trigger
 
     def _list_function_tables(self) -> dict[str, tuple[str, ...]]:
         """The lock planner refuses a call of a function whose entry has an exempt table."""

@@ -6,7 +6,7 @@ the intention locks.
 """
 
 from collections.abc import Callable, Collection, Mapping, Sequence
-from functools import cached_property
+from functools import cache, cached_property
 
 from dejima.changes import LockSet
 from dejima.rules.locks.constraints import Bound, Parameter, Term
@@ -41,9 +41,9 @@ class LockPlanner:
         self._trigger_tables = {
             name
             for name, table in catalog.tables.items()
-            if any(each.tables is None for each in table.triggers)
+            if any(each.tables is None or each.statements for each in table.triggers)
         }
-        self._trigger_plans: dict[tuple[str, str], ReadPlan] = {}
+        self.get_trigger_plan = cache(self._compile_triggers)
 
     def compile_statement(self, sql: str, reported_tables: Collection[str] = ()) -> StatementPlan:
         """`reported_tables` are read by `sql` according to the database. A missed one gets a table lock."""
@@ -80,17 +80,17 @@ class LockPlanner:
         source = RowSource(self._run_lookup, old_images) if is_complete else NO_LOOKUPS
         for table, old, new in operations:
             if table in self._trigger_tables:
+                width = self._schema.tables[table].image_width
                 event = "insert" if old is None else "delete" if new is None else "update"
-                if (table, event) not in self._trigger_plans:
-                    self._trigger_plans[table, event] = self._compile_triggers(
-                        self._schema.tables[table], event
-                    )
-                self._trigger_plans[table, event].add_locks((*(old or ()), *(new or ())), locks, source)
+                self.get_trigger_plan(table, event).add_locks(
+                    (*(old or ())[:width], *(new or ())), locks, source
+                )
                 if len(locks) > MAX_LOCK_COUNT:
                     self.escalator.escalate_locks(locks)
 
-    def _compile_triggers(self, table: TableSchema, event: str) -> ReadPlan:
-        """Return a plan whose parameters are the concatenated images of one operation."""
+    def _compile_triggers(self, name: str, event: str) -> ReadPlan:
+        """Return a plan whose parameters are the concatenated images of one operation on table `name`."""
+        table, is_sqlite = self._schema.tables[name], self._schema.dialect == "sqlite"
         triggers = [trigger for trigger in self._schema.list_triggers(table.name) if trigger.event == event]
         old = _bind_image(table, 0)
         new = _bind_image(table, table.image_width if event == "update" else 0)
@@ -102,8 +102,11 @@ class LockPlanner:
                     )  # The trigger may change the row, so OLD and NEW are not its images.
         analyzer = StatementAnalyzer(self._schema, covers_failure=False)
         for trigger in triggers:
-            analyzer.analyze_trigger(trigger, old, new, frozenset(["IGNORE"]))
-        return ReadPlan(analyzer.graph.solve_accesses(lambda _: True), self._schema.dialect, self._run_lookup)
+            analyzer.analyze_trigger(trigger, old, new, frozenset(["IGNORE"] if is_sqlite else []))
+        # The operations of a PostgreSQL session are locked outside its transaction, where no lookup can run.
+        return ReadPlan(
+            analyzer.graph.solve_accesses(lambda _: is_sqlite), self._schema.dialect, self._run_lookup
+        )
 
 
 def _bind_image(table: TableSchema, offset: int) -> Relation:

@@ -7,7 +7,8 @@ from dejima.rules.locks.keys import Domain, get_domain
 from dejima.rules.locks.triggers import ParsedTrigger, parse_trigger
 from dejima.sql.catalog import Catalog, Column, ForeignKey, Index, Table, Trigger
 from dejima.sql.names import ROWID_NAMES, get_table_name
-from dejima.sql.tree import WRITE_TYPES, get_target
+from dejima.sql.parsing import parse_statement
+from dejima.sql.tree import get_target, list_writes
 
 PASSIVE_ACTIONS = ("NO ACTION", "RESTRICT")
 
@@ -124,6 +125,17 @@ class Schema:
         if name not in self._parsed_triggers:
             triggers = self._get_trigger_definitions(name)
             self._parsed_triggers[name] = [parse_trigger(each) for each in triggers if each.tables is None]
+            can_skip_row = any(each.assigned_columns is None for each in triggers)
+            self._parsed_triggers[name] += [
+                ParsedTrigger(
+                    event,
+                    each.is_after,
+                    can_skip_row,
+                    [parse_statement(sql, self.dialect) for sql in each.statements],
+                )
+                for each in triggers
+                for event in (each.events if each.statements else ())
+            ]
         return self._parsed_triggers[name]
 
     def list_procedural_tables(self, name: str, event: str | None = None) -> list[str]:
@@ -138,7 +150,7 @@ class Schema:
         return [name for name in names if name in word_set or name.rpartition(".")[2] in word_set]
 
     def list_trigger_targets(self, trigger: ParsedTrigger) -> list[str]:
-        writes = (statement for statement in trigger.statements if isinstance(statement, WRITE_TYPES))
+        writes = (write for statement in trigger.statements for write in list_writes(statement))
         return [get_table_name(get_target(write), self.catalog) for write in writes]
 
     def find_side_effect_tables(self, name: str) -> set[str]:

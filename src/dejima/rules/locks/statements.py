@@ -41,10 +41,16 @@ class StatementPlan:
         self._run_lookup = run_lookup
         self._missed_tables: Collection[str] = ()
         tree = parse_statement(sql, schema.dialect)
-        self._targets = [get_table_name(get_target(write), schema.catalog) for write in list_writes(tree)]
-        self.is_query = not self._targets
+        self.writes = [
+            (get_table_name(get_target(each), schema.catalog), each.key) for each in list_writes(tree)
+        ]
+        """The target and the kind, such as "insert", of each write in the text."""
+        self.is_query = not self.writes
         self.claim = find_claim(tree, schema)
-        self.read_plan = self._solve_reads(self._analyze_tree(tree))
+        analyzer = self._analyze_tree(tree)
+        self.read_plan = self._solve_reads(analyzer)
+        self.written_tables = analyzer.written_tables & schema.tables.keys()
+        """The base tables that the statement, its triggers and its foreign-key actions may write."""
         unplanned_tables = (schema.tables.keys() & reported_tables) - self.read_plan.tables
         # Triggers and constraint checks are locked by row operation, so only the failure plan has them.
         if unplanned_tables and (missed_tables := unplanned_tables - self.tables):
@@ -73,11 +79,12 @@ class StatementPlan:
     @cached_property
     def target_plan(self) -> ReadPlan:
         """The reads of a write's target, or of a target view's tables, by a unique key that the SQL names."""
-        writes_view = not self._schema.tables.keys() >= set(self._targets)
+        targets = {name for name, _ in self.writes}
+        writes_view = not self._schema.tables.keys() >= targets
         accesses = [
             access
             for access in self.read_plan.accesses
-            if (access.table.name in self._targets or writes_view)
+            if (access.table.name in targets or writes_view)
             and access.prefix
             and access.prefix.is_unique
             and not access.needs_lookup()

@@ -93,7 +93,7 @@ class StatementAnalyzer:
                 (name, self.graph.create_union([term, _UNASSIGNED_ROWID] if name == rowid_column else [term]))
                 for name, term in new.columns
             ]
-            new = Relation(columns, new.table)
+            new = _forget_assigned_columns(_Write("", trigger.event, old, Relation(columns, new.table))).new
         scope: Scope = {"old": old, "new": new}
         for statement in trigger.statements:
             self.analyze_statement(statement, scope, policies)
@@ -256,6 +256,8 @@ class StatementAnalyzer:
             self._queries.open_relation(name)
             for event in _EVENTS:
                 self._expand_write(_Write(name, event, Relation(), Relation()))
+            for trigger in self._schema.list_triggers(name):  # The code may undo the operations that fire it.
+                self.analyze_trigger(trigger, Relation(), Relation(), frozenset())
 
     def _add_unique_checks(self, table: TableSchema, indexes: list[Index], new: Relation) -> None:
         for columns in dict.fromkeys(index.columns for index in indexes):
