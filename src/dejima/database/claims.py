@@ -18,6 +18,7 @@ from dejima.changes import LockKey, LockSet, Row
 from dejima.database.backend import Backend
 from dejima.database.interface import TrialRequest
 from dejima.rules.locks.claims import IS_INCLUDED_PARAMETER, KEYS_PARAMETER
+from dejima.rules.locks.conditions import get_parameter_key
 from dejima.rules.locks.statements import StatementPlan, format_key_parameter
 from dejima.sql.tree import exp
 
@@ -92,11 +93,11 @@ class ClaimRunner(Generic[T]):
         }
         self._needs_key_query = not claim.is_written or len(table_lock_counts) > 1
         """Otherwise the statement's row operations reveal the claimed keys."""
-        self._range_parameters = [node.name for node in claim.select.find_all(exp.Placeholder)]
+        self._range_parameters = [get_parameter_key(node) for node in claim.select.find_all(exp.Placeholder)]
         self._running_counts: dict[Row, Counter[int]] = {}
         """By the values of `_range_parameters` and the `id` of a request, the rows that are being claimed."""
 
-    def run_claim(self, parameters: dict[str, Any], locks: LockSet, *, accepts_fewer: bool) -> T | None:
+    def run_claim(self, parameters: Any, locks: LockSet, *, accepts_fewer: bool) -> T | None:
         """Run and lock the statement. Return None, with no effect, if it must lock its range instead.
 
         That is so if it finds fewer rows than its LIMIT, unless `accepts_fewer`.
@@ -104,6 +105,10 @@ class ClaimRunner(Generic[T]):
         request, limit = current_request.get(), self._evaluate_limit(parameters)
         if request is None or limit is None or (limit == math.inf and not accepts_fewer):
             return None
+        if not isinstance(parameters, dict):  # For `?N`, a lock plan has the key N - 1 and SQLite the name N.
+            parameters = {
+                key: value for index, value in enumerate(parameters) for key in (index, str(index + 1))
+            }
         name, claimants = self._claim.identity.name, self._registry.claimants
         # A repeated trial must claim the same rows, because their changes have already been sent.
         if keys := [key for key in request.held_locks if key[0] == name and key not in claimants]:
@@ -146,11 +151,11 @@ class ClaimRunner(Generic[T]):
             if not counts.total():
                 self._running_counts.pop(scope, None)
 
-    def _evaluate_limit(self, parameters: dict[str, Any]) -> float | None:
+    def _evaluate_limit(self, parameters: Any) -> float | None:
         node = self._claim.limit
         if node is None:
             return math.inf
-        value = parameters[node.name] if isinstance(node, exp.Placeholder) else node.to_py()
+        value = parameters[get_parameter_key(node)] if isinstance(node, exp.Placeholder) else node.to_py()
         return value if type(value) is int and value >= 0 else None
 
     def _try_claim(

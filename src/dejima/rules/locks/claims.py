@@ -10,7 +10,7 @@ from dejima.sql.functions import may_be_aggregate
 from dejima.sql.locking import list_locking_clauses, remove_locking_clauses
 from dejima.sql.names import NameResolver, Reference
 from dejima.sql.text import quote_name
-from dejima.sql.tokens import Tokens
+from dejima.sql.tokens import Tokens, split_tokens
 from dejima.sql.tree import exp, get_target, list_children
 
 KEYS_PARAMETER = "_claim_keys"
@@ -42,6 +42,8 @@ class Claim:
 
     def _split_statement(self, sql: str, dialect: str, offset: int, *, selects_keys: bool) -> list[str]:
         """Return the text before the claim, the edited claim and the text after it."""
+        if dialect == "sqlite":  # It would give the filter's parameters the numbers of later `?N` ones.
+            sql = "".join(f":{each[1:]}" if each[0] == "?" else each for each in split_tokens(sql, dialect))
         tokens = Tokens(sql, dialect)
         clause = next(clause for clause in list_locking_clauses(tokens) if clause.skips_locked)
         start, depth = clause.start, 0
