@@ -30,6 +30,8 @@ REPLAY_SCHEMAS = {
         CREATE TABLE b (id int PRIMARY KEY, x int REFERENCES a ON DELETE CASCADE ON UPDATE CASCADE);""",
     "deferred_keys": """CREATE TABLE a (id int PRIMARY KEY, x int UNIQUE INITIALLY DEFERRED);
         CREATE TABLE b (id int PRIMARY KEY DEFERRABLE, x int REFERENCES a INITIALLY DEFERRED);""",
+    "no_keys": """CREATE TABLE a (id int UNIQUE, x int); CREATE INDEX ON a (x);
+        CREATE TABLE b (id int, x int REFERENCES a (id) ON DELETE CASCADE); CREATE INDEX ON b (x, id);""",
     "partitions": """CREATE TABLE a (id int PRIMARY KEY, x int) PARTITION BY RANGE (id);
         CREATE TABLE a_low PARTITION OF a FOR VALUES FROM (0) TO (2);
         CREATE TABLE a_other (x int, id int NOT NULL); ALTER TABLE a ATTACH PARTITION a_other DEFAULT;
@@ -119,6 +121,7 @@ def test_private_columns_of_any_type_are_applied_exactly(open_member, key):
         "timestamp": "'infinity'",
         "interval": "'-1 month 2 days -3 us'",
         "inet": "'10.0.0.1'",
+        "xml": """'<?xml version="1.0"?>\n\n\n<a/>'""",
         "money": "'1.25'",
         "point": "'(0.1,2)'",
         "tstzrange": "'[2024-01-01,)'",
