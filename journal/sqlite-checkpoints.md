@@ -25,7 +25,7 @@ The standard errors were 0.07 and 0.04. The postponed work lands in the other se
 
 ## Syncing the write-ahead log
 
-An apply is not synced ([log-syncs.md](log-syncs.md)). Only a checkpoint or the kernel's writeback limited how old a prefix a
+An apply was not synced ([log-syncs.md](log-syncs.md)). Only a checkpoint or the kernel's writeback limited how old a prefix a
 direct reader could see after a power loss. Three alternating runs of 1,000 one-row applies, 3 ms apart, on a loaded
 virtual machine with CPython 3.14, in µs:
 
@@ -34,7 +34,33 @@ virtual machine with CPython 3.14, in µs:
 | No sync | 210, 238, 224 | 710, 810, 554 | 3,215 | 314, 347, 323 |
 | `synchronous = FULL` | 1,469, 1,115, 987 | 5,937, 4,190, 3,464 | 10,857 | 818, 678, 605 |
 | A thread syncs 0.1 s after a commit | 202, 248, 275 | 717, 645, 907 | 5,993 | 340, 369, 426 |
-| **Chosen:** a thread syncs 1 s after a commit | 203, 208, 224 | 725, 564, 692 | 5,518 | 312, 309, 325 |
+| Release 0.1.0: a thread syncs 1 s after a commit | 203, 208, 224 | 725, 564, 692 | 5,518 | 312, 309, 325 |
 
-The kernel reports a failed write once. The thread therefore stores its error for the next `sync_commits`, which precedes
-any trimming of the peer's log. The bound was not checked with a real power loss.
+That broke P1 for direct readers. Now the sync is a job of its own that uses no connection, and a confirmation waits for a sync
+that began after its apply. Locks are released before it, and trials run during it, which `synchronous = FULL` would not
+allow. It adds one `fdatasync` to a write's latency, shared by all applies since the previous one. The kernel reports a failed
+write once per descriptor, so the descriptor stays open and the error is permanent.
+
+## Checkpoints of other processes
+
+Before SQLite 3.51.3, a checkpoint that overlaps a restart of the log records a wrong count of copied pages. The peer's own
+library is newer, but a direct reader with SQLite 3.40 corrupted the database within a minute.
+
+| Option | Result |
+|---|---|
+| `locking_mode = EXCLUSIVE` | Not built. It would end direct reads. |
+| Restart the log only in a `TRUNCATE` checkpoint, which holds the checkpoint lock | Not built. If a reader makes it busy after the copy, the next write still restarts the log. Every sync would also extend the file. |
+| An open-file-description lock on the checkpoint byte | Not built. It would block the peer's own checkpoints too. |
+| **Chosen:** a POSIX lock on that byte of the `-shm` file | Other processes get `SQLITE_BUSY`. The peer's own checkpoint releases the lock, so a read transaction prevents the restart until the lock is held again. |
+
+The cost per apply is one `SQLITE_CHECKPOINT_NOOP` call, in place of the WAL hook.
+
+## A failed sync of the database file
+
+A checkpoint that a commit overtakes counts its pages as copied before anything has synced them. When the thread's sync
+then failed, Linux dropped the pages, and the checkpoint on close skipped them and deleted the log. Disabling that checkpoint
+is not enough, because a direct reader may close last. So a failure resets the count in the `-shm` file to 0, and whichever
+connection runs the next checkpoint copies the whole log again.
+
+A full integrity check at each start would take time in proportion to the database. Instead, a connection that meets
+corruption leaves a marker, and only a marked file is checked. Each copy for a mirror or a backup gets a `quick_check`.
