@@ -11,6 +11,7 @@ from dejima.cli import (
     cluster,
     credentials,
     demo,
+    diff,
     explain,
     history,
     init,
@@ -49,6 +50,7 @@ app.command("explain")(explain.explain_peer)
 app.add_typer(cluster.app, name="cluster")
 app.command("reconfigure")(reconfigure.reconfigure_nodes)
 app.command("verify")(verify.verify_alliance)
+app.command("diff")(diff.list_differences)
 app.add_typer(nodes.peer_app, name="peer")
 nodes.peer_app.command("backup")(maintenance.back_up_peer)
 nodes.peer_app.command("restore")(maintenance.restore_peer)
