@@ -1,17 +1,19 @@
 """Expressions have the value that the database gives them, wherever the peer evaluates them."""
 
+from decimal import Decimal
 from itertools import product
 from random import Random
 
 import pytest
 
-from dejima.config.model import RejectRule
+from dejima.config.model import ColumnType, RejectRule
 from dejima.errors import ConfigurationError
 from dejima.rules.views.images import RowExpression
 from dejima.rules.views.plan import compile_view
 from dejima.sql.expressions.operators import UndefinedResultError
 from dejima.sql.expressions.terms import compile_term
 from dejima.transactions import RefusalError, Statement
+from dejima.values import canonicalize_value
 from tests.database.members import define_share
 from tests.database.test_view_deltas import REJECTING_PUTBACKS
 
@@ -42,10 +44,15 @@ GRAMMAR = {
 }
 DIALECT_NUMBERS = {
     "sqlite": ["min({number}, {number})", "max({number}, 1)", "({number} / 100.0)", "({truth})", "label"],
-    "postgresql": ["least({number}, {number})", "greatest({number}, 1)", "({number})::smallint"],
+    "postgresql": [
+        "least({number}, {number})",
+        "greatest({number}, 1)",
+        "({number})::smallint",
+        *["price", "({number} * 0.01)", "({number} / 100.0)", "round({number} * 0.5)", "({number})::numeric"],
+    ],
 }
-SCHEMA = """CREATE TABLE item (
-    id integer PRIMARY KEY, small smallint, medium integer, large bigint, label text, flag boolean);"""
+SCHEMA = """CREATE TABLE item (id integer PRIMARY KEY,
+    small smallint, medium integer, large bigint, label text, flag boolean, price numeric);"""
 
 
 def define_view(view, columns="id, value:text", **options):
@@ -72,9 +79,19 @@ def test_python_evaluation_equals_the_database_wherever_it_is_defined(open_membe
     ]
     mistyped = [2.5, "x"] if dialect == "sqlite" else []
     domains = [[None, 0, 5, -19, 2**bits - 1, -(2**bits), *mistyped] for bits in (15, 31, 63)]
-    rows = random.sample(list(product(*domains, [None, "a", "7", "é "], [None, True, False])), 12)
+    rows = random.sample(
+        list(
+            product(
+                *domains,
+                [None, "a", "7", "é "],
+                [None, True, False],
+                [None, "-2.50", "0.000001", "1e20", "7"],
+            )
+        ),
+        12,
+    )
     member = open_member(SCHEMA)
-    insert = "INSERT INTO item VALUES (:c0, :c1, :c2, :c3, :c4, :c5)"
+    insert = "INSERT INTO item VALUES (:c0, :c1, :c2, :c3, :c4, :c5, :c6)"
     for row_id, row in enumerate(rows):
         member.commit_statements(
             Statement(insert, {f"c{n}": value for n, value in enumerate((row_id, *row))})
@@ -97,6 +114,10 @@ def test_python_evaluation_equals_the_database_wherever_it_is_defined(open_membe
                     with pytest.raises(RefusalError):  # Only a constant may fail: no peer accepts that view.
                         member.select_rows(f"{share.view} WHERE id = -1")
                     break
+                if isinstance(actual, Decimal):
+                    actual, expected = (
+                        canonicalize_value(each, ColumnType.DECIMAL) for each in (actual, expected)
+                    )
                 assert repr(actual) == repr(expected), (share.view, row)
                 compared_count += 1
     assert compared_count > 400

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager
-from typing import Any, Protocol, runtime_checkable
+from typing import TYPE_CHECKING, Any, Protocol, runtime_checkable
 
 from msgspec import Struct
 
@@ -10,6 +10,9 @@ from dejima.changes import Row
 from dejima.database.interface import CommitStore, Reader
 from dejima.sql.catalog import Catalog
 from dejima.transactions import StatementResult
+
+if TYPE_CHECKING:
+    from dejima.database.chunks import ChunkList
 
 Operation = tuple[str, Row | None, Row | None]
 """(base table, old image, new image). An image holds the stored values of `RowLayout.columns`."""
@@ -52,8 +55,14 @@ class Backend(Protocol):
     def end_trial(self) -> None:
         """Roll back the transaction, if one is open, and clear `operations`."""
 
+    def set_memory_limit(self, max_bytes: int) -> None:
+        """Set the `MemoryBudget` of each step's operations, and of each rule's result. Call it first."""
+
     def set_row_limit(self, row_limit: int) -> None:
-        """Stop later statements, as too large, soon after they change more than `row_limit` rows."""
+        """Stop later statements, as too large, soon after they change more than `row_limit` rows.
+
+        This starts a step, and a new budget for its operations.
+        """
 
     def push_savepoint(self) -> None: ...
 
@@ -105,3 +114,14 @@ class SupportsForeignKeyDeferral(Protocol):
 
     def check_foreign_keys(self, operations: Sequence[Operation]) -> None:
         """Raise `StepError` for a violation by `operations` that `check_deferred_constraints` would miss."""
+
+
+@runtime_checkable
+class SupportsSpilling(Protocol):
+    """A backend that can compress the operations of a trial which undoes nothing, as they arrive."""
+
+    def spill_operations(self, chunks: "ChunkList") -> AbstractContextManager[None]:
+        """Let one trial put its operations into `chunks` in order, instead of or as well as `operations`."""
+
+    def get_spilled_count(self) -> int:
+        """Return how many of that trial's `operations` are in `chunks` too."""

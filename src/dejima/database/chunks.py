@@ -29,12 +29,12 @@ class ChunkList:
     def __init__(self, rows_per_chunk: int) -> None:
         self.chunks: list[bytes] = []
         self.row_count = 0
-        self._rows_per_chunk = rows_per_chunk
+        self.rows_per_chunk = rows_per_chunk
         self._byte_count = 0
 
     def add_rows(self, rows: Sequence[Any]) -> None:
-        for start in range(0, len(rows), self._rows_per_chunk):
-            encoded = msgpack.encode(rows[start : start + self._rows_per_chunk])
+        for start in range(0, len(rows), self.rows_per_chunk):
+            encoded = msgpack.encode(rows[start : start + self.rows_per_chunk])
             self.chunks.append(zlib.compress(encoded, zlib.Z_BEST_SPEED))
             self._byte_count += len(self.chunks[-1])
             if max(self._byte_count, len(encoded)) > MAX_PACKED_BYTES:
@@ -44,7 +44,7 @@ class ChunkList:
 
     def move_full_chunks(self, rows: list[Any]) -> None:
         """Take whole chunks from the start of `rows`. The last row stays, because it may be incomplete."""
-        count = max(0, len(rows) - 1) // self._rows_per_chunk * self._rows_per_chunk
+        count = max(0, len(rows) - 1) // self.rows_per_chunk * self.rows_per_chunk
         self.add_rows(rows[:count])
         del rows[:count]
 

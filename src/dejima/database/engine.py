@@ -6,8 +6,8 @@ from typing import Any
 from dejima.changes import LockSet, Row, RowUpdate
 from dejima.config.model import Alliance, PeerConfig, SharedTable
 from dejima.database import audit
-from dejima.database.backend import Backend, SupportsSerialChunks
-from dejima.database.chunks import ChunkList, PackedEffects, iterate_operations
+from dejima.database.backend import Backend, SupportsSerialChunks, SupportsSpilling
+from dejima.database.chunks import ChunkList, PackedEffects
 from dejima.database.claims import current_request
 from dejima.database.interface import Accepted, Commit, Operations, Reader, Refused, Step, Trial, TrialRequest
 from dejima.database.prediction import Predictor
@@ -27,6 +27,7 @@ class Engine:
     needs_sync = True
 
     def __init__(self, backend: Backend, alliance: Alliance, config: PeerConfig) -> None:
+        backend.set_memory_limit(alliance.settings.max_transaction_bytes)
         views, self._executor = compile_shares(backend, alliance, config)
         self.views, self.executor = views, self._executor
         self._backend = backend
@@ -92,11 +93,20 @@ class Engine:
         return self._capture_statements(statements, ChunkList(self._chunk_rows))
 
     def _capture_statements(self, statements: Sequence[Statement], operations: ChunkList) -> Trial:
-        trial = self.run_trial([Step(statements=statements, is_partial=True)])
+        backend, steps = self._backend, [Step(statements=statements, is_partial=True)]
+        if isinstance(backend, SupportsSpilling) and not self._names_shared_table(statements):
+            with backend.spill_operations(operations):
+                trial, spilled_count = self.run_trial(steps), backend.get_spilled_count()
+        else:
+            trial, spilled_count = self.run_trial(steps), 0
         if isinstance(result := trial.steps[0], Accepted):
-            operations.add_rows(result.operations)
+            operations.add_rows(result.operations[spilled_count:])
             trial.steps = [Accepted([], {}, result.results, chunks=tuple(operations.chunks))]
         return trial
+
+    def _names_shared_table(self, statements: Sequence[Statement]) -> bool:
+        """Only a write of a shared table runs putbacks, which may be undone."""
+        return any(name in text for text in (each.sql.lower() for each in statements) for name in self.views)
 
     def estimate_locks(self, statements: Sequence[Statement]) -> LockSet:
         return self._executor.estimate_locks(statements, self._predictor.visible_tables)
@@ -141,11 +151,11 @@ class Engine:
         return view.plan.scan_sql, view.shared_table
 
     def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
+        for totals in self._totals:
+            totals.begin_apply()
         self._store.apply_commits(commits, position, now)
         for totals in self._totals:
-            for commit in commits:
-                for operations in iterate_operations(commit):
-                    totals.add_operations(operations)
+            totals.end_apply(commits)
 
     def apply_migration(self, commit: Commit, position: int, now: float) -> None:
         self._store.apply_migration(commit, position, now)

@@ -10,7 +10,7 @@ _ROW_OVERHEAD_BYTES = 64
 
 
 class MemoryBudget:
-    """Adds up the estimated bytes of rows. Its `add` methods raise `StepError` past `max_bytes`."""
+    """Adds up the estimated bytes of rows. It raises `StepError` past `max_bytes`."""
 
     __slots__ = ("byte_count", "max_bytes")
 
@@ -23,13 +23,18 @@ class MemoryBudget:
             if row:
                 self.byte_count += _ROW_OVERHEAD_BYTES + estimate_row_bytes(row)
         if self.byte_count > self.max_bytes:
-            message = f"the transaction needs more than max_transaction_bytes={self.max_bytes} of memory"
-            raise StepError(TRANSACTION_TOO_LARGE, message, status=Status.INVALID)
+            raise self.build_error()
 
-    def add_result(self, rows: Iterable[Row]) -> list[Row]:
-        """Return `rows` as a list, and stop reading them at the limit."""
-        collected = []
+    def collect_rows(self, rows: Iterable[Row]) -> list[Row]:
+        """Return `rows` as a list without adding them, unless they alone exceed the limit."""
+        collected, byte_count = [], 0
         for row in rows:
-            self.add_rows((row,))
+            byte_count += _ROW_OVERHEAD_BYTES + estimate_row_bytes(row)
+            if byte_count > self.max_bytes:
+                raise self.build_error()
             collected.append(row)
         return collected
+
+    def build_error(self) -> StepError:
+        message = f"the transaction needs more than max_transaction_bytes={self.max_bytes} of memory"
+        return StepError(TRANSACTION_TOO_LARGE, message, status=Status.INVALID)

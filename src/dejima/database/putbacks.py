@@ -8,7 +8,7 @@ from uuid import UUID
 
 from dejima.changes import Row, RowChange, create_key_update_marker
 from dejima.config.model import ColumnType
-from dejima.database.backend import SupportsForeignKeyDeferral, ViewWrite
+from dejima.database.backend import Operation, SupportsForeignKeyDeferral, ViewWrite
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import PUTBACK_MISMATCH
 from dejima.database.key_updates import Markers, combine_key_updates
@@ -26,15 +26,17 @@ class _LostRowError(StepError):
     """An update found no row. Running it as an insertion would lose the row's private data."""
 
 
-def run_putbacks(requests: list[Request], executor: SqlExecutor, *, is_unchanged: bool) -> None:
+def run_putbacks(requests: list[Request], executor: SqlExecutor, earlier: Sequence[Operation] | None) -> None:
     """Try to make the views show `requests`.
 
-    `is_unchanged` says that the step has no operations yet. The before images of a view whose tables
-    are unchanged are then taken as its rows without a lookup, because `check_net_changes` verifies them.
+    `earlier` has the operations that the step has so far. The before images of a view whose tables they
+    omit are taken as its rows without a lookup, so pass None unless `check_net_changes` will verify them.
     """
+    is_unchanged = earlier is not None and not earlier
+    changed_tables = set(executor.backend.layouts) if earlier is None else {each[0] for each in earlier}
     view, changes = requests[0] if len(requests) == 1 else (None, [])
     if view and len(changes) == 1:
-        if is_unchanged:
+        if changed_tables.isdisjoint(view.base_tables):
             view.prepared_putback.apply_changes((changes[0][2:],), executor.execute_rule)
         else:
             _run_putback(view, changes, executor, trusts_before=False)
@@ -46,7 +48,7 @@ def run_putbacks(requests: list[Request], executor: SqlExecutor, *, is_unchanged
     try:
         if _may_delete_updated_rows(requests):
             _run_around_cascades(_split_requests(requests), executor)
-        elif not _run_in_order(requests, executor, is_unchanged):
+        elif not _run_in_order(requests, executor, changed_tables):
             _undo_operations(start, executor)
             _run_with_retries(_split_requests(requests), executor)
     finally:
@@ -86,14 +88,13 @@ def _is_order_dependent(error: StepError | RefusalError) -> bool:
     )
 
 
-def _run_in_order(requests: list[Request], executor: SqlExecutor, is_unchanged: bool) -> bool:
+def _run_in_order(requests: list[Request], executor: SqlExecutor, changed_tables: set[str]) -> bool:
     """Return whether each putback took effect in arrival order. This needs no savepoint per putback."""
     operations = executor.backend.operations
-    changed_tables: set[str] = set()
     try:
         for view, changes in requests:
             start = len(operations)
-            trusts_before = is_unchanged and changed_tables.isdisjoint(view.base_tables)
+            trusts_before = changed_tables.isdisjoint(view.base_tables)
             if not _run_putback(view, changes, executor, trusts_before):
                 return False
             for operation in operations[start:]:
@@ -303,6 +304,6 @@ def write_shared_table(
         if old and new and old[0] != new[0]
     ]
     markers.setdefault(view, []).extend(new_markers)
-    run_putbacks([(view, combine_key_updates(view, changes, new_markers))], executor, is_unchanged=False)
+    run_putbacks([(view, combine_key_updates(view, changes, new_markers))], executor, None)
     for _, key, _, after in changes:
         _check_row(view, key, after)

@@ -76,26 +76,32 @@ def compile_reject_checks(
 ) -> tuple[RejectCheck, ...]:
     types = tuple(table.columns.values())
     return tuple(
-        RejectCheck(
-            _compile_refutation(rule.statement.sql, rule.statement.parameters, types, dialect),
-            rule.statement,
-            rule.message,
-        )
+        _compile_reject_check(structs.replace(rule.statement, key=""), rule.message, types, dialect)
         for rule in putback.reject_rules
         if rule.is_precondition == are_preconditions
     )
 
 
 @lru_cache(256)
+def _compile_reject_check(
+    statement: RuleStatement, message: str, types: tuple[ColumnType, ...], dialect: str
+) -> RejectCheck:
+    """Equal rules of different shares get one check, so that a step can recognize a repetition."""
+    is_refuted = _compile_refutation(statement.sql, statement.parameters, types, dialect)
+    return RejectCheck(is_refuted, _prepare_statement(statement, len(types), dialect), message)
+
+
 def _compile_refutation(
     sql: str, parameters: tuple[Parameter, ...], types: tuple[ColumnType, ...], dialect: str
 ) -> Callable[..., bool]:
     inputs: dict[str, TypedTerm] = {}
-    for number, parameter in enumerate(parameters, 1):
+    for parameter in parameters:
         column_type = types[parameter.column_index]
-        term = ("parameter", parameter.column_index + len(types) * parameter.is_new)
+        term: Term = ("parameter", parameter.column_index + len(types) * parameter.is_new)
         value_type = column_type.value if column_type in _VALUE_TYPES else OPAQUE
-        inputs[parameter.name] = inputs[f"?{number}"] = TypedTerm(term, value_type)
+        if column_type is ColumnType.DECIMAL and dialect == "postgres":
+            term, value_type = ("numeric", term), "numeric"
+        inputs[parameter.name] = TypedTerm(term, value_type)
 
     def resolve_input(node: exp.Expr) -> TypedTerm | None:
         if dialect == "postgres" and isinstance(node, exp.Cast):

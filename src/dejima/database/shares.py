@@ -129,9 +129,7 @@ def compile_shares(
             except StepError as error:
                 raise _build_rule_error(config.file, key, error) from None
         view.reject_checks, view.preconditions = (
-            compile_reject_checks(
-                view.prepared_putback, table, backend.catalog.dialect, are_preconditions=flag
-            )
+            compile_reject_checks(putback, table, backend.catalog.dialect, are_preconditions=flag)
             for flag in (False, True)
         )
     return views, executor

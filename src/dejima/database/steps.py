@@ -117,9 +117,11 @@ class StepRunner:
         if step.expected and not step.incoming:
             _check_prediction(step.expected, expected_changes, changes)
         if not is_origin:
+            checked = []  # Views for different groups often have the same rules and changes.
             for view in changes:
-                if view.reject_checks:
-                    self._check_reject_rules(view.reject_checks, changes[view])
+                if view.reject_checks and (item := (view.reject_checks, changes[view])) not in checked:
+                    self._check_reject_rules(*item)
+                    checked.append(item)
         if requests:
             check_net_changes(requests, changes)
             result.awaited_groups = self.partial_inputs.find_awaited_groups(
@@ -150,7 +152,7 @@ class StepRunner:
                 (view, combine_key_updates(view, changes, markers.get(view, [])))
                 for view, changes in new_requests
             ]
-        run_putbacks(new_requests, self._executor, is_unchanged=is_unchanged)
+        run_putbacks(new_requests, self._executor, self._backend.operations[start:])
         self._backend.run_deferred_triggers()
 
     def _check_remaining_preconditions(

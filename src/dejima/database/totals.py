@@ -8,7 +8,9 @@ from decimal import Decimal
 
 from dejima.changes import Row
 from dejima.database.backend import Operation
+from dejima.database.chunks import iterate_operations
 from dejima.database.execution import SqlExecutor
+from dejima.database.interface import Commit
 from dejima.database.projections import ImageCompiler
 from dejima.database.refusals import StepError
 from dejima.database.routing import Router
@@ -34,6 +36,8 @@ class GroupTotals:
         self._compute_inputs = compiler.compile_outputs(branch, columns)
         self._groups: dict[Row, list[int]] = {}
         self._trial_operations: list[Operation] = []
+        self._apply_event_count = 0
+        """Starts and ends of applies, so it is odd while one runs."""
 
     def fetch_raw_rows(self, columns: tuple[str, ...], key: Row) -> list[Row]:
         """Like `SharedView.fetch_raw_rows`, with the same locks."""
@@ -50,7 +54,10 @@ class GroupTotals:
     def _get_totals(self, key: Row, parameters: dict[str, object]) -> list[int] | None:
         self.follow_trial()
         if key not in self._groups:
+            event_count = self._apply_event_count
             [row] = self._executor.execute_rule(self._plan.totals_sql, parameters)
+            if event_count % 2 or event_count != self._apply_event_count:
+                return None  # Whether `row` includes the commits of that apply is unknown.
             if not all(isinstance(total, int | Decimal) for total in row):
                 return None
             if len(self._groups) >= MAX_GROUP_COUNT:  # The largest groups are the most expensive to read.
@@ -70,6 +77,15 @@ class GroupTotals:
         new_operations = current[len(counted) :]
         self.add_operations(new_operations)
         counted += new_operations
+
+    def begin_apply(self) -> None:
+        self._apply_event_count |= 1
+
+    def end_apply(self, commits: Iterable[Commit]) -> None:
+        for commit in commits:
+            for operations in iterate_operations(commit) if self._groups else ():
+                self.add_operations(operations)
+        self._apply_event_count += 1
 
     def forget_operations(self) -> None:
         """Keep counting the operations that the backend forgot. Call `forget_groups` after the trial."""

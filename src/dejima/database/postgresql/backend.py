@@ -9,8 +9,10 @@ from typing import Any, cast
 from dejima.changes import Row
 from dejima.database import waiting
 from dejima.database.backend import Operation, ViewWrite
+from dejima.database.chunks import ChunkList
 from dejima.database.interface import Reader
-from dejima.database.postgresql.capture import build_schema_error
+from dejima.database.memory import MemoryBudget
+from dejima.database.postgresql.capture import Spill, build_schema_error
 from dejima.database.postgresql.connection import Command, Connection
 from dejima.database.postgresql.deferred import DeferredConstraints
 from dejima.database.postgresql.errors import LOCK_NOT_AVAILABLE, ServerError, translate_error
@@ -36,6 +38,7 @@ from dejima.transactions import StatementResult, Status
 _MAX_DESCRIBE_RETRY_COUNT = 4
 
 _current_state: ContextVar[TrialState | None] = ContextVar("trial_state", default=None)
+_current_spill: ContextVar[Spill | None] = ContextVar("spill", default=None)
 _get_state = cast(Callable[[], TrialState], _current_state.get)
 
 
@@ -52,7 +55,7 @@ def _exclude_sequences(operations: Sequence[Any]) -> list[Operation]:
 
 
 class PostgresqlBackend:
-    """Implements `Backend`. Each greenlet can have a trial of its own."""
+    """Implements `Backend` and `SupportsSpilling`. Each greenlet can have a trial of its own."""
 
     def __init__(
         self, url: str, peer: str, schema: MemberSchema, store: PostgresqlStore, pool: RunnerPool
@@ -132,6 +135,8 @@ class PostgresqlBackend:
         except StorageError as error:
             raise translate_error(error, is_client_sql=False) from None
         runner.operations += _exclude_sequences(base)
+        if spill := _current_spill.get():
+            runner.spill_operations(spill)
 
     def end_trial(self) -> None:
         if _current_state.get() is not None:
@@ -167,7 +172,9 @@ class PostgresqlBackend:
         operation_count = len(state.operations)
         state.has_unchecked_replay = False
         try:
-            _, rows, _, view_writes = state.execute_query(query, parameters)
+            _, rows, _, view_writes = state.execute_query(
+                query, parameters, state.budget.collect_rows if state.budget else None
+            )
         except StorageError as error:
             step_error = translate_error(error, is_client_sql=False)
             if step_error.code == "invalid_value":
@@ -220,8 +227,23 @@ class PostgresqlBackend:
             raise translate_error(error, is_client_sql=True) from None
         return build_result(command, rows, row_count), view_writes
 
+    def set_memory_limit(self, max_bytes: int) -> None:
+        self._pool.max_transaction_bytes = max_bytes
+
+    @contextmanager
+    def spill_operations(self, chunks: ChunkList) -> Iterator[None]:
+        token = _current_spill.set(Spill(chunks) if self.is_replay_complete else None)
+        try:
+            yield
+        finally:
+            _current_spill.reset(token)
+
+    def get_spilled_count(self) -> int:
+        return spill.copied_count if (spill := _current_spill.get()) else 0
+
     def set_row_limit(self, row_limit: int) -> None:
-        _get_state().row_limit = row_limit
+        state = _get_state()
+        state.row_limit, state.budget = row_limit, MemoryBudget(self._pool.max_transaction_bytes)
 
     def run_deferred_triggers(self) -> None:
         for query in self._deferred.trigger_queries if self.operations else ():

@@ -8,6 +8,8 @@ from typing import Any
 from psycopg import pq
 
 from dejima.database.backend import Operation, ViewWrite
+from dejima.database.chunks import ChunkList
+from dejima.database.memory import MemoryBudget
 from dejima.database.postgresql.tables import StoredTable
 from dejima.database.postgresql.triggers import (
     CONFIRMATION_NOTICE,
@@ -19,14 +21,15 @@ from dejima.database.postgresql.triggers import (
     define_capture_trigger,
 )
 from dejima.database.postgresql.values import get_decoder
-from dejima.database.refusals import StepError, build_row_limit_error
+from dejima.database.refusals import TRANSACTION_TOO_LARGE, StepError, build_row_limit_error
 from dejima.sql.text import quote_name
 from dejima.transactions import Status
 
 UNCAPTURED_EFFECT = "uncaptured_effect"
 
-_MAX_STATEMENT_BYTES = 128 * 2**20
+_MAX_ROW_BYTES = 128 * 2**20
 """Replay passes the images of a row as jsonb, which holds at most 256 MiB."""
+_NOTICE_OVERHEAD_BYTES, _FIELD_OVERHEAD_BYTES = 192, 32
 _FORGED_OPERATION: Operation = ("", None, None)
 _EVENTS = {ord(name[0]): name for name in ("INSERT", "UPDATE", "DELETE")}
 _INSERT, _UPDATE = b"IU"
@@ -60,7 +63,7 @@ class _ChangeDecoder:
             _UPDATE: decoders * 2,
             ord("D"): decoders,
         }
-        self._width = len(decoders)
+        self.width = len(decoders)
         self._padding = (None,) * sequence_count
 
     def decode_change(self, change: bytes) -> Operation:
@@ -71,8 +74,21 @@ class _ChangeDecoder:
         except (ValueError, LookupError):
             raise build_schema_error() from None
         if event == _UPDATE:
-            return self._name, values[: self._width] + self._padding, values[self._width :] + self._padding
+            return self._name, values[: self.width] + self._padding, values[self.width :] + self._padding
         return (self._name, None, values) if event == _INSERT else (self._name, values + self._padding, None)
+
+
+class Spill:
+    """All operations of a trial, compressed. Those that `operations` also has are copied in order."""
+
+    def __init__(self, chunks: ChunkList) -> None:
+        self.chunks = chunks
+        self.operations: Sequence[Operation] = ()
+        self.copied_count = 0
+
+    def add_operations(self, operations: Sequence[Operation]) -> None:
+        self.chunks.add_rows([*self.operations[self.copied_count :], *operations])
+        self.copied_count = len(self.operations)
 
 
 class Capture:
@@ -88,11 +104,16 @@ class Capture:
         tables: Mapping[str, StoredTable],
         view_type_oids: Mapping[str, Sequence[int]],
         max_changed_rows: int,
+        budget: MemoryBudget,
         *,
         needs_confirmation: bool,
     ) -> None:
         self.needs_confirmation = needs_confirmation
         self.max_changed_rows = self.row_limit = max_changed_rows
+        self.budget = budget
+        """Counts every change. A trial replaces it with that of each step."""
+        self.spill: Spill | None = None
+        """If set, operations that need no confirmation go there, in chunks."""
         self.is_over_limit = False
         """The running statement will be refused, so the caller should cancel it."""
         self._tables = tables
@@ -101,7 +122,8 @@ class Capture:
         self._get_trigger_name = cache(self._build_trigger_name)
         self._row_notices: list[tuple[bytes, bytes, bytes]] = []
         self._view_notices: list[tuple[bytes, bytes, bytes]] = []
-        self._byte_count = 0
+        self._limit_error: StepError | None = None
+        self._spilled_count = 0
         self._provisional_operations: dict[bytes, Operation] = {}
         self._confirmed_row_ids: set[bytes] = set()
         self._trigger_names: set[str] = set()
@@ -129,7 +151,7 @@ class Capture:
 
     def count_rows(self) -> int:
         """Return the number of rows that the running statement has changed."""
-        return len(self._row_notices) + len(self._view_notices)
+        return self._spilled_count + len(self._row_notices) + len(self._view_notices)
 
     def add_notice(self, code: bytes, table: bytes, detail: bytes, message: bytes) -> None:
         """Record the fields of a notice whose SQLSTATE `code` is one of `NOTICE_CODES`."""
@@ -138,18 +160,47 @@ class Capture:
                 self._confirmed_row_ids.add(detail)
             return
         notices = self._row_notices if code == ROW_NOTICE else self._view_notices
-        self._byte_count += len(message)
-        if len(notices) > self.row_limit or self._byte_count > _MAX_STATEMENT_BYTES:
-            self.is_over_limit = True
-        else:
-            notices.append((table, detail, message))
+        if self.is_over_limit:
+            return
+        notices.append((table, detail, message))
+        try:
+            self.budget.byte_count += self._estimate_bytes(code, table, message)
+            self._check_limits()
+            if (
+                self.spill
+                and len(self._row_notices) >= self.spill.chunks.rows_per_chunk
+                and not self.needs_confirmation
+            ):
+                self._spill_notices(self.spill)
+        except StepError as error:
+            self._limit_error, self.is_over_limit = error, True
+
+    def _estimate_bytes(self, code: bytes, table: bytes, change: bytes) -> int:
+        if len(change) > _MAX_ROW_BYTES:
+            message = f"a changed row exceeds the limit of {_MAX_ROW_BYTES} bytes"
+            raise StepError(TRANSACTION_TOO_LARGE, message, status=Status.INVALID)
+        field_count = self._get_decoder(code, table).width * (2 if change.startswith(b"U") else 1)
+        return _NOTICE_OVERHEAD_BYTES + _FIELD_OVERHEAD_BYTES * field_count + len(change)
+
+    def _spill_notices(self, spill: Spill) -> None:
+        notices = self._row_notices
+        spill.add_operations(
+            [self._get_decoder(ROW_NOTICE, table).decode_change(text) for table, _, text in notices]
+        )
+        self.budget.byte_count -= sum(
+            self._estimate_bytes(ROW_NOTICE, table, text) for table, _, text in notices
+        )
+        self._spilled_count += len(notices)
+        notices.clear()
 
     def move_operations(self, operations: list[Operation]) -> list[ViewWrite]:
         """Append the statement's row operations to `operations`, and return its writes to shared tables."""
-        if not self._byte_count:
+        if not (self.count_rows() or self.is_over_limit):
             return []
         try:
             self._check_limits()
+            if self.spill and not self.needs_confirmation:
+                self._spill_notices(self.spill)
             for table, row_id, change in self._row_notices:
                 operations.append(operation := self._get_decoder(ROW_NOTICE, table).decode_change(change))
                 if self.needs_confirmation:
@@ -162,10 +213,10 @@ class Capture:
             self.clear_changes()
 
     def _check_limits(self) -> None:
-        if self._byte_count > _MAX_STATEMENT_BYTES:
-            message = f"the rows that one statement changes exceed the limit of {_MAX_STATEMENT_BYTES} bytes"
-            raise StepError("transaction_too_large", message, status=Status.INVALID)
+        if self._limit_error or self.budget.byte_count > self.budget.max_bytes:
+            raise self._limit_error or self.budget.build_error()
         row_count = len(self._row_notices) + len(self._view_notices) + len(self._provisional_operations)
+        row_count += self.spill.chunks.row_count if self.spill else 0
         if row_count > self.row_limit:
             raise build_row_limit_error(self.max_changed_rows)
 
@@ -196,13 +247,14 @@ class Capture:
 
     def clear_changes(self) -> None:
         """Discard the notices of the current statement."""
-        self._byte_count, self.is_over_limit = 0, False
+        self._spilled_count, self._limit_error, self.is_over_limit = 0, None, False
         self._row_notices.clear()
         self._view_notices.clear()
 
     def reset(self) -> None:
         """Discard all state of the current transaction."""
         self.clear_changes()
+        self.budget = MemoryBudget(self.budget.max_bytes)
         self._provisional_operations.clear()
         self._confirmed_row_ids.clear()
         self._trigger_names.clear()

@@ -21,7 +21,7 @@ from dejima.database.postgresql.errors import ServerError
 from dejima.database.postgresql.statements import Query
 from dejima.database.postgresql.transaction import ROLLBACK
 from dejima.database.postgresql.trials import QueryResult, TrialRunner, TrialState
-from dejima.database.refusals import StepError
+from dejima.database.refusals import StepError, collect_result_rows
 
 
 class InterleavingError(Exception):
@@ -269,4 +269,4 @@ class InterleavedBatch:
 
 
 def _is_client_request(task: StepTask) -> bool:
-    return task.request is not None and task.request[2] is not None
+    return task.request is not None and task.request[2] is collect_result_rows

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 
+from dejima.database.memory import MemoryBudget
 from dejima.database.postgresql.audit import Auditor
 from dejima.database.postgresql.capture import Capture
 from dejima.database.postgresql.connection import Connection
@@ -31,12 +32,15 @@ class RunnerPool:
         self._schema = schema
         self._store = store
         self._max_changed_rows = max_changed_rows
+        self.max_transaction_bytes = 0
+        """The backend sets it before the first connection opens."""
 
     def create_capture(self, *, needs_confirmation: bool) -> Capture:
         return Capture(
             self._schema.tables,
             self._view_type_oids,
             self._max_changed_rows,
+            MemoryBudget(self.max_transaction_bytes),
             needs_confirmation=needs_confirmation,
         )
 

@@ -10,8 +10,9 @@ from psycopg import pq
 from dejima.changes import Row
 from dejima.database import refusals
 from dejima.database.backend import Operation, ViewWrite
+from dejima.database.memory import MemoryBudget
 from dejima.database.postgresql.audit import ACTIVITY_SQL, Auditor, AuditScope
-from dejima.database.postgresql.capture import Capture
+from dejima.database.postgresql.capture import Capture, Spill
 from dejima.database.postgresql.connection import (
     Call,
     Command,
@@ -61,6 +62,8 @@ class TrialState(ABC):
         self.savepoints = savepoints
         """The length of `operations` at each of the engine's savepoints."""
         self.row_limit = row_limit
+        self.budget: MemoryBudget | None = None
+        """Of the operations of the running step."""
         self.remaining_statement_count = 0
         """The client statements that the step has yet to run. They must all see the same `now()`."""
         self.has_unchecked_replay = False
@@ -119,6 +122,10 @@ class TrialRunner(TrialState):
         """Until `end_trial`, let the time limit of a statement grow with the rows that it changes."""
         self.transaction.first_calls = [_LARGE_TIMEOUT_CALL]
 
+    def spill_operations(self, spill: Spill) -> None:
+        """Until `end_trial`, let operations bypass `operations`. They cannot be undone or replayed."""
+        self._capture.spill, spill.operations = spill, self.operations
+
     def _cancel_if_over_limit(self, elapsed_seconds: float) -> None:
         capture = self._capture
         if capture.is_over_limit or (
@@ -141,6 +148,7 @@ class TrialRunner(TrialState):
     def end_trial(self) -> None:
         self.operations.clear()
         self.savepoints.clear()
+        self._capture.spill = self.budget = None
         self.last_query, self.remaining_statement_count = None, 0
         self.may_roll_back = self.is_single_statement = self.has_unchecked_replay = False
         self.transaction.first_calls.clear()
@@ -188,6 +196,7 @@ class TrialRunner(TrialState):
         """Read the result of the next started call, and append its operations to those of `state`."""
         capture = self._capture
         capture.row_limit, self._is_capturing = state.row_limit, True
+        capture.budget = state.budget or MemoryBudget(capture.budget.max_bytes)
         try:
             rows, row_count = self.connection.read_rows(command, collect_rows)
         except ServerError as error:

@@ -14,6 +14,7 @@ from dejima.database import refusals, waiting
 from dejima.database.backend import Operation, ViewWrite
 from dejima.database.chunks import ChunkList
 from dejima.database.interface import Reader
+from dejima.database.memory import MemoryBudget
 from dejima.database.refusals import (
     FOREIGN_KEY_VIOLATION,
     StepError,
@@ -68,7 +69,10 @@ class SqliteBackend:
         self._has_complete_base = False
         self._client_state = ClientState(connection)
         self._cursor = connection.cursor()
-        self._capture = Capture(connection, tables, self.store.rowids)
+        self._max_value_length = connection.limit(apsw.SQLITE_LIMIT_LENGTH)
+        self._budget = MemoryBudget(0)
+        """Of the operations and the view writes of the current step."""
+        self._capture = Capture(connection, tables, self.store.rowids, self._budget)
         self.operations = self._capture.operations
         self._inspector = Inspector(connection, unmanaged_tables, self.store.index_triggers)
         has_deferred_keys = any(table.has_deferred_foreign_key for table in tables.values())
@@ -159,6 +163,7 @@ class SqliteBackend:
         if base:
             self.replay_operations(base)
         self._has_complete_base = True
+        self.connection.limit(apsw.SQLITE_LIMIT_LENGTH, min(self._budget.max_bytes, self._max_value_length))
         self._capture.set_enabled(True)
 
     def _continue_trial(self, base: Sequence[Any]) -> bool:
@@ -181,6 +186,7 @@ class SqliteBackend:
 
     def _roll_back_trial(self) -> None:
         self._has_complete_base = False
+        self.connection.limit(apsw.SQLITE_LIMIT_LENGTH, self._max_value_length)
         self._capture.set_enabled(False)
         self._savepoints.clear()
         self._uses_sql_savepoints = self.has_forgotten_operations = False
@@ -253,13 +259,16 @@ class SqliteBackend:
         self._deadline = 0.0
         try:
             cursor = self._cursor.execute(statement, parameters)
-            return collect_result_rows(cursor) if is_client_sql else cursor.fetchall()
+            return collect_result_rows(cursor) if is_client_sql else self._budget.collect_rows(cursor)
         except apsw.InterruptError:
             raise self._build_limit_error() from None
         except STATEMENT_ERRORS as error:
             raise translate_error(error, self.connection.filename, is_client_sql=is_client_sql) from None
         finally:
             self._deadline = None
+            if limit_error := self._capture.limit_error:
+                self._capture.limit_error = None
+                raise limit_error from None
             if self._capture.unread_row is not None:
                 self._complete_capture(is_client_sql)
 
@@ -292,14 +301,18 @@ class SqliteBackend:
                 "rule_failed", "a rule or a trigger writes a shared table instead of a base table"
             )
         event, values = arguments[0], arguments[1:]
+        self._budget.add_rows((values, values))  # They are copied to canonical rows.
         if event == "update":
             self._view_writes.append((values[: len(values) // 2], values[len(values) // 2 :]))
         else:
             self._view_writes.append((None, values) if event == "insert" else (values, None))
 
+    def set_memory_limit(self, max_bytes: int) -> None:
+        self._budget.max_bytes = max_bytes
+
     def set_row_limit(self, row_limit: int) -> None:
         """Each step begins with this call."""
-        self._row_limit = row_limit
+        self._row_limit, self._budget.byte_count = row_limit, 0
         self._client_state.reset_values()
 
     def _count_changed_rows(self) -> int:
@@ -317,7 +330,10 @@ class SqliteBackend:
         if self._deadline:
             self._deadline += time.monotonic() - pause_time
         if self.spilled is not None and self._view_writes is not None:
+            operation_count = len(self.operations) or 1
             self.spilled.move_full_chunks(self.operations)
+            if not self._view_writes:
+                self._budget.byte_count = self._budget.byte_count * len(self.operations) // operation_count
         # Capturing rows does not count as the statement's time: `max_changed_rows` limits that.
         now = time.monotonic() - self._count_changed_rows() * _CAPTURE_ALLOWANCE_SECONDS
         if self._deadline == 0.0:

@@ -10,6 +10,8 @@ import apsw
 
 from dejima.changes import Row
 from dejima.database.backend import Operation
+from dejima.database.memory import MemoryBudget
+from dejima.database.refusals import StepError, estimate_row_bytes
 from dejima.database.sqlite.rowids import RowidAllocator
 from dejima.database.sqlite.schema import StoredTable
 from dejima.sql.text import quote_name, quote_names
@@ -26,12 +28,19 @@ def _share_values(image: Row | None, other: Row | None) -> Row | None:
 
 class Capture:
     def __init__(
-        self, connection: apsw.Connection, tables: dict[str, StoredTable], rowids: RowidAllocator
+        self,
+        connection: apsw.Connection,
+        tables: dict[str, StoredTable],
+        rowids: RowidAllocator,
+        budget: MemoryBudget,
     ) -> None:
         self.operations: list[Operation] = []
         self.is_enabled = False
         self.unread_row: tuple[StoredTable, int] | None = None
         """The table and rowid of the last operation, if its new image is still to be read."""
+        self.limit_error: StepError | None = None
+        """Why the running statement was interrupted. Its later operations are missing."""
+        self._budget = budget
         self._connection = connection
         self._largest_rowids = rowids.largest_rowids
         self._tables = {
@@ -49,6 +58,8 @@ class Capture:
         self._connection.preupdate_hook(self._record_operation if is_enabled else None)
 
     def _record_operation(self, update: Any) -> None:
+        if self.limit_error is not None:
+            return
         if self.unread_row is not None:
             self.complete_operation()
         if (table := self._tables.get(update.table_name)) is None:
@@ -66,7 +77,13 @@ class Capture:
             if previous_name == name:
                 old = _share_values(old, previous_images[0])
                 new = _share_values(new, old or previous_images[1])
-        self.operations.append((name, old, new))
+        try:
+            self._budget.add_rows((old, new))
+        except StepError as error:
+            self.limit_error, self.unread_row = error, None
+            self._connection.interrupt()
+        else:
+            self.operations.append((name, old, new))
 
     def _read_images(self, update: Any, table: StoredTable) -> tuple[Row | None, Row | None]:
         if not table.has_virtual_columns:
@@ -83,6 +100,7 @@ class Capture:
         (table, rowid), self.unread_row = self.unread_row, None
         name, old, _ = self.operations.pop()
         new = self._read_row(table, rowid)
+        self._budget.byte_count += estimate_row_bytes(new or ())
         if old or new:
             self.operations.append((name, old, new))
 

@@ -21,9 +21,7 @@ _POSTGRES_CLASSES = {
     "text": re.compile(r"text|(character varying|varchar)(\(\d+\))?"),
     "uuid": re.compile("uuid"),
 }
-_POSTGRES_SCALARS = re.compile(
-    r"(numeric|time|timestamp|character|double|jsonb?|uuid|date|real|bytea)([ (].*)?"
-)
+_POSTGRES_SCALARS = re.compile(r"(time|timestamp|character|double|jsonb?|uuid|date|real|bytea)([ (].*)?")
 _ARITHMETIC = (exp.Add, exp.Sub, exp.Mul, exp.Div, exp.Mod, exp.Neg, exp.Boolean)
 
 
@@ -92,6 +90,8 @@ class Comparisons:
             return "integer" if python_type else OPAQUE
         if python_type or declared_type == "boolean":
             return find_value_type(declared_type, self._dialect)
+        if re.fullmatch(r"numeric(\(.*\))?", declared_type):
+            return "numeric"
         return OPAQUE if _POSTGRES_SCALARS.fullmatch(declared_type) else None
 
     def match_equality(self, condition: exp.Expr) -> list[tuple[str, str]]:

@@ -125,8 +125,14 @@ class TermConverter:
             case exp.Case():
                 return self._convert_case(node)
             case exp.Cast() if self._dialect == "postgres" and not node.to.expressions:
-                value_type = find_value_type(node.to.sql(self._dialect), self._dialect)
-                return TypedTerm(cast_term(self.convert_node(node.this), value_type), value_type)
+                return self._convert_cast(node)
+            case exp.Anonymous(expressions=[argument]) if node.name.lower() == "round":
+                term, value_type = self._convert_operand(argument)
+                return (
+                    TypedTerm(("numeric", ("round", term)), value_type)
+                    if value_type == "numeric"
+                    else _UNKNOWN
+                )
             case exp.Is() | exp.NullSafeEQ() | exp.NullSafeNEQ():
                 return self._convert_identity_test(node)
             case exp.In() if node.expressions:
@@ -142,8 +148,19 @@ class TermConverter:
         if re.fullmatch(r"-?[0-9]{1,18}", text):
             is_narrow = self._dialect == "postgres" and -(2**31) <= int(text) < 2**31
             return TypedTerm(("constant", int(text)), "int4" if is_narrow else "integer")
-        is_float = self._dialect == "sqlite" and re.fullmatch(r"-?[0-9]{1,7}\.[0-9]{1,8}", text)
-        return TypedTerm(("constant", float(text)), "float") if is_float else _UNKNOWN
+        if not re.fullmatch(r"-?[0-9]{1,7}\.[0-9]{1,8}", text):
+            return _UNKNOWN
+        if self._dialect == "sqlite":
+            return TypedTerm(("constant", float(text)), "float")
+        return TypedTerm(("numeric", ("constant", text)), "numeric")
+
+    def _convert_cast(self, node: exp.Cast) -> TypedTerm:
+        term, operand_type = self._convert_operand(node.this)
+        value_type = (
+            "numeric" if node.is_type("decimal") else find_value_type(node.to.sql("postgres"), "postgres")
+        )
+        is_rounded = operand_type == "numeric" and value_type in INTEGER_TYPES
+        return TypedTerm(cast_term(("round", term) if is_rounded else term, value_type), value_type)
 
     def _convert_case(self, node: exp.Case) -> TypedTerm:
         result = self._convert_operand(node.args.get("default") or exp.null())
@@ -176,11 +193,16 @@ class TermConverter:
         if name in _VARIADIC_FUNCTIONS and len(terms) > 1:
             term = reduce(lambda left, right: (_VARIADIC_FUNCTIONS[name], left, right), terms)
             return _combine_operands(term, operands)
+        types = {operand.value_type for operand in operands}
+        if "numeric" in types and types <= {"numeric", *INTEGER_TYPES}:
+            if name in ("add", "sub", "mul", "div"):
+                return TypedTerm((f"numeric_{name}", *terms), "numeric")
+            terms = [cast_term(term, "numeric") for term in terms]
         if name in _PREDICATES or name == "dpipe":
             return TypedTerm((name, *terms), "text" if name == "dpipe" else "boolean")
         if name not in _ARITHMETIC:
             return _UNKNOWN
-        if any(operand.value_type == "float" for operand in operands):
+        if "float" in types:
             return TypedTerm((name, *terms), "float")
         term, value_type = _combine_operands((name, *terms), operands)
         return TypedTerm((value_type, term) if value_type in ("int2", "int4") else term, value_type)

@@ -5,13 +5,16 @@ tests/database/test_expressions.py compares them with both databases.
 
 import math
 import operator
+import re
 from collections.abc import Callable
+from decimal import ROUND_HALF_UP, Context, Decimal, DivisionByZero, Inexact, InvalidOperation
 from typing import Any
 
 MAX_TEXT_LENGTH = 1 << 24
 
 _MAX_INTEGER = 2**63 - 1
 _MAX_EXACT_FLOAT = 2**53
+_NUMERIC_PATTERN = re.compile(r"-?[0-9]{1,30}(\.[0-9]{1,30})?")
 _Binary = Callable[[Any, Any], Any]
 
 
@@ -82,6 +85,39 @@ def _define_arithmetic(on_integers: _Binary, on_floats: _Binary | None) -> _Bina
     return compute_result
 
 
+def _convert_numeric(value: Any) -> Decimal | None:
+    """PostgreSQL's numeric arrives as an integer or as text."""
+    if value is None:
+        return None
+    if type(value) not in (int, Decimal) and not (type(value) is str and _NUMERIC_PATTERN.fullmatch(value)):
+        raise UndefinedResultError
+    return Decimal(value)
+
+
+def _round_numeric(value: Any) -> int | None:
+    number = _convert_numeric(value)
+    return None if number is None else int(number.to_integral_value(ROUND_HALF_UP))
+
+
+def _define_numeric(method_name: str, max_digit_count: int) -> _Binary:
+    """The operator is defined where its exact result has at most `max_digit_count` significant digits."""
+    compute = getattr(
+        Context(max_digit_count, traps=[Inexact, DivisionByZero, InvalidOperation]), method_name
+    )
+
+    def compute_result(left: Any, right: Any) -> Any:
+        try:
+            return (
+                None
+                if None in (left, right)
+                else compute(_convert_numeric(left), _convert_numeric(right)) or Decimal(0)
+            )
+        except ArithmeticError:
+            raise UndefinedResultError from None
+
+    return compute_result
+
+
 def _define_comparison(compare: _Binary, types: tuple[type, ...]) -> _Binary:
     def compare_values(left: Any, right: Any) -> Any:
         if type(left) is type(right) and type(left) in types:
@@ -119,7 +155,7 @@ def _concatenate_texts(left: Any, right: Any) -> str | None:
     return left + right
 
 
-_is_equal = _define_comparison(operator.eq, (int, str, bytes))
+_is_equal = _define_comparison(operator.eq, (int, str, bytes, Decimal))
 
 
 def check_membership(value: Any, items: list[Any]) -> bool | None:
@@ -139,6 +175,8 @@ UNARY_OPERATORS: dict[str, Callable[[Any], Any]] = {
     "integer": _require_type(int),
     "text": _require_type(str),
     "float": _convert_float,
+    "numeric": _convert_numeric,
+    "round": _round_numeric,
     "boolean": _convert_boolean,
 }
 BINARY_OPERATORS: dict[str, _Binary] = {
@@ -147,14 +185,18 @@ BINARY_OPERATORS: dict[str, _Binary] = {
     "mul": _define_arithmetic(operator.mul, operator.mul),
     "div": _define_arithmetic(_divide_integers, operator.truediv),
     "mod": _define_arithmetic(lambda left, right: left - right * _divide_integers(left, right), None),
+    "numeric_add": _define_numeric("add", 60),
+    "numeric_sub": _define_numeric("subtract", 60),
+    "numeric_mul": _define_numeric("multiply", 60),
+    "numeric_div": _define_numeric("divide", 15),  # PostgreSQL keeps at least 16 digits of a quotient.
     "eq": _is_equal,
-    "neq": _define_comparison(operator.ne, (int, str, bytes)),
+    "neq": _define_comparison(operator.ne, (int, str, bytes, Decimal)),
     "nullsafeeq": lambda left, right: left is right or _is_equal(left, right) is True,
     # The order of texts depends on a collation.
-    "lt": _define_comparison(operator.lt, (int, bytes)),
-    "lte": _define_comparison(operator.le, (int, bytes)),
-    "gt": _define_comparison(operator.gt, (int, bytes)),
-    "gte": _define_comparison(operator.ge, (int, bytes)),
+    "lt": _define_comparison(operator.lt, (int, bytes, Decimal)),
+    "lte": _define_comparison(operator.le, (int, bytes, Decimal)),
+    "gt": _define_comparison(operator.gt, (int, bytes, Decimal)),
+    "gte": _define_comparison(operator.ge, (int, bytes, Decimal)),
     "and": _define_connective(False),
     "or": _define_connective(True),
     "least": _define_extremum(min),
