@@ -1,5 +1,5 @@
 /*
- * The commit order: timestamp agreement with floors, together with lock waits and wounds.
+ * The commit order: timestamp agreement with floors and leads, together with lock waits, wounds and pipelining.
  * Follows ordering.py, locks.py and the coordinator's handlers for floors and wounds.
  *
  * Safety: every peer exposes commits in (timestamp, attempt) order, also across a restart from its mirror.
@@ -19,12 +19,14 @@ typedef Attempt {
     byte timestamp; /* The largest floor or final proposal so far. */
     byte missing_votes;
     byte blocked_peers;
+    byte leading_peers;
     bool is_wounded
 };
 Attempt attempts[ATTEMPT_COUNT];
 
 typedef Peer {
-    byte clock;
+    byte clock; /* At least the last released timestamp. A decision alone does not advance it. */
+    byte predecessors[ATTEMPT_COUNT];
     byte lower_bounds[ATTEMPT_COUNT]; /* 0 unless the attempt is prepared and undecided. */
     byte first_proposals[ATTEMPT_COUNT];
     byte decided, unresolved;
@@ -32,7 +34,7 @@ typedef Peer {
     byte last_applied_key, last_exposed_key, exposed
 };
 Peer peers[PEER_COUNT];
-hidden byte loop_index;
+hidden byte loop_index, proposal;
 
 #define ATTEMPT attempts[attempt]
 #define PEER peers[peer]
@@ -66,10 +68,20 @@ hidden byte loop_index;
 
 inline prepare_revision() {
     PEER.clock++;
+    proposal = PEER.clock + (CONTAINS(ATTEMPT.leading_peers, peer) -> LEAD : 0);
+#ifndef IGNORE_PREDECESSOR_TIMESTAMP
+    for (loop_index : 0 .. ATTEMPT_COUNT - 1) {
+        if
+        :: CONTAINS(PEER.predecessors[attempt], loop_index) ->
+            proposal = MAX(proposal, attempts[loop_index].timestamp + 1)
+        :: else
+        fi
+    }
+#endif
     if
     :: !IS_PREPARED ->
-        PEER.lower_bounds[attempt] = PEER.clock;
-        PEER.first_proposals[attempt] = (RESTARTS_PEER && peer == 0 -> PEER.clock : 0)
+        PEER.lower_bounds[attempt] = proposal;
+        PEER.first_proposals[attempt] = (RESTARTS_PEER && peer == 0 -> proposal : 0)
     :: else
     fi
 }
@@ -83,7 +95,7 @@ inline stop_waiting() {
 inline send_final_vote() {
     prepare_revision();
     stop_waiting();
-    ATTEMPT.timestamp = MAX(ATTEMPT.timestamp, PEER.clock)
+    ATTEMPT.timestamp = MAX(ATTEMPT.timestamp, proposal)
 }
 
 inline remove_participation() {
@@ -94,6 +106,10 @@ inline remove_participation() {
 inline apply_commit() {
     assert(ORDER_KEY(attempt) > PEER.last_applied_key);
     assert(ORDER_KEY(attempt) > PEER.last_exposed_key || CONTAINS(PEER.exposed, attempt));
+    assert((PEER.predecessors[attempt] & PEER.lock_holders) == 0);
+#ifndef SKIP_CLOCK_UPDATE
+    PEER.clock = MAX(PEER.clock, ATTEMPT.timestamp);
+#endif
     PEER.last_applied_key = ORDER_KEY(attempt);
     PEER.last_exposed_key = MAX(PEER.last_exposed_key, PEER.last_applied_key);
     PEER.exposed = PEER.exposed | BIT(attempt);
@@ -110,6 +126,12 @@ end:
 #if HAS_LOCKS
     :: d_step { IS_FIRST_TRIAL -> prepare_revision() }
     :: d_step { MAY_VOTE && BLOCKERS == 0 -> PEER.lock_holders = BIT(attempt); send_final_vote() }
+    /* A pipelined attempt votes once the holders of the lock have committed. Until then it counts as blocked. */
+    :: d_step { PIPELINES && MAY_VOTE && BLOCKERS != 0 && (BLOCKERS & ~PEER.decided) == 0 ->
+        PEER.predecessors[attempt] = PEER.lock_holders;
+        PEER.lock_holders = PEER.lock_holders | BIT(attempt);
+        send_final_vote()
+    }
     :: d_step { MAY_VOTE && BLOCKERS != 0 && !CONTAINS(PEER.lock_waiters, attempt) ->
         PEER.lock_waiters = PEER.lock_waiters | BIT(attempt);
         ATTEMPT.blocked_peers = ATTEMPT.blocked_peers | BIT(peer)
@@ -125,8 +147,14 @@ end:
 #ifndef SKIP_FLOORS
     :: d_step { IS_PREPARED && ATTEMPT.outcome == COLLECTING && requested_floor + granted_floor == 0 &&
                 ANY_ATTEMPT(IS_DELAYED) ->
-        PEER.clock++;
-        requested_floor = PEER.clock
+        for (loop_index : 0 .. ATTEMPT_COUNT - 1) {
+            if
+            :: CONTAINS(PEER.decided, loop_index) ->
+                requested_floor = MAX(requested_floor, attempts[loop_index].timestamp + 1)
+            :: else
+            fi
+        }
+        skip
     }
 #endif
     /* Coordinator.handle_floor_request. */
@@ -154,9 +182,6 @@ end:
         granted_floor = 0;
         if
         :: ATTEMPT.outcome == COMMITTED ->
-#ifndef SKIP_CLOCK_UPDATE
-            PEER.clock = MAX(PEER.clock, ATTEMPT.timestamp);
-#endif
             PEER.decided = PEER.decided | BIT(attempt)
         :: else -> stop_waiting(); remove_participation()
         fi
@@ -221,6 +246,10 @@ init {
                 :: else
                 fi
             }
+            if
+            :: LEAD > 0 -> ATTEMPT.leading_peers = BIT(attempt)
+            :: skip
+            fi;
             run Coordinator(attempt)
         }
         peer = 0

@@ -67,6 +67,20 @@ class Scenario:
             self._filters.remove(packet_filter)
             self.cluster.network.remove_filter(packet_filter, drop=drop)
 
+    def hold_results(self, peer, job_type, count):
+        """Return a list that receives, for each of the next `count` jobs, a call that delivers its result."""
+        deliveries, jobs = [], []
+
+        def deliver_result(job, deliver):
+            if isinstance(job, job_type) and len(jobs) < count:
+                jobs.append(job)
+                deliveries.append(deliver)
+            else:
+                deliver()
+
+        self.nodes[peer].deliver_result = deliver_result
+        return deliveries
+
     def restart_node(self, name):
         self.nodes[name].crash()
         self.nodes[name].start()
@@ -95,7 +109,7 @@ class Scenario:
 class LayoutScenario(Scenario):
     """A scenario on the simulator's schema, which the reference model checks too."""
 
-    def __init__(self, topology, default_peer=None, witness_count=3, **peers):
+    def __init__(self, topology, default_peer=None, witness_count=3, settings=None, **peers):
         """In `topology`, "ab:01 bc" means that a and b share zones 0 and 1, and b and c share all zones.
 
         "ab:0:left" also shares that side of the pairs.
@@ -106,7 +120,9 @@ class LayoutScenario(Scenario):
             groups[members] = GroupLayout(tuple(members), tuple(map(int, zones)), tuple(pair_sides))
         names = sorted(set("".join(groups)))
         peers = {name: peers.get(name, default_peer or PeerLayout()) for name in names}
-        self.layout = Layout(groups, peers, witness_set_sizes=(witness_count,), settings=Settings())
+        self.layout = Layout(
+            groups, peers, witness_set_sizes=(witness_count,), settings=settings or Settings()
+        )
         super().__init__(build_alliance(self.layout), open_databases(self.layout), STATE_QUERY)
         self.cluster.network.observers.append(PrivacyChecker(self.layout).check_packet)
 

@@ -5,6 +5,8 @@ import math
 import pytest
 
 from dejima.changes import READ
+from dejima.protocol import trial_runner
+from dejima.protocol.apply.history import CommitHistory
 from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.apply.queue import ApplyQueue
 from dejima.protocol.attempts import participant
@@ -24,7 +26,15 @@ from dejima.protocol.outbox import Outbox
 from dejima.protocol.transactions.table import TransactionTable
 from dejima.simulation.run import run_seed
 from dejima.simulation.scheduler import ViolationError
-from tests.protocol import test_commit, test_contention, test_disk_loss, test_ordering, test_propagation
+from tests.protocol import (
+    test_asynchronous_trials,
+    test_commit,
+    test_contention,
+    test_disk_loss,
+    test_ordering,
+    test_propagation,
+    test_stragglers,
+)
 
 MAX_SEED_COUNT = 400
 SAFETY = "^P[1-5]:"
@@ -140,6 +150,22 @@ SCRIPTED_CASES = {
     "new_revision_aborts_pipelined_successors": (
         return_constant(AttemptTable, "_fail_successors"),
         test_contention.test_hazard_14_pipelined_attempt_does_not_commit_on_a_replaced_revision,
+    ),
+    "trial_is_validated": (
+        return_constant(CommitHistory, "is_stale", False),
+        test_asynchronous_trials.test_hazard_39_trial_that_a_commit_overtakes_runs_again,
+    ),
+    "stale_trials_escalate": (
+        (trial_runner, "_MAX_STALE_COUNT", 1000),
+        test_asynchronous_trials.test_hazard_41_trial_that_picks_another_row_each_time_does_not_starve,
+    ),
+    "proposal_exceeds_predecessors": (
+        return_constant(AttemptTable, "_get_min_proposal", 0),
+        test_stragglers.test_hazard_62_successor_commits_after_its_decided_but_unreleased_predecessor,
+    ),
+    "peers_adopt_the_fastest_clock": (
+        return_constant(TimestampOrder, "observe_clock"),
+        test_stragglers.test_hazard_63_fast_clock_of_a_participant_delays_no_write,
     ),
     "old_log_is_fenced": (
         return_constant(Fencing, "fence_peer"),

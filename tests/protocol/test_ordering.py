@@ -1,3 +1,4 @@
+from dejima.config.model import Settings
 from dejima.protocol.messages import Decision, Delta, Floor, Vote, VoteType
 from dejima.simulation.actions import AnnotateItem, CopyItem, UpdateItem
 from dejima.transactions import Status
@@ -19,7 +20,7 @@ def test_hazard_12_peers_expose_unrelated_commits_in_one_order():
 
 
 def test_hazard_13_floor_resolves_a_cycle_of_lock_wait_and_apply_wait():
-    scenario = LayoutScenario("ab:0 bc:0 ac:1 cd:2")
+    scenario = LayoutScenario("ab:0 bc:0 ac:1 cd:2", settings=Settings(pipelining=False))
     long_path = scenario.hold_messages(Delta, sender="b", receiver="c")
     undecided = scenario.submit_transaction("a", UpdateItem(0), UpdateItem(10))
     scenario.wait_for_message(Vote, sender="c", vote_type=VoteType.YES)

@@ -112,7 +112,7 @@ class PeerStatus(Struct):
     refused_changes: list[str] = []
     """The `changes` that need an operator."""
     slow_nodes: dict[str, float] = {}
-    """The round-trip time in seconds of each node that answers much more slowly than the others."""
+    """The seconds that each node with a slow link, disk or database adds to a write that needs it."""
     database_problem: str = ""
     """Why the database takes no writes or applies no commits, or ""."""
     certificate_expiry_time: float | None = None

@@ -1,4 +1,4 @@
-"""Finds the nodes that answer pings much more slowly than others do. A single stall does not count."""
+"""Finds the nodes whose link, disk or database is slow. A single stall does not count."""
 
 import math
 from collections import deque
@@ -7,7 +7,7 @@ from statistics import median
 
 from dejima.protocol.clock import Clock
 from dejima.protocol.membership.roster import Roster
-from dejima.protocol.messages import Ping
+from dejima.protocol.messages import Ping, Pong
 from dejima.protocol.outbox import Outbox
 
 _MIN_SLOW_SECONDS = 0.03
@@ -18,6 +18,8 @@ _RETRANSMISSION_SECONDS = 0.18
 _LOSS_COUNT = 3
 _LOSS_WINDOW_SECONDS = 5.0
 """A link that needed `_LOSS_COUNT` separate retransmissions within this time counts as slow too."""
+_MIN_SLOW_VOTE_SECONDS = 0.06
+_VOTE_MEMORY_SECONDS = 2.0
 _PING_INTERVAL_SECONDS = 0.1
 _WATCH_SECONDS = 3.0
 """Slow nodes are pinged for this long after a transaction last waited for any node."""
@@ -30,6 +32,8 @@ class _Link:
     loss_times: deque[float] = field(default_factory=lambda: deque([-math.inf], _LOSS_COUNT))
     round_trip_seconds: float = 0.0
     """0.0 unless the link is persistently slow."""
+    vote_seconds: float = 0.0
+    """What the node reports of its own votes."""
 
 
 class LinkMonitor:
@@ -42,7 +46,11 @@ class LinkMonitor:
         self._watched: dict[str, _Link] = {}
         self._ping_time = self._last_demand_time = 0.0
         self.slow_nodes: dict[str, float] = {}
+        """The seconds that each slow node adds to an attempt, by its link and its own work."""
+        self.slow_links: dict[str, float] = {}
         """The round-trip time in seconds of each node that exceeds `threshold_seconds`."""
+        self._slow_votes: deque[float] = deque(maxlen=3)
+        self._first_slow_vote_time = self._last_vote_time = 0.0
         self.threshold_seconds = _MIN_SLOW_SECONDS
         self.own_round_trip_ms = 0
         """To a majority of this peer's witnesses, if that is persistently slow."""
@@ -52,15 +60,42 @@ class LinkMonitor:
         """A transaction waits for some node."""
         self._last_demand_time = self._clock.now
 
-    def record_round_trip(self, node: str, seconds: float) -> None:
+    def sample_node(self, node: str) -> None:
+        """Ping a node whose vote was late, unless another ping has just been sent."""
+        if self._clock.now > self._last_demand_time + _PING_INTERVAL_SECONDS:
+            self.record_demand()
+            self._outbox.send(node, Ping(self._clock.now))
+
+    def record_own_vote(self, seconds: float) -> None:
+        """This peer took `seconds` from a delta to its durable vote, without waiting for another attempt."""
+        now = self._clock.now
+        if seconds < _MIN_SLOW_VOTE_SECONDS or now > self._last_vote_time + _VOTE_MEMORY_SECONDS:
+            self._slow_votes.clear()
+        if seconds >= _MIN_SLOW_VOTE_SECONDS:
+            self._first_slow_vote_time = self._first_slow_vote_time if self._slow_votes else now
+            self._slow_votes.append(seconds)
+        self._last_vote_time = now
+
+    def handle_ping(self, sender: str, ping: Ping) -> None:
+        is_persistent = self._last_vote_time - self._first_slow_vote_time >= _MIN_DURATION_SECONDS
+        is_recent = self._clock.now < self._last_vote_time + _VOTE_MEMORY_SECONDS
+        vote_seconds = min(self._slow_votes, default=0.0) if is_persistent and is_recent else 0.0
+        self._outbox.send(sender, Pong(ping.send_time, round(vote_seconds, 2)))
+
+    def handle_pong(self, node: str, pong: Pong) -> None:
         now, link = self._clock.now, self._watched.get(node)
+        seconds = now - pong.send_time
         if node in self._witness_seconds:
             self._witness_seconds[node] = seconds
         if link is None:
-            if seconds < _MIN_SLOW_SECONDS or now > self._last_demand_time + _WATCH_SECONDS:
+            if (
+                seconds + pong.vote_seconds < _MIN_SLOW_SECONDS
+                or now > self._last_demand_time + _WATCH_SECONDS
+            ):
                 return
             link = self._watched[node] = _Link()
         link.samples.append(seconds)
+        link.vote_seconds = pong.vote_seconds
         link.slow_since = min(link.slow_since, now) if seconds >= _MIN_SLOW_SECONDS else math.inf
         if now - link.slow_since >= _MIN_DURATION_SECONDS:
             link.round_trip_seconds = min(link.samples)
@@ -80,12 +115,17 @@ class LinkMonitor:
             self._outbox.send(node, Ping(now))
         round_trips = {node: link.round_trip_seconds for node, link in self._watched.items()}
         self.threshold_seconds = max(_MIN_SLOW_SECONDS, _SLOW_FACTOR * min(self._witness_seconds.values()))
-        self.slow_nodes = {
+        self.slow_links = {
             node: seconds for node, seconds in round_trips.items() if seconds > self.threshold_seconds
+        }
+        self.slow_nodes = {
+            node: seconds
+            for node, link in self._watched.items()
+            if (seconds := self.slow_links.get(node, 0.0) + link.vote_seconds)
         }
         self.own_round_trip_ms = round(1000 * median(round_trips.get(node, 0.0) for node in self._witnesses))
 
     def _is_watched(self, link: _Link) -> bool:
         now = self._clock.now
         is_suspected = link.slow_since < math.inf or now - link.loss_times[-1] < _LOSS_WINDOW_SECONDS
-        return is_suspected and now < self._last_demand_time + _WATCH_SECONDS
+        return (is_suspected or link.vote_seconds > 0) and now < self._last_demand_time + _WATCH_SECONDS

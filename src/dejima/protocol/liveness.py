@@ -1,5 +1,6 @@
 """Failure detection on demand: a peer pings only the nodes that it is waiting for."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from dejima.protocol.clock import TICK_SECONDS, Clock
@@ -52,6 +53,13 @@ class FailureDetector:
         probe.last_demand_tick = tick
         return tick - probe.first_ping_tick
 
+    def probe_members(self, group_names: Iterable[str]) -> None:
+        """Probe ahead of a write, so that the peers of a queue do not detect a failure one after another."""
+        groups = self._roster.alliance.groups
+        for name in group_names:
+            for member in groups[name].members if name in groups else ():
+                self.probe_node(member)
+
     def is_unreachable(self, node: str, allowance_ticks: int = 0) -> bool:
         if node not in self.unreachable:
             return False
@@ -68,7 +76,7 @@ class FailureDetector:
         return self.probe_node(node) >= timeout_ticks + allowance_ticks or self.unreachable.get(node, False)
 
     def handle_pong(self, node: str, pong: Pong) -> None:
-        self._links.record_round_trip(node, self._clock.now - pong.send_time)
+        self._links.handle_pong(node, pong)
         probe = self.probes.pop(node, None)
         self._unprobed.discard(node)
         if self.unreachable.pop(node, None) is None and probe is not None:

@@ -196,6 +196,8 @@ class Ping(_Message, tag=13):
 class Pong(_Message, tag=14):
     send_time: float = 0.0
     """Copied from the ping."""
+    vote_seconds: float = 0.0
+    """If the sender's disk or database is persistently slow, how long its fastest recent vote took."""
 
 
 class Stalled(_Message, tag=15):
@@ -249,6 +251,12 @@ class QueueHost(_Message, tag=25):
 
     number: int
     host: str
+
+
+class Contended(_Message, tag=27):
+    """Many attempts with different shared rows wait for one lock at the sender, as ordered claims do."""
+
+    number: int
 
 
 # Comparing and repairing the copies of a group.
@@ -414,6 +422,7 @@ Message = (
     | Delegate
     | DelegateReply
     | QueueHost
+    | Contended
     | GroupOffer
     | SwitchRequest
     | ReleaseRequest

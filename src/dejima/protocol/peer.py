@@ -95,7 +95,7 @@ class Peer:
         self._jobs = jobs = JobQueue(outbox)
         history = CommitHistory(recovered.position)
         self._runner = runner = TrialRunner(clock, outbox, jobs, history, locks, estimator)
-        links = LinkMonitor(roster, clock, outbox)
+        self._links = links = LinkMonitor(roster, clock, outbox)
         self._detector = detector = FailureDetector(roster, clock, outbox, links)
         self._groups = groups = Groups(roster, outbox, recovered.groups)
         tracker = Tracker(clock, groups, scans)
@@ -199,6 +199,7 @@ class Peer:
                 fencing,
                 order,
                 transactions,
+                hot_keys,
                 retries,
                 attempts,
                 coordinator,
@@ -250,6 +251,7 @@ class Peer:
             messages.Proceed: self._participant.handle_proceed,
             messages.Vote: self._coordinator.handle_vote,
             messages.QueueHost: self._coordinator.handle_queue_host,
+            messages.Contended: self._coordinator.handle_contended,
             messages.Wound: self._coordinator.handle_wound,
             messages.Blocking: self._coordinator.handle_blocking,
             messages.FloorRequest: self._coordinator.handle_floor_request,
@@ -285,7 +287,7 @@ class Peer:
 
     def _create_liveness_handlers(self) -> _Handlers:
         return {
-            messages.Ping: lambda sender, ping: self._outbox.send(sender, messages.Pong(ping.send_time)),
+            messages.Ping: self._links.handle_ping,
             messages.Pong: self._detector.handle_pong,
         }
 
@@ -326,8 +328,8 @@ class Peer:
     def probe_neighbors(self, now: float) -> None:
         """Ping this peer's neighbors and witnesses, so that a later status shows their health."""
         self._clock.set_time(now)
-        members = (member for group in self._groups.states.values() for member in group.others)
-        for node in (*members, *self._view.home_witnesses):
+        self._detector.probe_members(self._groups.states)
+        for node in self._view.home_witnesses:
             self._detector.probe_node(node)
 
     def is_ready(self) -> bool:
@@ -350,6 +352,7 @@ class Peer:
         handler(sender, message)
 
     def handle_durable(self, record_count: int, now: float) -> None:
+        self._clock.set_time(now)
         self._outbox.handle_durable(record_count)
 
     def handle_result(self, callback: ResultCallback, result: Any, now: float) -> None:
@@ -436,7 +439,7 @@ class Peer:
                 self._participant.send_vote(participation)
                 batch = participation.header.batch
                 if batch is not None and batch.host == self._roster.name and participation.execution:
-                    self._turns.handle_execution(participation.attempt_id)
+                    self._turns.handle_execution(participation.attempt_id, participation.cascade.checksums)
 
     def _handle_lock_events(self) -> None:
         locks = self._locks

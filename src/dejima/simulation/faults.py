@@ -65,6 +65,7 @@ class FaultInjector:
         self._scheduler.trace_event("fault", "all faults end")
         self._is_active = False
         self._cluster.network.conditions = Conditions()
+        self._cluster.network.node_delays.clear()
         self._cluster.network.observers.remove(self._trigger_fault)
         for packet_filter in self._filters.copy():
             self._remove_filter(packet_filter)
@@ -80,6 +81,7 @@ class FaultInjector:
             self._crash_at_durable_step: 0.6,
             self._crash_many_nodes: 0.15,
             self._pause_node: 0.4,
+            self._slow_node: 0.5,
             self._jump_clock: 0.3,
             self._partition_network: 0.5,
             self._isolate_node: 0.5,
@@ -109,7 +111,7 @@ class FaultInjector:
         for peer in self._cluster.peers.values():
             if (draw := random.random()) < 0.6:
                 peer.database.track_unsynced_commits()
-            if 0.45 < draw < 0.8:
+            if 0.25 < draw < 0.85:
                 peer.max_job_delay = 2 * peer.max_sync_delay
 
     def _draw_node(self) -> str:
@@ -163,6 +165,12 @@ class FaultInjector:
         process = self._cluster.processes[name]
         process.pause()
         self._scheduler.schedule(self._draw_duration(), process.resume)
+
+    def _slow_node(self, name: str) -> None:
+        delays = self._cluster.network.node_delays
+        delays[name] = self._random.choice([0.025, 0.1, 0.25])
+        self._scheduler.trace_event(name, "links are delayed by", delays[name])
+        self._scheduler.schedule(self._random.uniform(0.5, 4.0), delays.pop, name, None)
 
     def _jump_clock(self, name: str) -> None:
         offset = self._random.uniform(-1, 1) * self._random.choice([0.05, 2.0, 600.0])

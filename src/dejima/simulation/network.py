@@ -44,6 +44,8 @@ class Filter:
 class Network:
     def __init__(self, scheduler: Scheduler, random: Random, deliver: Callable[[Packet], None]) -> None:
         self.conditions = Conditions()
+        self.node_delays: dict[str, float] = {}
+        """Added to every packet that a node sends or receives."""
         self.observers: list[Callable[[Packet], None]] = []
         """Each is called once with every packet, when it is sent."""
         self.message_counts: Counter[str] = Counter()
@@ -91,6 +93,7 @@ class Network:
         is_long = self._random.random() < conditions.long_delay_probability
         max_delay = conditions.max_long_delay if is_long else conditions.max_delay
         delay = self._random.uniform(conditions.min_delay, max_delay)
+        delay += self.node_delays.get(packet.sender, 0.0) + self.node_delays.get(packet.receiver, 0.0)
         if conditions.is_ordered:
             link, now = (packet.sender, packet.receiver), self._scheduler.now
             delay = max(delay, self._last_arrival_times.get(link, 0.0) + _PACKET_GAP_SECONDS - now)

@@ -271,9 +271,12 @@ class PeerProcess(NodeProcess[Peer]):
             for trial in result if isinstance(job, RunTrials) and self.max_job_delay else ():
                 trial.snapshot_position = position
             deliver = partial(self._call_handler, lambda node, now: node.handle_result(callback, result, now))
-            self._schedule_event(self.draw_job_delay(job), deliver)
+            self.deliver_result(job, partial(self._schedule_event, self.draw_job_delay(job), deliver))
 
         self._schedule_event(self.draw_job_delay(job), run_job)
+
+    def deliver_result(self, job: Job, deliver: Callable[[], None]) -> None:
+        deliver()
 
     def draw_job_delay(self, job: Job) -> float:
         return self.max_job_delay and self._random.random() ** 3 * self.max_job_delay

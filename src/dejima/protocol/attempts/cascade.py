@@ -7,7 +7,7 @@ checksums agree have seen the same deltas, so their copies change identically.
 from collections.abc import Container, Iterable, Iterator
 from typing import NamedTuple
 
-from dejima.changes import RowChange
+from dejima.changes import Row, RowChange
 from dejima.database.chunks import expand_changes, get_chunks
 from dejima.database.interface import Step, StepResult
 from dejima.protocol.messages import Delta
@@ -80,6 +80,9 @@ class Cascade:
         entries = self._propagated_changes
         packed_count: int = self.is_packed and sum(change[1][0] for _, _, change in entries if not change[0])
         return len(entries) + packed_count // _PACKED_ROWS_PER_ROW
+
+    def list_row_keys(self) -> set[Row]:
+        return {change[1] for _, _, change in self._propagated_changes}
 
     def is_contradicted(self) -> bool:
         """Return whether some group was told two different changes of one row."""

@@ -37,6 +37,7 @@ from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import (
     Batch,
     Blocking,
+    Contended,
     Finished,
     Floor,
     FloorRequest,
@@ -63,6 +64,9 @@ from dejima.protocol.witness_messages import CommitRecord
 
 _MAX_HINT_REPETITIONS = 3
 _PROBE_TICKS = 4
+_LATE_VOTE_SECONDS = 0.04
+_MAX_STRAGGLER_RATIO = 0.15
+"""A slow node that more attempts need may be overloaded, and then batches help it."""
 _REPORT_MARGIN_TICKS = 10
 _VOTE_TIMEOUT_MARGIN_TICKS = 15
 """The vote deadline exceeds the unreachable timeout by this much, so that it catches only lost messages."""
@@ -95,8 +99,9 @@ class Coordinator:
         self.collecting: dict[int, CoordinatorState] = {}
         """Attempts that this peer may still abort, or promise a floor for."""
         self._proposed: dict[int, CoordinatorState] = {}
-        self.slow_commit_time = 0.0
-        """When an attempt that needed a slow node last committed."""
+        self.straggler_time = 0.0
+        """When one of the few attempts that need a slow node last committed."""
+        self._slow_ratio = 0.0
         self._private_count = 0
         self._clock.add_timer(self._handle_tick)
 
@@ -203,6 +208,12 @@ class Coordinator:
         if participation is not None and message.host in self._roster.alliance.peers:
             self._hot_keys.record_conflict(participation.held_locks, message.host)
 
+    def handle_contended(self, sender: str, message: Contended) -> None:
+        if (attempt := self.collecting.get(message.number)) is not None:
+            templates = {entry.get_template() for entry in attempt.participation.transactions.values()}
+            if len(templates) == 1:
+                self._hot_keys.add_template(templates.pop(), sender)
+
     def handle_floor_request(self, sender: str, request: FloorRequest) -> None:
         if (attempt := self.collecting.get(request.number)) is not None:
             attempt.floor = max(attempt.floor, request.timestamp)
@@ -267,6 +278,8 @@ class Coordinator:
         if is_remote_conflict and not attempt.non_yes_votes and attempt.participation.header.batch is None:
             self._hot_keys.record_conflict(attempt.participation.held_locks)
         self._order.observe_clock(vote.clock)
+        if self._clock.now - attempt.participation.start_time > _LATE_VOTE_SECONDS:
+            self._links.sample_node(sender)
         attempt.record_vote(sender, vote, self._groups)
 
     def _evaluate(self, attempt: CoordinatorState) -> None:
@@ -353,13 +366,21 @@ class Coordinator:
             return
         attempt.enter_phase(CoordinatorPhase.ENDED)
         self._outbox.counters["committed_attempts"] += 1
-        if self._links.slow_nodes and not self._links.slow_nodes.keys().isdisjoint(attempt.votes):
-            self.slow_commit_time = self._clock.now
-            for transaction in attempt.participation.transactions.values():
-                transaction.needs_slow_node = True
+        self._record_slow_nodes(attempt)
         origins = [peer for peer, vote in attempt.votes.items() if vote.has_clients]
         self._delivery.deliver_commit(attempt_id, record, origins)
         attempt.policy.handle_commit(attempt)
+
+    def _record_slow_nodes(self, attempt: CoordinatorState) -> None:
+        is_slow = not self._links.slow_nodes.keys().isdisjoint(attempt.votes)
+        self._slow_ratio += (is_slow - self._slow_ratio) / 64
+        if is_slow and self._slow_ratio < _MAX_STRAGGLER_RATIO:
+            self.straggler_time = self._clock.now
+        if (
+            is_slow and not self._links.slow_links.keys().isdisjoint(attempt.votes)
+        ) or attempt.participation.header.round_trip_ms:
+            for transaction in attempt.participation.transactions.values():
+                transaction.needs_slow_link = True
 
     def _list_awaited_peers(self, attempt: CoordinatorState) -> Iterator[str]:
         yield from attempt.non_yes_votes

@@ -22,13 +22,14 @@ from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.locks import LockTable
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.roster import Roster
+from dejima.protocol.messages import Contended
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.refusals import (
     create_conflict_refusal,
     create_unreachable_refusal,
     create_witness_refusal,
 )
-from dejima.protocol.transactions.hot_keys import HotKeys
+from dejima.protocol.transactions.hot_keys import MIN_RIVAL_COUNT, HotKeys
 from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
 from dejima.transactions import Refusal
 
@@ -130,10 +131,22 @@ class Executor:
             if wait is Wait.RESUME:
                 self._outbox.counters["lock_waits"] += 1
                 self._hot_keys.record_conflict(run.trial.locks, host)
+                if not host and participation.origin is None:
+                    self._report_contention(participation)
                 may_follow &= self._clock.now - start_time < _MAX_PIPELINED_TRIAL_SECONDS
                 yield from _wait_for_blockers(participation, may_follow)
             else:
                 yield wait
+
+    def _report_contention(self, participation: ParticipantState) -> None:
+        """Tell the origin of contention that it cannot see in its own locks."""
+        rivals = [
+            rival for rival in self._locks.list_rivals(participation) if isinstance(rival, ParticipantState)
+        ]
+        if len(rivals) >= MIN_RIVAL_COUNT:
+            keys = participation.cascade.list_row_keys()
+            if all(keys.isdisjoint(rival.cascade.list_row_keys()) for rival in rivals[:MIN_RIVAL_COUNT]):
+                self._outbox.send(participation.header.coordinator, Contended(participation.header.number))
 
     def _select_predecessors(
         self, participation: ParticipantState, host: str, may_follow: bool

@@ -86,7 +86,7 @@ class Participant:
                 raise ProtocolViolationError(f"{sender} names the unknown coordinator {header.coordinator!r}")
             if header.coordinator == self._roster.name or self._attempts.finished.get(attempt_id):
                 return
-            if seconds := self._links.slow_nodes.get(header.coordinator):
+            if seconds := self._links.slow_links.get(header.coordinator):
                 header.round_trip_ms = max(header.round_trip_ms, round(seconds * 1000))
             participation, refusal = self.join_attempt(header, {}), self.refusal or refusal
             self._executor.start_evaluation(participation)
@@ -159,7 +159,12 @@ class Participant:
         if header.batch is not None and not header.batch.host:
             vote.step_mask = sum([1 << index for index in participation.execution.results])
         participation.vote_record_count = self._outbox.record_count
-        self._outbox.call_when_durable(self._outbox.send, header.coordinator, vote)
+        self._outbox.call_when_durable(self._release_vote, participation, vote)
+
+    def _release_vote(self, participation: ParticipantState, vote: Vote) -> None:
+        if participation.vote_count == 1 and not participation.has_waited:
+            self._links.record_own_vote(self._clock.now - participation.start_time)
+        self._outbox.send(participation.header.coordinator, vote)
 
     def _compute_lead(self, participation: ParticipantState) -> float:
         """Return the expected time until the decision if the attempt needs a slow link, and else 0.0."""

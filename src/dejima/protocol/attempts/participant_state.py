@@ -103,6 +103,7 @@ class ParticipantState(LockOwner):
         "connection_id",
         "execution",
         "failure",
+        "has_waited",
         "header",
         "hints",
         "is_blocking",
@@ -167,6 +168,8 @@ class ParticipantState(LockOwner):
         self.may_withhold = True
         self.awaited_hints: tuple[Hint, ...] = ()
         self.hints: tuple[Hint, ...] = ()
+        self.has_waited = False
+        """Whether a vote has waited for a predecessor."""
         self.vote_count = 0
         self.vote_record_count = 0
         """The latest vote leaves once this many log records are durable."""

@@ -44,7 +44,7 @@ def link_attempts(participation: ParticipantState, predecessors: Predecessors) -
     for predecessor in predecessors:
         if participation not in predecessor.successors:
             predecessor.successors += (participation,)
-    participation.predecessors = predecessors
+    participation.predecessors, participation.has_waited = predecessors, True
 
 
 def _may_follow(participation: ParticipantState, other: ParticipantState) -> bool:

@@ -7,8 +7,9 @@ is maintained and locked like any other, but its changes end here instead of goi
 from collections.abc import Iterable, Sequence
 from functools import partial
 from hashlib import blake2b
+from itertools import filterfalse
 
-from dejima.changes import RowChange
+from dejima.changes import RowChange, is_key_update_marker
 from dejima.config.model import SharedTable
 from dejima.database.interface import Accepted, Step, Trial
 from dejima.database.ranges import KeyRanges, RangeSummary, summarize_rows
@@ -123,7 +124,7 @@ class Tracker:
                 continue
             if not step.is_probe:
                 for view, changes in result.changes.items():
-                    view_changes.setdefault(view, []).extend(changes)
+                    view_changes.setdefault(view, []).extend(filterfalse(is_key_update_marker, changes))
             visible = self._select_changes(result.changes, Stage.STARTED, Stage.INITIAL, Stage.SUSPENDED)
             if not visible and not step.incoming:
                 # The copy would undo this local write, so the executor must see and refuse it.
@@ -147,4 +148,4 @@ class Tracker:
             elif entry.view_changes and (changes := entry.view_changes.get(copy.view)):
                 copy.add_changes(position, changes)
                 for queue in copy.key_queues if commit.transaction_id != COPY_ID else ():
-                    queue.update({change[:2]: None for change in changes if change[2] or change[3]})
+                    queue.update({change[:2]: None for change in changes})

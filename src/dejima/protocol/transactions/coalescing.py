@@ -58,7 +58,9 @@ class Coalescer(BatchPolicy):
         if not self._roster.alliance.settings.coalescing:
             return transactions
         # The origin cannot know which writes will reach a slow member.
-        is_suspended = self._clock.now < max(self._suspended_until, self._coordinator.slow_commit_time + 2.0)
+        is_suspended = self._clock.now < max(
+            self._suspended_until, self._coordinator.straggler_time + 2 * _SUSPENSION_SECONDS
+        )
         candidates: dict[tuple[bool, int], list[Transaction]] = {}
         remainder = []
         for transaction in transactions:

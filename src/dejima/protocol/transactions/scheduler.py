@@ -61,7 +61,9 @@ class Scheduler(BatchPolicy):
             elif not transaction.waiters:
                 message = "the write was aborted after its timeout"
                 self._transactions.refuse_overloaded(transaction, "timeout", message)
-            elif self._hot_keys.hosts and (host := self._predict_host(transaction)):
+            elif (self._hot_keys.hosts or self._hot_keys.template_hosts) and (
+                host := self._predict_host(transaction)
+            ):
                 self._transactions.contended.append((transaction, host))
             else:
                 transactions.append(transaction)
@@ -116,6 +118,8 @@ class Scheduler(BatchPolicy):
         """Return the queue host if the write is known to need a hot key, to save a trial."""
         if transaction.hints or not transaction.may_queue:
             return ""
+        if entry := self._hot_keys.template_hosts.get(transaction.get_template()):
+            return entry[0]
         if not self._hot_keys.queued_templates.get(transaction.get_template()):
             return ""
         return self._hot_keys.find_host(

@@ -131,7 +131,8 @@ class Sessions:
         if session.is_aborted:
             self._outbox.reply(reply, self._conflict)
             return
-        captured = captured or Captured(session.statements, session.operations)
+        if captured is None or session.statements:
+            captured = Captured(session.statements, session.operations, captured.results if captured else [])
         transaction = Transaction(captured.statements, session.rank[0], self._clock.now, idempotency_key)
         transaction.captured, transaction.may_delegate = captured, False
         transaction.session, transaction.session_locks = session, session.held_locks

@@ -119,7 +119,7 @@ class TransactionTable:
         if transaction.outcome is not None and transaction.outcome.timeline:
             transaction.outcome.timeline += (self._clock.now,)
             # A contention queue has its own limit, and a slow member is not overload.
-            if transaction.is_probe is None and not (transaction.ticket or transaction.needs_slow_node):
+            if transaction.is_probe is None and not (transaction.ticket or transaction.needs_slow_link):
                 self._admission.record_commit(self._clock.now - transaction.arrival_time)
         self.finish_transaction(transaction)
 

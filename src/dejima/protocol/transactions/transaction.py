@@ -52,7 +52,7 @@ class Transaction:
     """A write yields once, because its own trial may be what keeps the suspect from answering."""
     max_step_count: int = 60
     """Of a coalesced attempt that this write may share. `Vote.step_mask` has a bit for each step."""
-    needs_slow_node: bool = False
+    needs_slow_link: bool = False
 
     # Contention queues.
     may_queue: bool = True

@@ -1,5 +1,6 @@
 """The host side of a contention queue: origins take turns in arrival order."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from dejima.protocol.apply.ordering import TimestampOrder
@@ -38,6 +39,8 @@ class TurnHost:
         self._waiting: dict[str, int] = {}
         self.running: dict[str, _Turn] = {}
         """At most two: one that collects its votes, and one that follows its deltas."""
+        self._changed_groups: Iterable[str] = ()
+        """Those that the last turn changed at this peer."""
         self._serial_turn_count = 0
         self._contended_until = 0.0
         self._clock.add_timer(self._handle_tick, lambda: self.running)
@@ -53,10 +56,10 @@ class TurnHost:
         self._waiting[sender] = max(request.turn, self._waiting.get(sender, 0))
         self._grant_next()
 
-    def handle_execution(self, attempt_id: AttemptId) -> None:
+    def handle_execution(self, attempt_id: AttemptId, groups: Iterable[str]) -> None:
         """The deltas of a turn have passed this host, so the next origin can wait for them."""
         if (turn := self.running.get(attempt_id[0])) is not None:
-            turn.attempt_id = attempt_id
+            turn.attempt_id, self._changed_groups = attempt_id, groups
             self._grant_next()
 
     def handle_end(self, sender: str, end: TurnEnd) -> None:
@@ -70,6 +73,8 @@ class TurnHost:
     def _handle_tick(self) -> None:
         for origin, turn in list(self.running.items()):
             age_ticks = self._clock.tick - turn.start_tick - self._clock.slack_ticks
+            if age_ticks >= _PROBE_TICKS:
+                self._detector.probe_members(self._changed_groups)
             if age_ticks >= _TURN_TIMEOUT_TICKS or (
                 age_ticks >= _PROBE_TICKS and self._detector.is_suspected(origin)
             ):

@@ -19,6 +19,7 @@ from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Batch, TurnEnd, TurnGrant, TurnRequest
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.transactions.admission import BatchSizeLimit
+from dejima.protocol.transactions.hot_keys import HotKeys
 from dejima.protocol.transactions.retries import RetryTable
 from dejima.protocol.transactions.table import TransactionTable
 from dejima.protocol.transactions.transaction import Transaction
@@ -43,6 +44,7 @@ class TurnQueue(BatchPolicy):
     _fencing: Fencing
     _order: TimestampOrder
     _transactions: TransactionTable
+    _hot_keys: HotKeys
     _retries: RetryTable
     _attempts: AttemptTable
     _coordinator: Coordinator
@@ -58,7 +60,7 @@ class TurnQueue(BatchPolicy):
         self._attempt: CoordinatorState | None = None
         self._refusal_ratio = 0.0
         self._changed_groups: tuple[str, ...] = ()
-        """By the last committed batch."""
+        """Those that the last committed batch changed at this peer."""
         self._is_failing = False
         """The backlog is due to an unavailable member, and not to overload."""
 
@@ -92,9 +94,7 @@ class TurnQueue(BatchPolicy):
             transaction = self._waiting.popleft()
             if transaction.outcome is None and transaction.is_probe is None:
                 transaction.is_probe = expected_refusal_count > 1 or self._refusal_ratio > _PROBE_FIRST_RATIO
-                if len(self._waiting) > max_size and not (
-                    self._is_failing or self._host in self._detector.probes
-                ):
+                if len(self._waiting) > max_size and not self._is_failing:
                     self._transactions.refuse_if_late(transaction)
             if transaction.outcome is None:
                 if transactions and transactions[-1].is_probe:
@@ -113,7 +113,7 @@ class TurnQueue(BatchPolicy):
         if self._turn is None or self._attempt is not None or age_ticks < _PROBE_TICKS:
             return
         if age_ticks >= _PROBE_TICKS + self._clock.slack_ticks:
-            self._probe_neighbours()
+            self._detector.probe_members(self._changed_groups)
         if self._detector.is_suspected(self._host):
             self._take_turn()
         elif age_ticks % _REQUEST_RETRY_TICKS == 0:
@@ -156,17 +156,11 @@ class TurnQueue(BatchPolicy):
                 self._waiting.remove(transaction)
                 self._transactions.schedule_unbatched(transaction)
 
-    def _probe_neighbours(self) -> None:
-        """Otherwise the origins would detect a silent neighbour one after another, each in its own turn."""
-        groups = self._roster.alliance.groups
-        for name in self._changed_groups:
-            for member in groups[name].members if name in groups else ():
-                self._detector.probe_node(member)
-
     def _start_batch(self, transactions: list[Transaction], grant: TurnGrant) -> None:
+        has_hot_template = self._hot_keys.renew_templates(transactions)
         batch = Batch(
             self._host,
-            grant.is_contended or len(transactions) > 1,
+            (grant.is_contended or len(transactions) > 1) and not has_hot_template,
             frozenset(index for index, transaction in enumerate(transactions) if transaction.is_probe),
             {
                 index: (transaction.source.ticket, transaction.source.path)
