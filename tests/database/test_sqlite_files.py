@@ -245,3 +245,10 @@ def test_long_statement_yields_or_runs_on_a_thread(open_member, monkeypatch):
     assert waits == {"yield", "thread"}
     with pytest.raises(RefusalError, match="timeout"):
         member.reader.execute_query(query, timeout_seconds=0.001)
+
+
+def test_closing_does_not_enter_a_suspended_statement(open_member, monkeypatch):
+    member = open_member(f"{SCHEMA} {NUMBERS} INSERT INTO item SELECT i, i FROM n")
+    monkeypatch.setattr(waiting, "yield_if_due", member.database.close)
+    [result] = member.database.run_trial([build_step(INSERT, "SELECT count(note) FROM item")]).steps
+    assert result.results[1].rows == [(1001,)]

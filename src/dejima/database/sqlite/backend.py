@@ -324,7 +324,9 @@ class SqliteBackend:
 
     def _should_stop(self) -> bool:
         pause_time = time.monotonic()
+        self.store.is_suspended = True
         waiting.yield_if_due()
+        self.store.is_suspended = False
         if self._deadline is None:
             return False
         if self._deadline:

@@ -75,8 +75,10 @@ class SqliteDatabase(Engine):
         return super().scan_shared_table(group, table)
 
     def close(self) -> None:
-        self._release_connection()
-        super().close()
+        """If a stopping peer has abandoned a statement, only the end of the process can roll it back."""
+        if not self._sqlite.store.is_suspended:
+            self._release_connection()
+            super().close()
 
     def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
         self._repeat_while_blocked(partial(super().apply_commits, commits, position, now))

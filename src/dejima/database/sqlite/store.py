@@ -89,6 +89,8 @@ class SqliteStore:
         if connection.pragma("journal_mode") == "wal":
             self._checkpointer = Checkpointer(connection)
             self._syncer = WalSyncer(connection.filename_wal) if connection.pragma("synchronous") else None
+        self.is_suspended = False
+        """A statement waits in a callback while the event loop runs."""
         self.is_locked = False
         """Another connection has outlasted the busy timeout, so no write waits for it again."""
         connection.set_busy_handler(self._wait_while_busy)
@@ -209,7 +211,9 @@ class SqliteStore:
         self.is_locked = False
 
     def _wait_while_busy(self, attempt_count: int) -> bool:
+        self.is_suspended = True
         self.is_locked = self.is_locked or not wait_while_busy(attempt_count)
+        self.is_suspended = False
         return not self.is_locked
 
     @contextmanager
