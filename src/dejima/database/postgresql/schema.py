@@ -14,6 +14,7 @@ from dejima.database.postgresql.tables import StoredTable
 from dejima.errors import ConfigurationError
 from dejima.sql.catalog import Catalog, Trigger
 from dejima.sql.plpgsql import list_assigned_columns, list_returned_values
+from dejima.sql.tokens import split_words
 
 _TRIGGER_ROW_BIT, _TRIGGER_BEFORE_BIT = 1, 2
 _TRIGGER_EVENT_BITS = {"insert": 4, "delete": 8, "update": 16}
@@ -56,6 +57,9 @@ class MemberSchema:
             name: [each for _, names, _ in calls[oid] for each in names] for oid, name in self._names.items()
         }
         """The functions that the triggers, defaults and checks of each table or view call."""
+        for oid, name in self._names.items():
+            texts = [*(row.default_sql or "" for row in columns[oid]), *(row.sql for row in triggers[oid])]
+            self.table_functions[name] += self.system_functions.intersection(split_words(" ".join(texts)))
         self.tables = {
             relation.name: StoredTable(
                 relation,
