@@ -12,6 +12,7 @@ from dejima.api.server import start_client_apis
 from dejima.config.launch import PeerLaunch
 from dejima.config.model import Alliance, Group, PeerConfig
 from dejima.database.interface import CommittedChanges
+from dejima.database.timelines import TimelineHistory
 from dejima.protocol.interface import PeerStatus
 from dejima.transactions import Outcome, Refusal, RefusalError, StatementResult, Status
 
@@ -79,6 +80,7 @@ class StubPeer:
         self.requests, self.held_replies, self.commits, self.listeners = [], [], [], []
         self.outcomes = deque()
         self.expired_position = 0
+        self.history = TimelineHistory()
         self.status = PeerStatus("ready", "", 0, {"pool": ""}, [], [], 0, [], [], [], {})
         self.slow_query_started, self.slow_query_released = threading.Event(), threading.Event()
         self.launch = PeerLaunch(

@@ -3,6 +3,7 @@
 import pytest
 
 from dejima.database.interface import Commit
+from dejima.database.metadata import INSTALLATION_ID, TIMELINES
 from dejima.transactions import RefusalError, Statement
 from tests.database.members import define_share
 
@@ -85,3 +86,14 @@ def test_describe_statement_reports_columns_of_a_write(open_member):
         "DELETE FROM pool_cab WHERE id = :p1 RETURNING *"
     )
     assert (result.columns, result.column_types) == (["id", "label"], ["integer", "text"])
+
+
+def test_metadata_and_the_installation_id_survive_a_restart(open_member):
+    member = open_member(SCHEMA)
+    installation_id = member.database.get_metadata(INSTALLATION_ID)
+    assert (len(installation_id), member.database.get_metadata(TIMELINES)) == (16, b"")
+    member.database.set_metadata(TIMELINES, b"first")
+    member.database.set_metadata(TIMELINES, b"\0second")
+    member.restart()
+    assert member.database.get_metadata(INSTALLATION_ID) == installation_id
+    assert member.database.get_metadata(TIMELINES) == b"\0second"

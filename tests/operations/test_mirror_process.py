@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from dejima.errors import DejimaError
 from dejima.runtime.mirror_protocol import CHUNK_BYTES
 from dejima.tools.readiness import wait_until_ready
 from tests.support.alliances import create_note_alliance
@@ -57,7 +58,7 @@ def test_peer_with_an_old_disk_catches_up_across_compactions(cluster, tmp_path):
     cluster.start_node("a")
 
     assert cluster.query_rows("a", SELECT_STATE) == [(40, 40)]
-    assert "the database is older than the log" in [entry.get("cause") for entry in cluster.read_log("a")]
+    assert any("the log has no record of" in entry.get("cause", "") for entry in cluster.read_log("a"))
 
 
 def test_empty_mirror_is_rebuilt_before_the_next_acknowledgement(cluster):
@@ -118,3 +119,29 @@ def test_frame_of_many_chunks_reaches_the_mirror_and_returns_from_it(cluster):
     cluster.start_node("a")
 
     assert cluster.query_rows("a", "SELECT sum(length(body)) FROM note") == [(10 * (CHUNK_BYTES // 3),)]
+
+
+def test_idle_peer_without_its_mirror_is_unhealthy_and_blames_no_other_node(cluster):
+    cluster.kill_node("a.mirror")
+
+    wait_until(lambda: cluster.send_request("a", "GET", "/health").status_code == 503)
+
+    assert cluster.send_request("a", "GET", "/health").json()["error"]["code"] == "mirror_unavailable"
+    assert cluster.get_status("a")["unreachable_nodes"] == []
+
+
+def test_only_a_current_mirror_vouches_for_its_peer(cluster):
+    cluster.commit_transaction("a", INSERT_NOTE)
+    cluster.stop_all_nodes()
+    cluster.start_node("a.mirror")
+    cluster.start_node("a")
+    cluster.commit_transaction("a", INSERT_NOTE)
+    assert cluster.query_rows("a", SELECT_STATE) == [(0, 2)]
+
+    cluster.kill_node("a")
+    replace_disk(cluster, "a.mirror")
+    cluster.start_node("a.mirror")
+    for _ in range(2):  # The second time, the mirror is a copy of the disk in question.
+        cluster.start_node("a", wait=False)
+        with pytest.raises(DejimaError, match="starting"):
+            wait_until_ready(cluster.directory, ["a"], 4.0)

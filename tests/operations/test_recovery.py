@@ -68,7 +68,7 @@ def test_peer_with_only_a_backup_resynchronizes_its_shared_tables(start_alliance
     output = invoke_command("peer", "resynchronize", cluster.directory, "a")
     cluster.start_node("a")
 
-    assert "private writes and idempotency keys of a from position 1 (20" in output
+    assert "private writes of a from position 1 (20" in output
     assert cluster.query_rows("a", "SELECT * FROM item ORDER BY id") == [(1, 2), (2, 0), (20, 7)]
     assert cluster.query_rows("a", SELECT_NOTES) == [("kept",)]
     assert cluster.send_request("a", "GET", "/v1/changes?cursor=2").status_code == 410
@@ -146,3 +146,35 @@ def test_postgresql_peer_without_its_log_resynchronizes(start_alliance):
     cluster.commit_when_available("b", INCREMENT)
     assert cluster.query_rows("a", "SELECT value, body FROM item JOIN note USING (id)") == [(2, "kept")]
     cluster.assert_copies_equal()
+
+
+def test_hazard_38_keys_outlive_the_disk_and_a_key_rotation_but_not_the_secret(start_alliance):
+    alliance = create_note_alliance("ab")
+    cluster = start_alliance(alliance)
+    cluster.commit_transaction("a", INCREMENT, idempotency_key="payment")
+
+    def resynchronize_from_nothing(*options):
+        delete_storage(cluster)
+        with pytest.raises(DejimaError, match="a is fenced"):
+            cluster.start_node("a")
+        cluster.stop_node("a")
+        invoke_command("peer", "resynchronize", cluster.directory, "a", *options)
+        cluster.start_node("a")
+
+    cluster.stop_all_nodes()
+    alliance.document["peers"]["a"]["generation"] = 2
+    alliance.write_directory(cluster.directory)
+    cluster.start_all_nodes()
+    resynchronize_from_nothing()
+    assert cluster.send_request("a", "GET", "/v1/transactions/payment").json()["status"] == "committed"
+    assert cluster.commit_when_available("a", INCREMENT, idempotency_key="payment")["results"] == []
+    other_write = cluster.submit_transaction("a", "DELETE FROM item", idempotency_key="payment")
+    assert other_write["error"]["code"] == "idempotency_key_reused"
+    assert cluster.query_rows("b", "SELECT value FROM item WHERE id = 1") == [(1,)]
+
+    [secret_file] = cluster.directory.rglob("*.secret")
+    secret_file.unlink()
+    with pytest.raises(DejimaError, match="under another secret"):
+        resynchronize_from_nothing()
+    resynchronize_from_nothing("--lost-secret")
+    assert cluster.send_request("a", "GET", "/v1/transactions/payment").status_code == 404

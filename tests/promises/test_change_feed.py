@@ -27,7 +27,7 @@ def test_batched_writes_have_one_resumable_event_each(start_alliance):
                 event.transaction_id: [list(change.new.values()) for change in event.changes]
                 for event in events
             } == expected_rows
-            index = next(index for index, event in enumerate(events) if not event.cursor.isdecimal())
+            index = next(index for index, event in enumerate(events) if "-" in event.cursor)
             expected_events = events[index + 1 :]
             feed = client.stream_changes(events[index].cursor)
             assert list(islice(feed, len(expected_events))) == expected_events

@@ -162,7 +162,7 @@ def test_refusal_of_a_delta_whose_sender_has_released_its_locks_is_not_reported(
     scenario.heal_and_check()
 
 
-def test_restarted_peer_takes_local_writes_with_every_other_node_down():
+def test_restarted_peer_runs_no_write_with_every_other_node_down():
     scenario = LayoutScenario("ab")
     for node in scenario.nodes.values():
         node.crash()
@@ -171,6 +171,7 @@ def test_restarted_peer_takes_local_writes_with_every_other_node_down():
     shared_write = scenario.submit_transaction("a", UpdateItem(0))
     local_write = scenario.submit_transaction("a", IncrementCounter())
 
-    assert scenario.wait_for_status(shared_write) is Status.UNAVAILABLE
-    assert scenario.wait_for_status(local_write) is Status.COMMITTED
+    assert scenario.wait_for_status(shared_write) is Status.PENDING
+    assert scenario.wait_for_status(local_write) is Status.PENDING
+    assert scenario.select_rows("a", "SELECT value FROM counter") == [(0,)]
     scenario.heal_and_check()

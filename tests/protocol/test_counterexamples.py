@@ -76,7 +76,7 @@ def test_local_writes_do_not_hide_that_an_old_log_lacks_a_trimmed_commit():
     partition = scenario.hold_messages(sender="b")
     peer.restore_database_and_log(backup)
     peer.start()
-    assert scenario.wait_for_status(scenario.submit_transaction("b", IncrementCounter())) is Status.COMMITTED
+    assert scenario.wait_for_status(scenario.submit_transaction("b", IncrementCounter())) is Status.PENDING
 
     peer.crash()
     scenario.release_messages(partition, drop=True)

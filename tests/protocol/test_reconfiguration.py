@@ -1,4 +1,3 @@
-import math
 from collections import Counter
 
 import pytest
@@ -195,7 +194,7 @@ def test_peer_stops_pinging_an_evicted_member():
 
     peer.install_files(Files(replace(alliance, peers=peers, groups={}), replace(config, shares=())))
 
-    scenario.wait_until(lambda: peer.node.get_deadline() == math.inf)
+    scenario.wait_until(lambda: not peer.node.has_timer())
 
 
 def test_paused_peer_handles_a_protocol_violation_like_a_running_peer():

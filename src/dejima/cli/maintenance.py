@@ -7,7 +7,6 @@ from typing import Annotated
 import typer
 
 from dejima.cli.arguments import AllianceDirectory, DataDirectory, NodeName
-from dejima.errors import DejimaError
 
 BackupDirectory = Annotated[Path, typer.Argument(help="The directory of the backup.")]
 
@@ -46,17 +45,24 @@ def restore_peer(
 
 
 def resynchronize_peer(
-    directory: AllianceDirectory, name: NodeName, data_directory: DataDirectory = None
+    directory: AllianceDirectory,
+    name: NodeName,
+    data_directory: DataDirectory = None,
+    lost_secret: Annotated[
+        bool, typer.Option("--lost-secret", help="Accept that repeated idempotency keys run again.")
+    ] = False,
 ) -> None:
     """Let a stopped peer that lost its log and mirror rebuild its shared tables from its neighbors."""
     from dejima.server import maintenance
     from dejima.tools.endpoints import find_own_peer_launch
 
-    state = maintenance.prepare_resynchronization(find_own_peer_launch(directory, name, data_directory))
+    state = maintenance.prepare_resynchronization(
+        find_own_peer_launch(directory, name, data_directory), may_lose_keys=lost_secret
+    )
     applied_time = datetime.fromtimestamp(state.applied_time, UTC).isoformat(timespec="seconds")
     start = f"position {state.position} ({applied_time})" if state.applied_time else "its first start"
     typer.echo(
-        f"Lost: the private writes and idempotency keys of {name} from {start} until the failure.\n"
+        f"Lost: the private writes of {name} from {start} until the failure.\n"
         f"Start {name}. It is ready once its shared tables equal those of its neighbors."
     )
 
@@ -64,14 +70,9 @@ def resynchronize_peer(
 def uninstall_peer(
     directory: AllianceDirectory, name: NodeName, data_directory: DataDirectory = None
 ) -> None:
-    """Remove the triggers and the schema of a stopped peer from its PostgreSQL database. The rows stay."""
-    from dejima.database.connect import get_sqlite_path
+    """Remove the guards and the tables of a stopped peer from its database. The member's rows stay."""
+    from dejima.server import maintenance
     from dejima.tools.endpoints import find_peer_launch
 
-    url = find_peer_launch(directory, name, data_directory).database_url
-    if get_sqlite_path(url):
-        raise DejimaError(f"{name} uses SQLite; drop the triggers and tables whose names start with dejima_")
-    from dejima.database.postgresql.installation import uninstall_objects
-
-    uninstall_objects(url)
+    maintenance.uninstall_peer(find_peer_launch(directory, name, data_directory))
     typer.echo(f"The database of {name} accepts direct writes again.")

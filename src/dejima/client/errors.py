@@ -18,9 +18,9 @@ class ClientError(DejimaError):
 class PendingError(ClientError):
     """The transaction may have committed, or may still commit. Repeat it with `idempotency_key`."""
 
-    def __init__(self, idempotency_key: str) -> None:
-        super().__init__("pending", f"the outcome is unknown; retry with idempotency_key={idempotency_key!r}")
-        self.args = (idempotency_key,)
+    def __init__(self, idempotency_key: str, cause: str = "the outcome is unknown") -> None:
+        super().__init__("pending", f"{cause}; retry with idempotency_key={idempotency_key!r}")
+        self.args = (idempotency_key, cause)
         self.idempotency_key = idempotency_key
 
 

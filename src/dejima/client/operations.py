@@ -264,6 +264,8 @@ def _decode_error(content: bytes) -> Exception:
 
 def _parse_outcome(response: httpx.Response, idempotency_key: str) -> TransactionResult:
     if response.status_code == 202:
+        if error := response.json().get("error"):
+            raise errors.PendingError(idempotency_key, error["message"])
         raise errors.PendingError(idempotency_key)
     check_response(response)
     transaction = msgspec.json.decode(response.content, type=TransactionResult)

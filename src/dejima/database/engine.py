@@ -16,6 +16,7 @@ from dejima.database.serial_chunks import SerialChunkRunner
 from dejima.database.shares import compile_shares
 from dejima.database.steps import StepRunner
 from dejima.errors import ConfigurationError
+from dejima.sql.catalog import Table
 from dejima.sql.text import quote_names
 from dejima.transactions import RefusalError, Statement
 
@@ -177,6 +178,15 @@ class Engine:
 
     def get_problem(self) -> str:
         return ""
+
+    def get_metadata(self, name: str) -> bytes:
+        return self._store.get_metadata(name)
+
+    def set_metadata(self, name: str, value: bytes) -> None:
+        self._store.set_metadata(name, value)
+
+    def list_tables(self) -> list[Table]:
+        return self._store.list_tables()
 
     def reserve_keys(self, operations: Operations) -> None:
         self._store.reserve_keys(operations)

@@ -12,6 +12,7 @@ from dejima.transactions import Refusal, Statement, StatementResult
 
 if TYPE_CHECKING:
     from dejima.database.chunks import PackedEffects
+    from dejima.sql.catalog import Table
 
 Operations = list[Any]
 """Captured row operations in execution order, opaque outside the adapter.
@@ -185,6 +186,15 @@ class CommitStore(Protocol):
         """Return the `now` at which the current position was stored, or 0.0."""
 
     def get_result(self, idempotency_key: str) -> bytes | None: ...
+
+    def get_metadata(self, name: str) -> bytes:
+        """Return the value of a name in `dejima.database.metadata`, or b"" if it has none."""
+
+    def set_metadata(self, name: str, value: bytes) -> None:
+        """Store `value`, while nothing else runs. It is durable no later than the next commit."""
+
+    def list_tables(self) -> "list[Table]":
+        """Return the definitions of the tables whose operations this store can apply."""
 
     def reserve_keys(self, operations: Operations) -> None:
         """Never generate a key that `operations`, recovered from a prepare record, insert."""

@@ -14,6 +14,7 @@ from dejima.database.interface import Commit, Database, Operations, Refused, Tri
 from dejima.database.large_steps import capture_step, run_large_step
 from dejima.database.refusals import StepError
 from dejima.errors import ConfigurationError
+from dejima.sql.catalog import Table
 from dejima.transactions import RefusalError, Statement
 
 
@@ -35,6 +36,8 @@ class ManagedDatabase:
         self._alliance, self.config = alliance, config
         self.position = 0
         """That of the last commit whose apply has finished."""
+        self.read_time: Callable[[], float] | None = None
+        """If set, commits are stored at this time instead of `Apply.now`. See `RetentionClock`."""
 
     def open_handle(self) -> Self:
         """Shares that do not compile are left out: the log decides which shares are in effect."""
@@ -64,7 +67,9 @@ class ManagedDatabase:
                     trial.snapshot_position = position
                 return trials
             case jobs.Apply():
-                apply_in_order(self, job.commits, job.position, job.now)
+                apply_in_order(
+                    self, job.commits, job.position, self.read_time() if self.read_time else job.now
+                )
                 return self.adapter.needs_sync
             case jobs.Sync():
                 return self.adapter.sync_commits()
@@ -131,6 +136,15 @@ class ManagedDatabase:
 
     def get_result(self, idempotency_key: str) -> bytes | None:
         return self.adapter.get_result(idempotency_key)
+
+    def get_metadata(self, name: str) -> bytes:
+        return self.adapter.get_metadata(name)
+
+    def set_metadata(self, name: str, value: bytes) -> None:
+        self.adapter.set_metadata(name, value)
+
+    def list_tables(self) -> list[Table]:
+        return self.adapter.list_tables()
 
     def reserve_keys(self, operations: Operations) -> None:
         self.adapter.reserve_keys(operations)

@@ -119,14 +119,14 @@ def _get_counter(column: CounterColumn, row: dict[str, Any] | None) -> Iterator[
 
 
 def _parse_commits(lines: Iterator[str]) -> Iterator[tuple[int, list[bytes]]]:
-    """Yield each commit's position and the data of its events. Only its last event has an integer id."""
+    """Yield each commit's position and the data of its events. Only its last event has no event count."""
     event_id, payloads = "", []
     for line in lines:
         name, _, value = line.partition(": ")
         if name == "data":
             payloads.append(value.encode())
         elif name == "id":
-            event_id = value
+            event_id = value.partition(".")[0]
         elif not line and event_id.isdecimal():
             yield int(event_id), payloads
             event_id, payloads = "", []

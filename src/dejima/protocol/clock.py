@@ -80,10 +80,10 @@ class Clock:
             handler()
         return True
 
-    def compute_deadline(self) -> float:
-        """Return the wall time of the next tick or alarm, or infinity. Call it after each poll."""
+    def compute_deadline(self, latest_time: float = math.inf) -> float:
+        """Return the wall time of the next tick or alarm, or `latest_time`. Call it after each poll."""
         self._is_ticking = self._needs_ticks()
-        deadline = self.next_tick_time if self._is_ticking else math.inf
+        deadline = min(self.next_tick_time, latest_time) if self._is_ticking else latest_time
         for alarm in self._alarms:
             if alarm.time < deadline:
                 deadline = alarm.time

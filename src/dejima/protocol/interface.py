@@ -91,7 +91,7 @@ class PeerStatus(Struct):
     """A snapshot for operators. It holds only what this member may know."""
 
     state: str
-    """"starting", "resynchronizing", "local_only" (not confirmed by witnesses), "ready" or "fenced"."""
+    """"starting", "resynchronizing", "ready" or "fenced"."""
     fence_reason: str
     position: int
     groups: dict[str, str]

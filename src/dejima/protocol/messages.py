@@ -12,6 +12,7 @@ from msgspec import Struct
 from dejima.changes import Row, RowChange, RowUpdate
 from dejima.database.ranges import KeyRanges, RangeSummary
 from dejima.protocol.identifiers import AttemptId
+from dejima.protocol.recovery_messages import RecoveryMessage
 from dejima.protocol.witness_messages import WitnessMessage
 from dejima.transactions import Refusal
 
@@ -65,6 +66,8 @@ class Delta(_Message, tag=1):
     ancestors: tuple[int, ...]
     """The tags of all deltas that this one was derived from."""
     steps: dict[int, list[RowChange]]
+    key_digests: dict[int, bytes] | None = None
+    """By step index, for the keyed writes of the sender's own clients."""
 
 
 class DeltaOffer(_Message, tag=70):
@@ -146,7 +149,8 @@ class Confirm(_Message, tag=4):
     """The sender has applied the attempt. Its log and mirror hold its commits up to `position`."""
 
     number: int
-    position: int
+    position: bytes
+    """Encrypted: see `dejima.protocol.positions`."""
 
 
 class Finished(_Message, tag=5):
@@ -237,6 +241,8 @@ class Delegate(_Message, tag=23):
     path: tuple[str, ...]
     host: str
     update: RowUpdate
+    key_digest: bytes = b""
+    """Only on the first hop."""
 
 
 class DelegateReply(_Message, tag=24):
@@ -431,5 +437,6 @@ Message = (
     | CopyChunk
     | VerifyRequest
     | VerifyReply
+    | RecoveryMessage
     | WitnessMessage
 )

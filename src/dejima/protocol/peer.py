@@ -10,7 +10,7 @@ from dejima.changes import LockSet
 from dejima.config.model import Alliance
 from dejima.database.jobs import CheckServer, LockEstimator, Procedure
 from dejima.database.scans import ScanRunner
-from dejima.protocol import messages, witness_messages
+from dejima.protocol import messages, recovery_messages, witness_messages
 from dejima.protocol.apply.barrier import SnapshotBarrier
 from dejima.protocol.apply.history import CommitHistory
 from dejima.protocol.apply.ordering import TimestampOrder
@@ -29,6 +29,7 @@ from dejima.protocol.clock import Clock
 from dejima.protocol.decision.consensus import Consensus
 from dejima.protocol.decision.delivery import Delivery
 from dejima.protocol.decision.fencing import Fencing
+from dejima.protocol.decision.vouching import Vouching
 from dejima.protocol.decision.witness_view import WitnessView
 from dejima.protocol.interface import (
     Captured,
@@ -39,10 +40,12 @@ from dejima.protocol.interface import (
     ResultCallback,
 )
 from dejima.protocol.job_queue import JobQueue
+from dejima.protocol.key_digests import KeyDigester
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.locks import LockTable
 from dejima.protocol.membership.groups import Groups
+from dejima.protocol.membership.key_recovery import KeyRecovery
 from dejima.protocol.membership.manager import Reconfiguration
 from dejima.protocol.membership.plan import Files
 from dejima.protocol.membership.roster import Roster
@@ -54,6 +57,7 @@ from dejima.protocol.status import create_status
 from dejima.protocol.transactions.clients import ClientRequests
 from dejima.protocol.transactions.coalescing import Coalescer
 from dejima.protocol.transactions.delegation import ContentionRouter
+from dejima.protocol.transactions.digest_store import KeyDigestStore
 from dejima.protocol.transactions.hot_keys import HotKeys
 from dejima.protocol.transactions.results import ResultLookup
 from dejima.protocol.transactions.retries import RetryTable
@@ -68,11 +72,6 @@ from dejima.transactions import Outcome, Refusal, Statement, Status, Transaction
 
 _Handlers = dict[type, Callable[[str, Any], None]]
 
-_ANNOUNCE_TICKS = 10
-"""A restarted peer answers pings this long before it serves, so that nobody still deems it unreachable."""
-_LOCAL_ONLY_TICKS = 100
-"""After this long without witnesses, a starting peer relies on its mirror for reads and local writes."""
-
 
 class Peer:
     """Implements `Node`. The caller runs `install_files` before the first event."""
@@ -83,6 +82,7 @@ class Peer:
         estimator: LockEstimator,
         scans: ScanRunner,
         recovered: RecoveredState,
+        idempotency_secret: bytes,
         random: Random,
         now: float,
     ) -> None:
@@ -107,17 +107,23 @@ class Peer:
         self._apply_queue = apply_queue = ApplyQueue(clock, outbox, jobs, history)
         self.barrier = SnapshotBarrier(roster, outbox, fencing, groups, order, apply_queue)
 
-        self._lookup = lookup = ResultLookup(jobs)
+        digester = KeyDigester(idempotency_secret)
+        self._digest_store = KeyDigestStore(outbox, jobs, fencing, apply_queue, recovered.key_digests)
+        self._key_recovery = KeyRecovery(clock, outbox, random, fencing, apply_queue, digester)
+        self._lookup = lookup = ResultLookup(jobs, digester if fencing.first_identifier else None)
         self._transactions = transactions = TransactionTable(
             roster, clock, outbox, locks, lookup, apply_queue, recovered.unacknowledged
         )
         self._attempts = attempts = AttemptTable(
-            clock, outbox, fencing, locks, runner, order, apply_queue, transactions
+            clock, outbox, fencing, locks, runner, order, apply_queue, transactions, self._digest_store
         )
         for revisions in recovered.prepared.values():
             attempts.restore_attempt(revisions)
         self._delivery = delivery = Delivery(
             roster, clock, outbox, random, detector, view, fencing, order, attempts, recovered
+        )
+        self._vouching = Vouching(
+            roster, clock, outbox, detector, fencing, groups, apply_queue, attempts, recovered
         )
         hot_keys = HotKeys(roster, clock)
         steps = StepBuilder(roster, transactions)
@@ -184,7 +190,7 @@ class Peer:
             roster, clock, estimator, hot_keys, transactions, retries, coordinator, coalescer
         )
         self._clients = clients = ClientRequests(
-            roster, clock, outbox, detector, locks, hot_keys, transactions, coordinator
+            roster, clock, outbox, detector, locks, hot_keys, transactions, coordinator, digester
         )
         self._sessions = Sessions(roster, clock, outbox, jobs, history, locks, runner, order, clients)
         self._turns = TurnHost(roster, clock, outbox, detector, order)
@@ -229,6 +235,7 @@ class Peer:
             delivery,
             participant,
             coordinator,
+            self._key_recovery,
         )
         self.reconfiguration.listeners.append(self._router.clear_routes)
         self._create_status = partial(
@@ -238,8 +245,6 @@ class Peer:
         self._handlers = {name: self._create_peer_handlers()}
         """By sender, for the nodes that have sent a message."""
         self._witness_handlers = self._create_witness_handlers()
-        self._is_started = False
-        clock.add_timer(self._handle_tick, lambda: not self._is_started)
 
     def _create_peer_handlers(self) -> _Handlers:
         return {
@@ -268,6 +273,11 @@ class Peer:
             messages.Delegate: self._router.handle_delegate,
             messages.DelegateReply: self._router.handle_reply,
             **self.reconfiguration.create_handlers(),
+            witness_messages.Heartbeat: self._vouching.handle_heartbeat,
+            recovery_messages.VouchRequest: self._vouching.handle_request,
+            recovery_messages.VouchReply: self._vouching.handle_reply,
+            recovery_messages.KeyDigestRequest: self._digest_store.handle_request,
+            recovery_messages.KeyDigestReply: self._key_recovery.handle_reply,
             messages.VerifyRequest: self.barrier.handle_message,
             messages.VerifyReply: self.barrier.handle_message,
             **self._create_liveness_handlers(),
@@ -333,7 +343,7 @@ class Peer:
             self._detector.probe_node(node)
 
     def is_ready(self) -> bool:
-        return self._is_started and not self._fencing.fence_reason
+        return self._vouching.is_started and not self._fencing.fence_reason
 
     def refuse_new_attempts(self, refusal: Refusal | None) -> None:
         self._participant.refusal = refusal
@@ -366,11 +376,14 @@ class Peer:
     def poll(self, now: float) -> Effects:
         self._clock.set_time(now)
         if self._fencing.fence_reason:
+            self._vouching.release_requests()
             self._lookup.abandon_lookups()
             self._transactions.abandon_transactions()
             return self._outbox.take_effects()
         self._run_until_idle()
         self._delivery.trim_if_due()
+        if self._clock.now >= self._vouching.heartbeat_time:
+            self._vouching.send_heartbeats()
         if self._clock.run_timers():
             self._run_until_idle()
         if self.reconfiguration.is_active:
@@ -381,7 +394,15 @@ class Peer:
         return self._outbox.take_effects()
 
     def get_deadline(self) -> float:
-        return math.inf if self._fencing.fence_reason else self._clock.compute_deadline()
+        return (
+            math.inf
+            if self._fencing.fence_reason
+            else self._clock.compute_deadline(self._vouching.heartbeat_time)
+        )
+
+    def has_timer(self) -> bool:
+        """Return whether anything but the heartbeat will make this peer act without an event."""
+        return self._clock.compute_deadline() < math.inf
 
     def create_checkpoint(self) -> list[Any]:
         checkpoint = PeerCheckpoint(
@@ -393,6 +414,8 @@ class Peer:
         return [
             checkpoint,
             self._fencing.create_identity(),
+            self._fencing.recent_commits.create_record(),
+            *self._digest_store.create_checkpoint(),
             self._delivery.create_positions_record(),
             *self._apply_queue.list_unsynced(),
             *self.reconfiguration.create_checkpoint(),
@@ -417,7 +440,7 @@ class Peer:
             self._attempts.apply_decided()
             if locks.woken or locks.blocked:
                 self._handle_lock_events()
-            if transactions.runnable and self._is_started:
+            if transactions.runnable and self._vouching.is_started:
                 self._scheduler.start_runnable()
             queued_count = len(transactions.runnable)
             if transactions.contended:
@@ -458,12 +481,6 @@ class Peer:
             else:
                 self._runner.resume_evaluation(waiter)
 
-    def _handle_tick(self) -> None:
-        fencing, tick = self._fencing, self._clock.tick
-        if not (self._is_started or fencing.is_resynchronizing):
-            is_announced = fencing.boot == 1 or tick >= _ANNOUNCE_TICKS
-            self._is_started = (fencing.is_current and is_announced) or tick >= _LOCAL_ONLY_TICKS
-
     # The clients' interface.
 
     def submit(
@@ -471,12 +488,17 @@ class Peer:
     ) -> None:
         """Run `request`, or answer it with `refusal`, unless its idempotency key has an outcome."""
         self._clock.set_time(now)
-        if self._fencing.fence_reason or self._fencing.is_resynchronizing:
-            # The lost part of the log may hold a commit of this key, so a refusal could be false.
-            is_keyed = request.idempotency_key is not None
-            self._outbox.reply(
-                reply, Outcome(Status.PENDING) if is_keyed else self._create_not_ready_outcome()
-            )
+        if self.is_ready():
+            self._submit_request(request, reply, refusal)
+        else:
+            deadline = self._clock.now + request.timeout_seconds
+            self._vouching.defer_request(deadline, partial(self._submit_request, request, reply, refusal))
+
+    def _submit_request(
+        self, request: TransactionRequest, reply: ReplyCallback, refusal: Refusal | None
+    ) -> None:
+        if not self.is_ready():
+            self._outbox.reply(reply, self._create_not_ready_outcome(request.idempotency_key))
             return
         priority = self._order.create_timestamp()
         transaction = Transaction(request.statements, priority, self._clock.now, request.idempotency_key)
@@ -486,7 +508,7 @@ class Peer:
         """Reply None if the key is unknown."""
         self._transactions.find_outcome(
             idempotency_key,
-            lambda outcome: reply(Outcome(Status.PENDING) if self._fencing.fence_reason else outcome),
+            lambda outcome: reply(outcome if self.is_ready() else Outcome(Status.PENDING)),
         )
 
     def begin_session(
@@ -539,7 +561,11 @@ class Peer:
         refusal: Refusal | None = None,
     ) -> None:
         self._clock.set_time(now)
-        self._sessions.commit_session(session_id, captured, idempotency_key, reply, refusal)
+        if self.is_ready():
+            self._sessions.commit_session(session_id, captured, idempotency_key, reply, refusal)
+        else:
+            self._sessions.close_session(session_id)
+            self._outbox.reply(reply, self._create_not_ready_outcome(idempotency_key))
 
     def close_session(self, session_id: int, now: float) -> None:
         self._sessions.close_session(session_id)
@@ -551,11 +577,15 @@ class Peer:
     def _get_state(self) -> str:
         if self._fencing.fence_reason:
             return "fenced"
-        if not self._is_started:
+        if not self._vouching.is_started:
             return "resynchronizing" if self._fencing.is_resynchronizing else "starting"
-        return "ready" if self._fencing.is_registered else "local_only"
+        return "ready"
 
-    def _create_not_ready_outcome(self) -> Outcome:
-        name = self._roster.name
-        refusal = Refusal(Status.UNAVAILABLE, "not_ready", f"peer {name} is {self._get_state()}", name)
-        return Outcome(Status.UNAVAILABLE, error=refusal)
+    def _create_not_ready_outcome(self, idempotency_key: str | None = None) -> Outcome:
+        """A lost part of the log may hold a commit of the key, so a refusal could be false."""
+        name, reason = self._roster.name, self._fencing.fence_reason
+        message = f"peer {name} is {self._get_state()}" + (reason and f" ({reason})")
+        if idempotency_key is None:
+            return Outcome(Status.UNAVAILABLE, error=Refusal(Status.UNAVAILABLE, "not_ready", message, name))
+        message += ", so this request did not run; it cannot tell whether an earlier one with this key did"
+        return Outcome(Status.PENDING, error=Refusal(Status.PENDING, "key_history_unknown", message, name))

@@ -1,10 +1,13 @@
 """Every log record. These are stored formats: append fields with defaults, and never reuse a tag."""
 
+from collections.abc import Mapping
+
 from msgspec import Struct, msgpack
 
 from dejima.changes import LockSet
 from dejima.config.model import Group, Share
 from dejima.database.interface import Commit
+from dejima.database.timelines import TimelineHistory
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.messages import Stage
 from dejima.protocol.witness_messages import CommitRecord, DecisionLog, PeerMark, Trim
@@ -17,6 +20,17 @@ class _Record(Struct, array_like=True, gc=False):
 # A peer's log.
 
 
+class LogHeader(_Record, tag=16):
+    """Describes the records that follow it. The storage layer writes it, not the protocol."""
+
+    history: TimelineHistory
+    table_versions: dict[str, bytes]
+    """The schema under which their operations were captured."""
+    time: float
+    """A reading of the `RetentionClock`."""
+    result_retention_seconds: int
+
+
 class Identity(_Record, tag=1):
     """The peer's standing with its witnesses. The latest one counts."""
 
@@ -24,11 +38,20 @@ class Identity(_Record, tag=1):
     last_revision: int = 0
     fence_reason: str = ""
     is_resynchronizing: bool = False
-    position_offset: int = 0
-    """Added to the positions that other nodes see, so that they keep growing after a resynchronization."""
+    first_identifier: int = 0
+    """Of the boot that last resynchronized, or 0. What other nodes know of earlier boots is void."""
     unverified_position: int | None = None
     """The position to register with until a boot is current. Local writes since then must not raise it."""
     ordering: str = "timestamps"
+    """No longer used."""
+    is_vouched: bool = False
+    """Another machine has confirmed that this boot began with the peer's latest state."""
+    position_key: bytes = b""
+    """Encrypts the positions that other nodes store. It is empty until a boot has been vouched for."""
+    revision_gaps: tuple[tuple[int, int], ...] = ()
+    """The exclusive bounds of the revisions that the log lacked at each of the last registered boots."""
+    may_lose_keys: bool = False
+    """The resynchronization may skip the idempotency keys that were digested with another secret."""
 
 
 class Prepared(_Record, tag=2):
@@ -38,6 +61,10 @@ class Prepared(_Record, tag=2):
     incarnations: tuple[int, ...]
     locks: LockSet
     commit: Commit
+    groups: tuple[str, ...] = ()
+    """This peer's groups that the attempt changes."""
+    key_digests: dict[str, bytes] | None = None
+    """By origin, the digests of idempotency keys that this peer keeps if the revision commits."""
 
 
 class Applied(_Record, tag=3):
@@ -72,7 +99,7 @@ class Released(_Record, tag=7):
     """Every participant's log holds the decisions of these attempts of this coordinator."""
 
     numbers: list[int]
-    positions: dict[str, int]
+    positions: Mapping[str, bytes | int]
     """How far each participant's log reached by then."""
 
 
@@ -96,6 +123,21 @@ class Installed(_Record, tag=15):
     """Of every peer that alliance.toml has ever listed. Sealing needs those of evicted coordinators."""
     witness_sets: dict[str, tuple[str, ...]]
     migration_digests: tuple[bytes, ...]
+
+
+class RecentCommitsSaved(_Record, tag=17):
+    """The state of `RecentCommits`."""
+
+    timestamp: int
+    by_group: dict[str, list[tuple[int, AttemptId]]]
+
+
+class KeyDigestsSaved(_Record, tag=18):
+    """The digests that this peer keeps for `origin`: blocks in the database, and those after them."""
+
+    origin: str
+    block_count: int = 0
+    digests: bytes = b""
 
 
 class PeerCheckpoint(_Record, tag=9):
@@ -140,7 +182,7 @@ class WitnessCheckpoint(_Record, tag=24):
     lost_revisions: dict[str, list[tuple[int, int]]]
 
 
-# The log of a witness with `ordering = "single_log"`.
+# Read only by `dejima.protocol.upgrade`.
 
 
 class EntryAppended(_Record, tag=40):
@@ -157,7 +199,8 @@ class EpochPromised(_Record, tag=42):
 
 
 Record = (
-    Identity
+    LogHeader
+    | Identity
     | Prepared
     | Applied
     | Written
@@ -166,6 +209,8 @@ Record = (
     | Released
     | GroupRecord
     | Installed
+    | RecentCommitsSaved
+    | KeyDigestsSaved
     | PeerCheckpoint
     | BallotCast
     | LogTrimmed

@@ -1,11 +1,14 @@
-"""Rebuilds a peer's durable state from its log, and brings its database up to the log."""
+"""Rebuilds a peer's durable state from its log."""
 
+from collections import defaultdict, deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from dejima.database.interface import Commit, CommitStore, apply_in_order
-from dejima.errors import LogGapError
+from msgspec.structs import replace
+
+from dejima.database.interface import Commit
 from dejima.protocol.identifiers import AttemptId
+from dejima.protocol.positions import upgrade_position
 from dejima.protocol.records import (
     Acknowledged,
     Applied,
@@ -13,14 +16,44 @@ from dejima.protocol.records import (
     GroupRecord,
     Identity,
     Installed,
+    KeyDigestsSaved,
+    LogHeader,
     PeerCheckpoint,
     Prepared,
+    RecentCommitsSaved,
     Record,
     Released,
     Written,
     decode_configuration,
 )
 from dejima.protocol.witness_messages import CommitRecord
+
+RECENT_COMMIT_COUNT = 16
+
+
+class RecentCommits:
+    """The last commits of each group, by which its members can tell that one of them has an old state."""
+
+    def __init__(self) -> None:
+        self.timestamp = 0
+        """This peer has logged all its shared commits up to this timestamp."""
+        self.by_group: defaultdict[str, deque[tuple[int, AttemptId]]] = defaultdict(
+            lambda: deque(maxlen=RECENT_COMMIT_COUNT)
+        )
+
+    def add_commit(self, prepared: Prepared, timestamp: int) -> None:
+        self.timestamp, entry = timestamp, (timestamp, prepared.attempt_id)
+        for group in prepared.groups:
+            self.by_group[group].append(entry)
+
+    def create_record(self) -> RecentCommitsSaved:
+        return RecentCommitsSaved(self.timestamp, {name: [*each] for name, each in self.by_group.items()})
+
+    def load_record(self, record: RecentCommitsSaved) -> None:
+        self.timestamp = record.timestamp
+        self.by_group.clear()
+        for group, commits in record.by_group.items():
+            self.by_group[group] += commits
 
 
 @dataclass
@@ -32,15 +65,33 @@ class RecoveredState:
     prepared: dict[AttemptId, dict[int, Prepared]] = field(default_factory=dict)
     """The revisions of each attempt without a logged outcome."""
     unreleased: dict[int, CommitRecord] = field(default_factory=dict)
-    retained_positions: dict[str, int] = field(default_factory=dict)
+    retained_positions: dict[str, bytes] = field(default_factory=dict)
     unacknowledged: dict[AttemptId, None] = field(default_factory=dict)
     groups: dict[str, GroupRecord] = field(default_factory=dict)
     installed: Installed | None = None
+    recent_commits: RecentCommits = field(default_factory=RecentCommits)
+    key_digests: dict[str, KeyDigestsSaved] = field(default_factory=dict)
     is_log_stale: bool = False
     """The database holds commits that the log cannot account for."""
+    is_vouched_by_mirror: bool = False
+    header: LogHeader | None = None
 
     def add_record(self, record: Record) -> Commit | None:
         """Fold `record` into the state, and return its commit if it has the next position."""
+        commit = self._fold_record(record)
+        if commit is not None and commit.configuration:
+            for configuration_record in decode_configuration(commit):
+                self._fold_record(configuration_record)
+        if commit is not None and commit.migration and self.header is not None:
+            self.header = replace(self.header, table_versions={})
+        return commit
+
+    def set_database_position(self, position: int) -> None:
+        """Account for a database to which every commit of the log has been applied."""
+        self.is_log_stale = self.position < position
+        self.position = position
+
+    def _fold_record(self, record: Record) -> Commit | None:
         match record:
             case Prepared():
                 self.prepared.setdefault(record.attempt_id, {})[record.revision] = record
@@ -55,9 +106,16 @@ class RecoveredState:
             case Acknowledged():
                 self.unacknowledged.pop(record.attempt_id, None)
             case Released():
-                self.retained_positions.update(record.positions)
+                for peer, position in record.positions.items():
+                    self.retained_positions[peer] = upgrade_position(position)
                 for number in record.numbers:
                     self.unreleased.pop(number, None)
+            case RecentCommitsSaved():
+                self.recent_commits.load_record(record)
+            case KeyDigestsSaved():
+                self.key_digests[record.origin] = record
+            case LogHeader():
+                self.header = record
             case Installed():
                 self.installed = record
             case GroupRecord():
@@ -73,7 +131,11 @@ class RecoveredState:
         return None
 
     def _add_applied(self, record: Applied) -> Commit:
-        commit = self.prepared.pop(record.attempt_id)[record.revision].commit
+        prepared = self.prepared.pop(record.attempt_id)[record.revision]
+        self.recent_commits.add_commit(prepared, record.timestamp)
+        for origin, digests in (prepared.key_digests or {}).items():
+            self.key_digests.setdefault(origin, KeyDigestsSaved(origin)).digests += digests
+        commit = prepared.commit
         self.position = record.position
         self.timestamp = max(self.timestamp, record.timestamp)
         if record.record is not None:
@@ -83,28 +145,8 @@ class RecoveredState:
         return commit
 
 
-def replay_log(records: Iterable[Record], database: CommitStore, now: float) -> RecoveredState:
-    """Apply the commits in `records` that `database` lacks.
-
-    Raises `LogGapError`, with the database unchanged, if it lacks commits older than `records`.
-    """
-    stored_position = database.get_applied_position()
+def recover_state(records: Iterable[Record]) -> RecoveredState:
     state = RecoveredState()
-    missing: list[Commit] = []
     for record in records:
-        commit = state.add_record(record)
-        if commit is not None and commit.configuration:
-            for configuration_record in decode_configuration(commit):
-                state.add_record(configuration_record)
-        next_position = stored_position + len(missing) + 1
-        if commit is not None and state.position == next_position:
-            missing.append(commit)
-        elif state.position >= next_position:
-            raise LogGapError(
-                f"the database is at position={stored_position}, but the log has no record of "
-                f"position={next_position}"
-            )
-    apply_in_order(database, missing, stored_position + len(missing), now)
-    state.is_log_stale = state.position < stored_position
-    state.position = stored_position + len(missing)
+        state.add_record(record)
     return state

@@ -1,4 +1,9 @@
-"""The messages that a witness sends or receives. None holds anything derived from rows."""
+"""The messages that a witness sends or receives. None holds anything derived from rows.
+
+Their positions are encrypted: see `dejima.protocol.positions`.
+"""
+
+from collections.abc import Mapping
 
 from msgspec import Struct
 
@@ -63,7 +68,7 @@ class Forgotten(_Message, tag=45):
 
     coordinator: str
     number: int
-    position: int
+    position: bytes
 
 
 class Trim(_Message, tag=46):
@@ -71,7 +76,7 @@ class Trim(_Message, tag=46):
 
     watermark: int
     retained: frozenset[int]
-    positions: dict[str, int]
+    positions: Mapping[str, bytes | int]
 
 
 class Trimmed(_Message, tag=47):
@@ -84,7 +89,8 @@ class Register(_Message, tag=48):
     boot: int
     nonce: int
     last_revision: int
-    position: int
+    position: bytes
+    """The latest position that a witness has reported and that the log reaches."""
     is_resynchronizing: bool
 
 
@@ -94,7 +100,7 @@ class PeerMark(_Message):
     boot: int = 0
     nonce: int = 0
     last_revision: int = 0
-    position: int = 0
+    position: bytes | int = b""
     witness_sets: tuple[str, ...] = ()
     """The other sets whose coordinators the peer has voted for."""
 
@@ -102,9 +108,9 @@ class PeerMark(_Message):
 class RegisterReply(_Message, tag=49):
     nonce: int
     stamp: IncarnationVector
-    is_stale: bool
-    witness_sets: tuple[str, ...]
-    boot: int
+    is_approved: bool
+    mark: PeerMark
+    """As it was before the request."""
     numbers: list[int]
     """For a resynchronizing peer, its attempts that have a commit record at this witness."""
 
@@ -117,6 +123,12 @@ class Enlist(_Message, tag=50):
 
 class Enlisted(_Message, tag=51):
     witness_set: str
+
+
+class Heartbeat(_Message, tag=52):
+    """The sender's log and mirror hold its commits up to `position`. One neighbor receives it too."""
+
+    position: bytes
 
 
 # Between witnesses.
@@ -163,6 +175,7 @@ WitnessMessage = (
     | RegisterReply
     | Enlist
     | Enlisted
+    | Heartbeat
     | Recover
     | RecoverReply
 )

@@ -7,6 +7,7 @@ from dejima.changes import LockSet
 from dejima.config.model import Alliance, Group
 from dejima.database.comparison import TableReport
 from dejima.database.interface import Reader
+from dejima.database.timelines import TimelineHistory
 from dejima.protocol.interface import Captured, PeerStatus, ReplyCallback
 from dejima.transactions import Outcome, Statement, TransactionRequest
 
@@ -28,6 +29,7 @@ class DataService(Protocol):
 
 class PeerService(DataService, Protocol):
     alliance: Alliance
+    history: TimelineHistory
 
     async def get_outcome(self, idempotency_key: str) -> Outcome | None: ...
 

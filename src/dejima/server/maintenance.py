@@ -5,27 +5,28 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import NamedTuple
 
+import apsw
 from msgspec import msgpack
 
 from dejima.config.launch import PeerLaunch
 from dejima.database.connect import get_sqlite_path
 from dejima.database.interface import CommitStore
+from dejima.database.sqlite.connection import open_writer
+from dejima.database.sqlite.guards import install_guards
+from dejima.database.sqlite.schema import PROTOCOL_TABLES
+from dejima.database.timelines import read_history, write_history
 from dejima.errors import DejimaError, LogGapError
 from dejima.protocol.membership.resynchronization import create_resynchronization_log
-from dejima.protocol.recovery import replay_log
-from dejima.runtime.mirror_client import RemoteMirror
 from dejima.runtime.tls import TlsIdentity
-from dejima.server.node import read_current_records
-from dejima.server.peer import create_managed_database, open_mirror
+from dejima.server.peer_storage import PeerStorage
 from dejima.server.process import get_directory_owner
 from dejima.storage.backup import BackupManifest, create_backup, restore_backup
 from dejima.storage.directory import LogDirectory
-from dejima.storage.interface import Mirror
-from dejima.storage.recovery import recover_database
 from dejima.storage.segments import CorruptLogError
 
-POSITION_GAP = 10**10
-"""Skipped by a resynchronization, so that backups and cursors of the lost interval match no new commit."""
+MIN_POSITION_GAP = 10**10
+MAX_COMMITS_PER_SECOND = 10**5
+"""A resynchronization skips every position that may have been used, because a cursor may lack a timeline."""
 
 
 class SurvivingState(NamedTuple):
@@ -44,44 +45,62 @@ def restore_peer(launch: PeerLaunch, backup_directory: Path) -> BackupManifest:
         return restore_backup(backup_directory, get_directory_owner(launch), database_path)
 
 
-def prepare_resynchronization(launch: PeerLaunch) -> SurvivingState:
+def prepare_resynchronization(launch: PeerLaunch, *, may_lose_keys: bool = False) -> SurvivingState:
     """Replace the log of a stopped peer that has lost data, so that its next start repairs its copies."""
     with ExitStack() as resources:
-        local = resources.enter_context(closing(_lock_log(launch)))
-        if (mirror := open_mirror(launch, TlsIdentity(launch))) is not None:
-            resources.callback(mirror.close)
-        if isinstance(mirror, RemoteMirror):
-            mirror.connect()
-        database = _open_surviving_database(launch, local, mirror, resources)
-        state = SurvivingState(database.get_applied_position(), database.get_applied_time())
-        database.apply_commits([], state.position + POSITION_GAP, state.applied_time)
+        storage = resources.enter_context(closing(PeerStorage(launch, TlsIdentity(launch))))
+        database = _open_surviving_database(launch, storage, resources)
+        position, applied_time = database.get_applied_position(), database.get_applied_time()
+        storage.history = read_history(database).begin_timeline(position)
+        write_history(database, storage.history)
+        next_position = max(position + MIN_POSITION_GAP, int(time.time() * MAX_COMMITS_PER_SECOND))
+        database.apply_commits([], next_position, applied_time)
         database.sync_commits()
-        copies = [local] if mirror is None else [local, mirror]
+        copies = [storage.local] if storage.mirror is None else [storage.local, storage.mirror]
         # A mirror that is more than one frame behind also gets a new snapshot at the next start.
-        first_sequence = max(copy.describe_log().next_sequence for copy in copies) + 1
+        first_sequence = max(next_position, *(copy.describe_log().next_sequence + 1 for copy in copies))
         for copy in copies:
             copy.retain_segments([])
-        local.install_segment(first_sequence, [msgpack.encode([create_resynchronization_log(database)])])
-        return state
+        records = [
+            storage.create_header(lambda: applied_time),
+            *create_resynchronization_log(next_position, may_lose_keys=may_lose_keys),
+        ]
+        storage.local.install_segment(first_sequence, [msgpack.encode([records])])
+        return SurvivingState(position, applied_time and applied_time + storage.history.clock_offset)
 
 
-def _open_surviving_database(
-    launch: PeerLaunch, local: LogDirectory, mirror: Mirror | None, resources: ExitStack
-) -> CommitStore:
+def _open_surviving_database(launch: PeerLaunch, storage: PeerStorage, resources: ExitStack) -> CommitStore:
     """Recover as much as the log and the mirror hold. Refuse if that may be everything."""
-    open_member_database = create_managed_database(launch).open_handle
     try:
-        database = recover_database(local, mirror, get_sqlite_path(launch.database_url), open_member_database)
+        recovery = storage.recover_database()
     except (LogGapError, CorruptLogError):
-        return resources.enter_context(closing(open_member_database()))
-    resources.enter_context(closing(database))
-    recovered = replay_log(read_current_records(local), database, time.time())
-    if not (recovered.identity.fence_reason or recovered.is_log_stale):
+        return resources.enter_context(closing(storage.managed_database.open_handle()))
+    resources.enter_context(closing(recovery.database))
+    if not (recovery.state.identity.fence_reason or recovery.state.is_log_stale):
         raise DejimaError(
             f"{launch.name} is not fenced, and resynchronizing would discard its log; "
             "start it, and repeat this command only if `dejima status` reports it as fenced"
         )
-    return database
+    return recovery.database
+
+
+def uninstall_peer(launch: PeerLaunch) -> None:
+    """Remove the guards and the tables of a stopped peer from its database."""
+    if (path := get_sqlite_path(launch.database_url)) is None:
+        from dejima.database.postgresql.installation import uninstall_objects
+
+        return uninstall_objects(launch.database_url)
+    try:
+        with (
+            closing(_lock_log(launch)),
+            closing(open_writer(str(path), durable=True)) as connection,
+            connection,
+        ):
+            install_guards(connection, [], launch.name)
+            for table in PROTOCOL_TABLES:
+                connection.execute(f"DROP TABLE IF EXISTS {table}")
+    except apsw.Error as error:
+        raise DejimaError(f"cannot remove the peer's tables from {path}: {error}") from None
 
 
 def _lock_log(launch: PeerLaunch) -> LogDirectory:

@@ -5,20 +5,11 @@ from msgspec import msgpack
 from dejima.database.managed import ManagedDatabase
 from dejima.protocol.interface import Node
 from dejima.protocol.messages import Message
-from dejima.protocol.records import Record
 from dejima.runtime.driver import Driver
 from dejima.runtime.jobs import JobRunner
 from dejima.runtime.transport import Transport
 from dejima.runtime.writer import LogWriter
 from dejima.server.process import NodeProcess
-from dejima.storage.interface import LogCopy
-from dejima.storage.log import decode_records, list_segments
-
-
-def read_current_records(copy: LogCopy) -> list[Record]:
-    """Return the last checkpoint and the records after it."""
-    segments = list_segments(copy)
-    return decode_records(copy.read_segment(segments[-1].first_sequence), Record) if segments else []
 
 
 async def start_driver(

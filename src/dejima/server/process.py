@@ -13,6 +13,7 @@ from dejima.errors import DejimaError
 from dejima.runtime.tls import TlsIdentity
 
 READY_CHECK_SECONDS = 0.02
+FENCE_CHECK_SECONDS = 1.0
 _FIXED_KEYS = (
     "name",
     "witness_sets",
@@ -57,14 +58,9 @@ class NodeProcess:
         self.failure.add_done_callback(lambda _: stop_event.set())
         logger.info("started", extra={"pid": os.getpid(), "address": self.launch.listen_address})
 
-        while not (stop_event.is_set() or self.is_ready()):
-            if fence_reason := self.get_fence_reason():
-                logger.error("fenced", extra={"cause": fence_reason})
-                await stop_event.wait()
-            await asyncio.sleep(READY_CHECK_SECONDS)
-        if not stop_event.is_set():
-            self._publish_readiness()
+        reporter = asyncio.create_task(self._report_readiness())
         await stop_event.wait()
+        reporter.cancel()
 
         if self.drain is not None and not self.failure.done():
             logger.info("draining")
@@ -72,10 +68,21 @@ class NodeProcess:
         if self.failure.done():
             raise self.failure.result()
 
-    def _publish_readiness(self) -> None:
-        ready_file = self._write_file("ready", str(os.getpid()))
-        self.resources.callback(ready_file.unlink, missing_ok=True)
-        logger.info("ready")
+    async def _report_readiness(self) -> None:
+        """Keep the file `ready` from the end of the start until the node stops or is fenced."""
+        try:
+            while not (self.is_ready() or self.get_fence_reason()):
+                await asyncio.sleep(READY_CHECK_SECONDS)
+            if self.is_ready():
+                ready_file = self._write_file("ready", str(os.getpid()))
+                self.resources.callback(ready_file.unlink, missing_ok=True)
+                logger.info("ready")
+                while self.is_ready() or not self.get_fence_reason():
+                    await asyncio.sleep(FENCE_CHECK_SECONDS)
+                ready_file.unlink()
+            logger.error("fenced", extra={"cause": self.get_fence_reason()})
+        except OSError as error:
+            self.failure.set_result(error)
 
     def _reload_configuration(self, reload_launch: Callable[[], Launch]) -> None:
         """Also write the error, if any, to the file `reloaded`, for the command that sent the signal."""

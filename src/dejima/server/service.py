@@ -11,6 +11,7 @@ from dejima.config.model import Group
 from dejima.database.comparison import TableReport
 from dejima.database.interface import Reader
 from dejima.database.managed import ManagedDatabase
+from dejima.database.timelines import TimelineHistory
 from dejima.protocol.interface import Captured, PeerStatus, ReplyCallback
 from dejima.protocol.membership.plan import Files
 from dejima.protocol.peer import Peer
@@ -27,7 +28,15 @@ _Result = TypeVar("_Result")
 
 
 class RunningPeer:
-    def __init__(self, launch: PeerLaunch, peer: Peer, database: ManagedDatabase, driver: Driver) -> None:
+    def __init__(
+        self,
+        launch: PeerLaunch,
+        peer: Peer,
+        database: ManagedDatabase,
+        driver: Driver,
+        history: TimelineHistory,
+    ) -> None:
+        self.history = history
         self.name = launch.name
         self.alliance = peer.alliance
         self.rules_version = 0
@@ -133,7 +142,8 @@ class RunningPeer:
         status.counters["log_syncs"] = writer.sync_count
         status.counters["sent_frames"] = self._driver.transport.sent_frame_count
         if not writer.is_mirror_available:
-            status.state = "mirror_unavailable"
+            # The peer then exchanges no messages, so its failed pings say nothing about other nodes.
+            status.state, status.unreachable_nodes = "mirror_unavailable", []
         return status
 
     async def drain_writes(self) -> None:

@@ -9,10 +9,11 @@ from random import SystemRandom
 from dejima.config.launch import WitnessLaunch
 from dejima.protocol.decision.witness import Witness
 from dejima.runtime.writer import LogWriter
-from dejima.server.node import read_current_records, start_driver
+from dejima.server.node import start_driver
 from dejima.server.process import READY_CHECK_SECONDS, NodeProcess
 from dejima.storage.directory import LogDirectory
 from dejima.storage.log import Log
+from dejima.storage.replay import read_current_records
 
 logger = logging.getLogger(__name__)
 

@@ -23,12 +23,13 @@ from dejima.protocol.membership.resynchronization import RESYNCHRONIZATION_ID, c
 from dejima.protocol.messages import Message
 from dejima.protocol.peer import Peer
 from dejima.protocol.records import Prepared
-from dejima.protocol.recovery import replay_log
+from dejima.protocol.recovery import recover_state
 from dejima.simulation.database import AppliedCommit, ObservedDatabase, ReusableDatabase, encode_operations
 from dejima.simulation.log import SimulatedLog
 from dejima.simulation.network import Network, Packet
 from dejima.simulation.scans import SimulatedScanRunner
 from dejima.simulation.scheduler import Scheduler, ViolationError
+from dejima.storage.replay import replay_records
 
 LOG_CRASH_POINTS = ("before_append", "before_sync", "after_sync")
 DATABASE_CRASH_POINTS = ("before_apply", "after_apply")
@@ -256,9 +257,11 @@ class PeerProcess(NodeProcess[Peer]):
         database = ManagedDatabase(self.database.reopen, *files)
         self._managed_database = database.open_handle()
         scans = SimulatedScanRunner(database.adapter, self._call_later)
-        recovered = replay_log(records, database, self.now)
+        replay_records(records, database, self.now)
+        recovered = recover_state(records)
+        recovered.set_database_position(database.get_applied_position())
         database.sync_commits()
-        peer = Peer(files, database, scans, recovered, random, self.now)
+        peer = Peer(files, database, scans, recovered, self.name.encode(), random, self.now)
         database.run_procedure(peer.install_files(files, recovered))
         return peer
 
@@ -342,7 +345,7 @@ class PeerProcess(NodeProcess[Peer]):
 
     def _replay_records(self, records: list[Any]) -> None:
         self.crash_point = None
-        replay_log(records, cast(Database, self.database), self.now)
+        replay_records(records, cast(Database, self.database), self.now)
         self.database.sync_commits()
 
     def restore_database_and_log(self, backup: PeerBackup) -> None:
@@ -363,7 +366,7 @@ class PeerProcess(NodeProcess[Peer]):
         self._scheduler.trace_event(self.name, "gets a resynchronization log")
         self._replay_records(self.log.read_records(self.log.checkpoint_index))
         self.log = SimulatedLog()
-        self.log.append_checkpoint(create_resynchronization_log(self.database.storage.adapter))
+        self.log.append_checkpoint(create_resynchronization_log(self.database.position))
         self.log.sync_writes(1)
         state = AppliedCommit(RESYNCHRONIZATION_ID, b"", 0, self.database.select_state())
         self._resynchronization_start = self.database.position, state

@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable, Iterator, Sequence
 from itertools import chain
 
+from dejima.protocol.peer import Peer
 from dejima.protocol.records import PeerCheckpoint, Prepared, Record, WitnessCheckpoint
 from dejima.simulation.clients import DEFAULT_TIMEOUT_SECONDS, Clients, Transaction
 from dejima.simulation.cluster import Cluster
@@ -85,7 +86,8 @@ def _find_unfinished_work(cluster: Cluster, clients: Clients) -> Iterator[str]:
 def _find_retained_state(cluster: Cluster) -> Iterator[str]:
     """Describe the attempts that a checkpoint of any node would still store, and the running timers."""
     for name, process in cluster.processes.items():
-        if process.get_node().get_deadline() < math.inf:
+        node = process.get_node()
+        if node.has_timer() if isinstance(node, Peer) else node.get_deadline() < math.inf:
             yield f"{name} has a timer"
         for record in process.get_node().create_checkpoint():
             if _holds_attempts(record, cluster):

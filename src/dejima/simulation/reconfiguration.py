@@ -255,13 +255,6 @@ class ReconfigurationRun:
             self._faults.disks.resynchronize_peer(peer)
         elif peer.has_state("ready") and peer.database.storage.files != files:
             peer.install_files(files)
-        elif (
-            "c" not in self._edition.peers
-            and peer.has_state("resynchronizing")
-            and "peer.toml" in peer.get_status().changes
-        ):
-            peer.crash()
-            peer.start()
 
     def _check_commits(self) -> None:
         states: dict[str, Any] = {}

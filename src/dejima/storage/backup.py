@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 
 from dejima.database.sqlite.snapshots import copy_database, open_snapshot
+from dejima.database.timelines import read_history
 from dejima.errors import FormatVersionError, StorageError
 from dejima.storage.files import create_directory, replace_file
 from dejima.storage.recovery import replace_database
@@ -26,6 +27,8 @@ class BackupManifest(_Versioned):
     owner: str
     position: int
     sha256: str
+    timeline: str = "0"
+    """For the operator. Recovery reads the timeline from the database."""
 
 
 def create_backup(database_path: Path, owner: str, directory: Path) -> BackupManifest:
@@ -40,7 +43,8 @@ def create_backup(database_path: Path, owner: str, directory: Path) -> BackupMan
     copy_database(database_path, copy_path)
     with closing(open_snapshot(copy_path)) as snapshot:
         position = snapshot.get_applied_position()
-    manifest = BackupManifest(BACKUP_FORMAT_VERSION, owner, position, _compute_checksum(copy_path))
+        timeline = f"{read_history(snapshot).find_timeline(position):x}"
+    manifest = BackupManifest(BACKUP_FORMAT_VERSION, owner, position, _compute_checksum(copy_path), timeline)
     staging_path = directory / f"{MANIFEST_FILE_NAME}.tmp"
     staging_path.write_bytes(msgspec.json.format(msgspec.json.encode(manifest)))
     replace_file(staging_path, directory / MANIFEST_FILE_NAME)

@@ -1,7 +1,7 @@
 """A node's log: buffers records, groups them into frames, and keeps its copies equal."""
 
 import logging
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from msgspec import DecodeError, Raw, msgpack
@@ -19,12 +19,18 @@ logger = logging.getLogger(__name__)
 class Log:
     """Each frame must be durable in all of `copies` before the next one is written to any."""
 
-    def __init__(self, local: LogDirectory, mirror: LogCopy | None = None) -> None:
-        """Continue two reconciled copies.
+    def __init__(
+        self,
+        local: LogDirectory,
+        mirror: LogCopy | None = None,
+        create_header: Callable[[], object] | None = None,
+    ) -> None:
+        """Continue two reconciled copies. The record from `create_header` begins each run and each segment.
 
-        The first frame of each run is empty. It takes the sequence number of the one frame that a detached
-        disk may hold alone, so that such a disk never looks as new as a copy with later records.
+        The first frame of a run has no other record. It takes the sequence number of the one frame that a
+        detached disk may hold alone, so that such a disk never looks as new as a copy with later records.
         """
+        self._create_header = create_header
         self.copies: list[LogCopy] = [local] if mirror is None else [local, mirror]
         self.record_count = 0
         self.needs_flush = False
@@ -36,7 +42,7 @@ class Log:
         self._frames: list[LogFrame] = []
         self._next_sequence = local.describe_log().next_sequence
         self._closed_segment = -1
-        self._add_frame([], is_checkpoint=self._next_sequence == 0)
+        self._add_frame(self._encode_header(), is_checkpoint=self._next_sequence == 0)
         self.write_frames()
 
     def append_records(self, records: list[Any]) -> None:
@@ -48,6 +54,10 @@ class Log:
         if self._buffered_bytes > MAX_BUFFERED_BYTES:
             self.needs_flush = True
 
+    def append_header(self) -> None:
+        """Log the header again, after a change. It does not count toward `record_count`."""
+        self._batches += self._encode_header()
+
     def needs_checkpoint(self) -> bool:
         return self._local.full_segment > self._closed_segment
 
@@ -55,7 +65,7 @@ class Log:
         """Start a new segment with `records`. Buffered records end the previous one."""
         self._closed_segment = self._local.full_segment
         self._close_frame()
-        self._add_frame([records], is_checkpoint=True)
+        self._add_frame([*self._encode_header(), records], is_checkpoint=True)
         self.needs_flush = True
 
     def take_frames(self) -> list[LogFrame]:
@@ -69,6 +79,9 @@ class Log:
         for frame in self.take_frames():
             for copy in self.copies:
                 copy.write_frame(frame)
+
+    def _encode_header(self) -> list[Raw]:
+        return [Raw(self._encode([self._create_header()]))] if self._create_header else []
 
     def _close_frame(self) -> None:
         if self._batches:

@@ -5,6 +5,7 @@ import logging
 import shutil
 import subprocess
 import sys
+from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import closing
 from pathlib import Path
@@ -12,11 +13,15 @@ from pathlib import Path
 import apsw
 
 from dejima.database.sqlite.snapshots import copy_database, open_snapshot
+from dejima.database.timelines import TimelineHistory
 from dejima.errors import StorageError
-from dejima.storage.directory import LogDirectory
+from dejima.protocol.records import LogHeader, Record
+from dejima.protocol.recovery import recover_state
+from dejima.storage.directory import LogDirectory, WriteStep
 from dejima.storage.files import replace_file, sync_path
-from dejima.storage.interface import LogSummary
-from dejima.storage.replay import replay_payloads
+from dejima.storage.interface import LogFrame, LogSummary
+from dejima.storage.log import decode_records
+from dejima.storage.replay import check_ancestor, read_current_records, read_start_position
 
 COMPACTION_SEGMENT_COUNT = 4
 RETAINED_SEGMENT_COUNT_WITHOUT_SNAPSHOT = 16
@@ -43,6 +48,12 @@ class DirectoryMirror(LogDirectory):
         self._compaction: Future[None] | None = None
         self._fold_process: subprocess.Popen[str] | None = None
         self._is_closing = False
+        self._last_checkpoint = b""
+
+    def start_segment(self, checkpoint: LogFrame) -> Iterator[WriteStep]:
+        self._last_checkpoint = checkpoint.payload
+        yield from super().start_segment(checkpoint)
+        self._last_checkpoint = b""
 
     def describe_log(self) -> LogSummary:
         self.wait_for_compaction()
@@ -54,9 +65,14 @@ class DirectoryMirror(LogDirectory):
         if schema_digest is None or (self._compaction is not None and self._compaction.exception()):
             return None
         if segments:
+            header = recover_state(read_current_records(self)).header
             try:
                 with closing(open_snapshot(self.snapshot_path)) as snapshot:
-                    replay_payloads(self.read_segment(segments[0].first_sequence)[:1], snapshot)
+                    check_ancestor(snapshot, header.history if header else TimelineHistory())
+                    if snapshot.get_applied_position() < read_start_position(
+                        self, segments[0].first_sequence
+                    ):
+                        return None
             except StorageError:
                 return None
         return schema_digest
@@ -98,18 +114,20 @@ class DirectoryMirror(LogDirectory):
         if self._database_path is None and not self.snapshot_path.exists():
             super()._apply_retention()
         elif len(closed_segments) >= COMPACTION_SEGMENT_COUNT:
-            self._compaction = self._executor.submit(self._compact_segments, closed_segments)
+            self._compaction = self._executor.submit(
+                self._compact_segments, closed_segments, self._last_checkpoint
+            )
 
-    def _compact_segments(self, first_sequences: list[int]) -> None:
+    def _compact_segments(self, first_sequences: list[int], checkpoint: bytes) -> None:
         paths = [self.get_segment_path(first_sequence) for first_sequence in first_sequences]
         database_path = self._database_path
         if database_path is None:
-            self._fold_segments(paths)
+            self._fold_segments(paths, checkpoint)
         elif database_path.stat().st_size <= MAX_COPY_RATIO * sum(path.stat().st_size for path in paths):
             self.store_snapshot(database_path)
         else:
             try:
-                self._fold_segments(paths)
+                self._fold_segments(paths, checkpoint)
             except CompactionError as error:
                 if self._is_closing:
                     return
@@ -117,10 +135,15 @@ class DirectoryMirror(LogDirectory):
                 self.store_snapshot(database_path)
         self.release_segments(first_sequences)
 
-    def _fold_segments(self, paths: list[Path]) -> None:
-        """Replay in a child process: a thread would hold the interpreter lock against the write path."""
+    def _fold_segments(self, paths: list[Path], checkpoint: bytes) -> None:
+        """Replay in a child process: a thread would hold the interpreter lock against the write path.
+
+        Results expire by the peer's own clock and retention, from the `checkpoint` that follows `paths`.
+        """
+        header: LogHeader = decode_records([checkpoint], Record)[0]
+        expiry = [repr(header.time), str(header.result_retention_seconds)]
         with subprocess.Popen(
-            [sys.executable, "-P", "-m", "dejima.storage.replay", self.snapshot_path, *paths],
+            [sys.executable, "-P", "-m", "dejima.storage.fold", self.snapshot_path, *expiry, *paths],
             stdin=subprocess.PIPE,
             stderr=subprocess.PIPE,
             text=True,
@@ -135,19 +158,24 @@ class DirectoryMirror(LogDirectory):
 
 
 def compute_schema_digest(database_path: Path) -> str | None:
-    """Return a digest of a SQLite file's schema, or None if the file is missing, empty or no database.
+    """Return a digest of a SQLite file's schema, or None if the file is missing, empty or no database."""
+    definitions = read_definitions(database_path)
+    return hashlib.sha256(repr(definitions).encode()).hexdigest() if definitions else None
+
+
+def read_definitions(database_path: Path) -> list[tuple[str, str]]:
+    """Return the name and SQL of each object in a SQLite file. A missing or damaged file has none.
 
     If no other connection is open, this also merges a write-ahead log into the file.
     """
     if not database_path.exists():
-        return None
-    query = "SELECT sql FROM sqlite_schema WHERE name NOT GLOB 'sqlite_*' ORDER BY type, name"
+        return []
+    query = "SELECT name, sql FROM sqlite_schema WHERE name NOT GLOB 'sqlite_*' ORDER BY type, name"
     try:
         with closing(apsw.Connection(str(database_path), apsw.SQLITE_OPEN_READWRITE)) as connection:
             connection.set_busy_timeout(10_000)
-            definitions = connection.execute(query).fetchall()
+            return list(connection.execute(query))
     except (apsw.NotADBError, apsw.CorruptError):
-        return None
+        return []
     except apsw.Error as error:
         raise StorageError(f"cannot read {database_path}: {error}") from error
-    return hashlib.sha256(repr(definitions).encode()).hexdigest() if definitions else None

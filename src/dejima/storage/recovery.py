@@ -2,17 +2,34 @@
 
 import logging
 from collections.abc import Callable
+from contextlib import ExitStack, closing
 from pathlib import Path
+from typing import NamedTuple
 
 from dejima.database.interface import CommitStore
+from dejima.database.sqlite.damage import CorruptDatabaseError
+from dejima.database.timelines import TimelineHistory
 from dejima.errors import LogGapError, StorageError
+from dejima.protocol.recovery import RecoveredState, recover_state
 from dejima.storage.files import create_directory, replace_file, sync_path
 from dejima.storage.interface import LogCopy, Mirror
 from dejima.storage.log import list_segments, reconcile_copies, repair_copy
 from dejima.storage.mirror import SQLITE_SIDECAR_SUFFIXES, compute_schema_digest
-from dejima.storage.replay import replay_closed_segments
+from dejima.storage.replay import adopt_header, check_ancestor, read_current_records, replay_segments
+from dejima.storage.retention_clock import RetentionClock
 
 logger = logging.getLogger(__name__)
+
+
+class Recovery(NamedTuple):
+    database: CommitStore
+    """Has every commit of the log."""
+    state: RecoveredState
+    clock: RetentionClock
+    is_restored: bool = False
+    """The database was replaced with the mirror's snapshot."""
+    was_mirror_current: bool = False
+    """The mirror had every durable record of the local log, so it would also have any later one."""
 
 
 def recover_database(
@@ -20,32 +37,31 @@ def recover_database(
     mirror: Mirror | None,
     database_path: Path | None,
     open_database: Callable[[], CommitStore],
-) -> CommitStore:
-    """Repair whichever part is old, empty or corrupt, and return a database that the last segment continues.
+) -> Recovery:
+    """Repair whichever part is old, empty or corrupt. A crash at any point loses nothing.
 
-    `database_path` is None unless the database is a SQLite file. A crash at any point loses nothing.
+    `database_path` is None unless the database is a SQLite file. Raises `LogGapError` if the log continues
+    neither the database nor a snapshot.
     """
-    mirror_frame_lag = reconcile_copies(local, mirror) if mirror is not None else 0
-    # Position 0 on a replaced disk may be a new database, not the initial one that the log continues.
-    min_position = 1 if database_path is not None and mirror_frame_lag < -1 else 0
-    if database_path is not None and compute_schema_digest(database_path) is None:
-        has_snapshot = mirror is not None and mirror.describe_snapshot() is not None
-        if has_snapshot or list_segments(local):
-            _restore_database(mirror, database_path, "is missing, empty or corrupt")
-            min_position = 0
+    mirror_frame_lag = _reconcile_logs(local, mirror) if mirror is not None else 0
+    state, has_log = recover_state(read_current_records(local)), bool(list_segments(local))
+    is_missing = database_path is not None and compute_schema_digest(database_path) is None
     try:
-        database = _open_and_replay(open_database, mirror or local, min_position)
-    except LogGapError:
-        if database_path is None:
+        if is_missing and (has_log or (mirror is not None and mirror.describe_snapshot() is not None)):
+            raise LogGapError(f"the database {database_path} is missing, empty or corrupt")
+        recovery = _open_and_replay(open_database, mirror or local, state)
+    except (LogGapError, CorruptDatabaseError) as error:
+        # The operator of a fenced peer restores a backup on purpose, before resynchronizing.
+        if database_path is None or (state.identity.fence_reason and not (is_missing or state.position)):
             raise
-        _restore_database(mirror, database_path, "is older than the log")
-        database = _open_and_replay(open_database, mirror or local)
+        _restore_database(mirror, database_path, str(error))
+        recovery = _open_and_replay(open_database, mirror or local, state)._replace(is_restored=True)
     try:
         _refresh_snapshot(mirror, database_path, mirror_frame_lag)
     except BaseException:
-        database.close()
+        recovery.database.close()
         raise
-    return database
+    return recovery._replace(was_mirror_current=mirror is not None and has_log and mirror_frame_lag <= 1)
 
 
 def resynchronize_mirror(local: LogCopy, mirror: Mirror, database_path: Path | None) -> None:
@@ -57,28 +73,52 @@ def resynchronize_mirror(local: LogCopy, mirror: Mirror, database_path: Path | N
     _refresh_snapshot(mirror, database_path, mirror_frame_lag)
 
 
+def _reconcile_logs(local: LogCopy, mirror: LogCopy) -> int:
+    """Like `reconcile_copies`, for copies that may have been continued separately."""
+    tails = [copy.describe_log().segments[-1:] for copy in (local, mirror)]
+    if all(tails) and tails[0] != tails[1]:
+        shorter, longer = sorted((mirror, local), key=lambda copy: copy.describe_log().next_sequence)
+        if _is_superseded(*(recover_state(read_current_records(copy)) for copy in (longer, shorter))):
+            longer.retain_segments([])
+    return reconcile_copies(local, mirror)
+
+
+def _is_superseded(state: RecoveredState, other: RecoveredState) -> bool:
+    """Return whether `state` was abandoned for `other`, or is an old copy of it that was started in vain."""
+    if other.identity.is_vouched and other.identity.boot > state.identity.boot:
+        return True
+    if state.identity.is_vouched or state.position >= other.position or not (state.header and other.header):
+        return False
+    return not state.position or other.header.history.has_state(state.header.history, state.position)
+
+
 def _open_and_replay(
-    open_database: Callable[[], CommitStore], copy: LogCopy, min_position: int = 0
-) -> CommitStore:
-    database = open_database()
-    try:
-        if database.get_applied_position() < min_position:
-            raise LogGapError(f"the database is below {min_position=}")
-        replay_closed_segments(copy, database)
-    except BaseException:
-        database.close()
-        raise
-    return database
+    open_database: Callable[[], CommitStore], copy: LogCopy, state: RecoveredState
+) -> Recovery:
+    with ExitStack() as cleanup:
+        database = cleanup.enter_context(closing(open_database()))
+        header = state.header
+        clock = RetentionClock(max(database.get_applied_time(), header.time if header else 0.0))
+        if database.get_applied_position() <= state.position and list_segments(copy):
+            check_ancestor(database, header.history if header else TimelineHistory())
+            replay_segments(copy, database, clock.read_time())
+            if header is not None:
+                prepared = [record for revisions in state.prepared.values() for record in revisions.values()]
+                adopt_header(database, header, [record.commit for record in prepared])
+            database.sync_commits()
+        state.set_database_position(database.get_applied_position())
+        cleanup.pop_all()
+    return Recovery(database, state, clock)
 
 
 def _restore_database(mirror: Mirror | None, database_path: Path, cause: str) -> None:
     if mirror is None or mirror.describe_snapshot() is None:
         raise LogGapError(
-            f"the database {database_path} {cause}, and no mirror has a usable snapshot; "
+            f"{cause}. No mirror has a usable snapshot: "
             "attach the mirror, or restore a newer backup of the database"
         )
     replace_database(database_path, mirror.fetch_snapshot)
-    logger.warning("database_restored", extra={"cause": f"the database {cause}"})
+    logger.warning("database_restored", extra={"cause": cause})
 
 
 def replace_database(database_path: Path, write_copy: Callable[[Path], object]) -> None:

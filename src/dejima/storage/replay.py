@@ -1,65 +1,110 @@
-"""Brings a database up to date from log segments.
+"""Brings a database up to date from log records, if they continue its history and fit its schema."""
 
-`python -m dejima.storage.replay SNAPSHOT SEGMENT...` folds segment files into a mirror's snapshot. It exits
-when its standard input closes, so it never outlives the node that started it.
-"""
+from collections.abc import Iterable, Sequence
+from hashlib import blake2b
 
-import gc
-import os
-import sys
-import time
-from contextlib import closing
-from pathlib import Path
-from threading import Thread
+from msgspec import msgpack
 
-from dejima.database.interface import CommitStore
-from dejima.database.sqlite.snapshots import open_snapshot
-from dejima.errors import DejimaError, LogGapError
-from dejima.protocol.records import Record
-from dejima.protocol.recovery import replay_log
-from dejima.storage.directory import read_segment_file
+from dejima.database.chunks import iterate_operations
+from dejima.database.interface import Commit, CommitStore, apply_in_order
+from dejima.database.timelines import TimelineHistory, read_history, write_history
+from dejima.errors import LogGapError
+from dejima.protocol.records import LogHeader, PeerCheckpoint, Record
+from dejima.protocol.recovery import RecoveredState
 from dejima.storage.interface import LogCopy
 from dejima.storage.log import decode_records, list_segments
 
-FOLD_NICENESS = 10
+
+def read_current_records(copy: LogCopy) -> list[Record]:
+    """Return the last checkpoint and the records after it."""
+    segments = list_segments(copy)
+    return decode_records(copy.read_segment(segments[-1].first_sequence), Record) if segments else []
 
 
-def replay_payloads(payloads: list[bytes], database: CommitStore) -> None:
-    replay_log(decode_records(payloads, Record), database, time.time())
+def compute_table_versions(database: CommitStore) -> dict[str, bytes]:
+    """Return a digest of each table's columns, which give the values of a row image their meaning."""
+    return {
+        table.name: blake2b(
+            msgpack.encode([(column.name, column.declared_type) for column in table.columns]), digest_size=8
+        ).digest()
+        for table in database.list_tables()
+    }
 
 
-def replay_closed_segments(copy: LogCopy, database: CommitStore) -> None:
-    """Advance `database` to the last checkpoint of `copy`, or raise `LogGapError` if it is too old."""
+def list_altered_tables(old_versions: dict[str, bytes], new_versions: dict[str, bytes]) -> list[str]:
+    """Return the tables that exist in both schemas, with different columns."""
+    return [name for name, version in old_versions.items() if new_versions.get(name, version) != version]
+
+
+def check_ancestor(database: CommitStore, history: TimelineHistory) -> None:
+    """Raise `LogGapError` unless the state of `database` is one that `history` has passed through."""
+    position = database.get_applied_position()
+    if not history.has_state(read_history(database), position):
+        raise LogGapError(f"the database is at {position=} of another timeline than the log")
+
+
+def replay_records(records: Iterable[Record], database: CommitStore, now: float) -> None:
+    """Apply the commits in `records` that `database` lacks.
+
+    Raises `LogGapError` at the first commit that does not follow the database's position or fit its schema.
+    """
+    stored_position = position = database.get_applied_position()
+    state = RecoveredState()
+    batches: list[tuple[LogHeader | None, list[Commit]]] = []
+    for record in records:
+        header = state.header
+        commit = state.add_record(record)
+        if commit is not None and state.position == position + 1:
+            if not batches or batches[-1][0] is not header:
+                batches.append((header, []))
+            batches[-1][1].append(commit)
+            position += 1
+        elif state.position > position:
+            raise LogGapError(
+                f"the database is at position={stored_position}, but the log has no record of "
+                f"position={position + 1}"
+            )
+    for header, commits in batches:
+        if header is not None:
+            adopt_header(database, header, commits)
+        stored_position += len(commits)
+        apply_in_order(database, commits, stored_position, now)
+
+
+def adopt_header(database: CommitStore, header: LogHeader, commits: Sequence[Commit]) -> None:
+    """Move `database` to the timeline of `header`, under whose schema `commits` were captured.
+
+    A database that is on that timeline already may differ in tables that `commits` do not write: its member
+    has altered those since. Any other difference raises `LogGapError`.
+    """
+    versions = compute_table_versions(database)
+    is_new_timeline = read_history(database) != header.history
+    conflicts = set(list_altered_tables(header.table_versions, versions) if is_new_timeline else ())
+    if differing := {name for name, _ in header.table_versions.items() - versions.items()}:
+        for commit in commits:
+            for operations in iterate_operations(commit):
+                conflicts |= differing.intersection(operation[0] for operation in operations)
+    if conflicts:
+        raise LogGapError(
+            f"the database is at position={database.get_applied_position()}, and the log continues with "
+            f"other columns in table {', '.join(sorted(conflicts))}; "
+            "give the database the schema that it had after that position"
+        )
+    if is_new_timeline:
+        write_history(database, header.history)
+
+
+def replay_segments(copy: LogCopy, database: CommitStore, now: float) -> None:
+    """Advance `database` to the end of `copy`, from the last checkpoint that it has reached."""
     starts = [segment.first_sequence for segment in list_segments(copy)]
-    for index in reversed(range(len(starts))):
-        try:
-            replay_payloads(copy.read_segment(starts[index])[:1], database)
-        except LogGapError:
-            if index == 0:
-                raise
-        else:
-            for start in starts[index:-1]:
-                replay_payloads(copy.read_segment(start), database)
-            return
+    index = len(starts) - 1
+    while index > 0 and read_start_position(copy, starts[index]) > database.get_applied_position():
+        index -= 1
+    for start in starts[index:]:
+        replay_records(decode_records(copy.read_segment(start), Record), database, now)
 
 
-def _exit_with_parent() -> None:
-    os.read(sys.stdin.fileno(), 1)
-    os._exit(1)
-
-
-def _fold_segments(snapshot_path: Path, *segment_paths: Path) -> None:
-    Thread(target=_exit_with_parent, daemon=True).start()
-    os.nice(FOLD_NICENESS)
-    gc.disable()
-    try:
-        with closing(open_snapshot(snapshot_path)) as snapshot:
-            for path in segment_paths:
-                replay_payloads(read_segment_file(path), snapshot)
-            snapshot.sync_commits()
-    except DejimaError as error:
-        sys.exit(str(error))
-
-
-if __name__ == "__main__":
-    _fold_segments(*map(Path, sys.argv[1:]))
+def read_start_position(copy: LogCopy, first_sequence: int) -> int:
+    """Return the position of the oldest database that a segment continues."""
+    records = decode_records(copy.read_segment(first_sequence)[:1], Record)
+    return next((record.position for record in records if isinstance(record, PeerCheckpoint)), 0)

@@ -14,6 +14,7 @@ from dejima.api.http.bodies import ChangeBody, CommitBody, encode_json, encode_v
 from dejima.api.http.exchange import Request, Responder
 from dejima.api.http.responses import encode_refusal, format_head
 from dejima.database.interface import Reader
+from dejima.database.timelines import TimelineHistory
 from dejima.transactions import Refusal, Status
 
 PAGE_COMMIT_COUNT = 128
@@ -27,8 +28,14 @@ class Cursor(NamedTuple):
     position: int
     event_count: int = 0
 
-    def __str__(self) -> str:
-        return f"{self.position}-{self.event_count}" if self.event_count else str(self.position)
+    def find_timeline(self, history: TimelineHistory) -> int | None:
+        """Return the timeline of the last commit that the consumer has seen any part of."""
+        return history.find_timeline(self.position + bool(self.event_count))
+
+    def format_id(self, history: TimelineHistory) -> str:
+        text = f"{self.position}-{self.event_count}" if self.event_count else str(self.position)
+        timeline = self.find_timeline(history)
+        return text if timeline is None else f"{text}.{timeline:x}"
 
 
 class ChangeFeed:
@@ -41,7 +48,13 @@ class ChangeFeed:
         service = self.context.service
         if not service.is_ready():
             return connection.send_refusal(self.context.queries.not_ready)
-        cursor = _parse_cursor(request, service.get_status().position)
+        position = service.get_status().position
+        cursor, timeline = _parse_cursor(request, position)
+        if cause := _find_expiry_cause(cursor, timeline, service.history):
+            refusal = Refusal(Status.INVALID, "cursor_expired", cause, service.name)
+            return connection.send_response(format_head(410), encode_refusal(refusal))
+        if cursor > Cursor(position):
+            raise InvalidRequestError("invalid_cursor", f"the cursor is past this peer's {position=}")
         stream = ChangeStream(self, connection, request.token, cursor)
         self.streams.add(stream)
         connection.start_stream(stream)
@@ -80,17 +93,18 @@ class ChangeStream:
 
     def _read_page(self, reader: Reader) -> tuple[Cursor, bytes]:
         """Return the next cursor and the encoded events up to it."""
-        cursor, events = self._cursor, []
+        cursor, events, history = self._cursor, [], self._feed.context.service.history
         for commit in reader.read_changes(cursor.position, PAGE_COMMIT_COUNT):
             transactions = [entry for entry in commit.transactions.items() if entry[1]]
             sent_count, cursor = cursor.event_count, Cursor(commit.position)
             for count, (transaction_id, rows) in enumerate(transactions[sent_count:], sent_count + 1):
-                event_id = str(cursor if count == len(transactions) else Cursor(commit.position - 1, count))
+                event_cursor = cursor if count == len(transactions) else Cursor(commit.position - 1, count)
+                event_id = event_cursor.format_id(history)
                 changes = [ChangeBody(table, _encode_row(old), _encode_row(new)) for table, old, new in rows]
                 data = encode_json(CommitBody(event_id, transaction_id, changes))
                 events.append(b"id: %b\ndata: %b\n\n" % (event_id.encode(), data))
             if len(transactions) <= sent_count:
-                events.append(b"id: %d\n\n" % commit.position)
+                events.append(f"id: {cursor.format_id(history)}\n\n".encode())
         return cursor, b"".join(events)
 
     def _send_page(self, page: tuple[Cursor, bytes] | Refusal) -> None:
@@ -124,23 +138,32 @@ class ChangeStream:
     def _send_heartbeat(self) -> None:
         """Send the cursor without data, so that a consumer can resume before its first commit too."""
         if self._connection.is_writable and self._is_open():
-            self._connection.write_stream(f"id: {self._cursor}\n\n".encode())
+            event_id = self._cursor.format_id(self._feed.context.service.history)
+            self._connection.write_stream(f"id: {event_id}\n\n".encode())
         loop = asyncio.get_running_loop()
         self._heartbeat_timer = loop.call_later(HEARTBEAT_INTERVAL_SECONDS, self._send_heartbeat)
 
 
-def _parse_cursor(request: Request, position: int) -> Cursor:
-    """Return the requested cursor, or the current `position` if the request has none."""
+def _parse_cursor(request: Request, position: int) -> tuple[Cursor, int | None]:
+    """Return the requested cursor, by default the current `position`, and its timeline if it names one."""
     query = dict(parse_qsl(request.target.partition(b"?")[2].decode("latin-1"), keep_blank_values=True))
     text = query.pop("cursor", str(position))
     text = request.headers.get(b"last-event-id", b"").decode("latin-1").strip() or text
     if query:
         raise InvalidRequestError("invalid_cursor", f"unknown parameter {min(query)!r}; expected 'cursor'")
-    match = re.fullmatch(r"([0-9]{1,19})(?:-([0-9]{1,9}))?", text)
-    if match and (cursor := Cursor(int(match[1]), int(match[2] or 0))) <= Cursor(position):
-        return cursor
-    message = f"cursor={text!r} is neither an event id nor an integer from 0 to {position}"
-    raise InvalidRequestError("invalid_cursor", message)
+    match = re.fullmatch(r"([0-9]{1,19})(?:-([0-9]{1,9}))?(?:\.([0-9a-f]{1,16}))?", text)
+    if match is None:
+        message = f"cursor={text!r} is neither an event id nor an integer from 0 to {position}"
+        raise InvalidRequestError("invalid_cursor", message)
+    return Cursor(int(match[1]), int(match[2] or 0)), int(match[3], 16) if match[3] else None
+
+
+def _find_expiry_cause(cursor: Cursor, timeline: int | None, history: TimelineHistory) -> str:
+    if timeline is not None and timeline != cursor.find_timeline(history):
+        return f"position={cursor.position} of timeline={timeline:x} is not in this peer's history"
+    if cursor.position < history.schema_position:
+        return f"the changes up to position={history.schema_position} have the columns of an earlier schema"
+    return ""
 
 
 def _encode_row(row: dict[str, Any] | None) -> dict[str, Any] | None:

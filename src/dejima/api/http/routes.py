@@ -19,6 +19,7 @@ from dejima.api.http.router import OUTCOME_PREFIX, Router
 from dejima.api.http.verify import VerifyEndpoint
 from dejima.api.tokens import NO_ACCESS, READ_ACCESS
 from dejima.runtime.service import PeerService
+from dejima.transactions import Refusal, Status
 
 METRICS_HEAD = format_head(200, content_type="text/plain; version=0.0.4; charset=utf-8")
 
@@ -59,10 +60,14 @@ class PeerRouter(Router):
         connection.send_response(STATUS_HEADS[outcome.status], bodies.encode_outcome(outcome))
 
     def _send_health(self, connection: Responder, request: Request) -> None:
-        if self._service.is_ready():
-            connection.send_response(OK_HEAD, b'{"status":"ready"}')
-        else:
+        if not self._service.is_ready():
             connection.send_refusal(self._context.queries.not_ready)
+        elif (state := self._service.get_status().state) != "ready":
+            connection.send_refusal(
+                Refusal(Status.UNAVAILABLE, state, "the peer takes no writes", self._service.name)
+            )
+        else:
+            connection.send_response(OK_HEAD, b'{"status":"ready"}')
 
     def _send_status(self, connection: Responder, request: Request) -> None:
         connection.send_response(OK_HEAD, bodies.encode_json(self._service.get_status()))

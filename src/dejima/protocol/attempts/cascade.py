@@ -55,6 +55,7 @@ class Cascade:
         "_received",
         "checksums",
         "is_packed",
+        "key_digests",
         "may_stay_packed",
         "outputs",
         "pending_deltas",
@@ -63,6 +64,8 @@ class Cascade:
     def __init__(self) -> None:
         self.checksums: dict[str, int] = {}
         self.outputs: list[Output] = []
+        self.key_digests: dict[int, tuple[str, bytes]] = {}
+        """By step index, the origin and the digest of its idempotency key."""
         self.pending_deltas: list[Delta] = []
         """They are in `checksums`, but become inputs only between two trials."""
         self.is_packed = False

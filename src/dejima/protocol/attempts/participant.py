@@ -92,6 +92,8 @@ class Participant:
             self._executor.start_evaluation(participation)
         elif participation.is_decided or participation.phase is Phase.RECOVERED:
             return
+        for index, digest in delta.key_digests.items() if delta.key_digests else ():
+            participation.cascade.key_digests[index] = sender, digest
         if refusal is not None:
             self._attempts.fail_attempt(participation, Failure(refusal))
         elif participation.cascade.add_delta(delta) and participation.phase is not Phase.EVALUATING:

@@ -133,6 +133,12 @@ class Propagator:
             for group, steps in outgoing.items():
                 state = self._groups.states[group]
                 delta = Delta(participation.header, group, state.fingerprint, tag, ancestors, steps)
+                if participation.transactions:
+                    delta.key_digests = {
+                        index: transaction.key_digest
+                        for index, transaction in participation.transactions.items()
+                        if transaction.key_digest and index in steps
+                    }
                 message = self._transfer.create_offer(delta) if cascade.is_packed else delta
                 for member in state.others:
                     self._outbox.send(member, message)

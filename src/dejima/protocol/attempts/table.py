@@ -6,7 +6,7 @@ from itertools import takewhile
 
 import msgspec
 
-from dejima.database.interface import Commit, Refused
+from dejima.database.interface import Accepted, Commit, Refused
 from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
 from dejima.protocol.attempts.participant_state import Execution, Failure, ParticipantState, Phase, Revision
@@ -18,6 +18,7 @@ from dejima.protocol.messages import Confirm, Decision, Finished, Header
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.recent import RecentMap
 from dejima.protocol.records import Discarded, Prepared
+from dejima.protocol.transactions.digest_store import KeyDigestStore
 from dejima.protocol.transactions.results import StoredResult, decode_result
 from dejima.protocol.transactions.table import TransactionTable
 from dejima.protocol.transactions.transaction import Transaction
@@ -35,6 +36,7 @@ class AttemptTable:
     _order: TimestampOrder
     _apply_queue: ApplyQueue
     _transactions: TransactionTable
+    _digest_store: KeyDigestStore
 
     def __post_init__(self) -> None:
         self.participations: dict[AttemptId, ParticipantState] = {}
@@ -114,6 +116,9 @@ class AttemptTable:
         record = Prepared(
             attempt_id, revision_id, proposal, header.incarnations, participation.held_locks, commit
         )
+        record.groups = tuple(participation.cascade.checksums)
+        if participation.cascade.key_digests or (header.batch is not None and header.batch.tickets):
+            record.key_digests = _collect_key_digests(participation, execution)
         participation.add_revision(Revision(record, outcomes, execution.view_changes))
         self._order.add_proposal(attempt_id, proposal, has_lead=lead_seconds > 0)
         self._outbox.log(record)
@@ -195,6 +200,9 @@ class AttemptTable:
                 participation.connection_id,
             )
             self._apply_queue.enqueue_shared(entry, record, timestamp, participation.commit_record)
+            self._fencing.recent_commits.add_commit(record, timestamp)
+            if record.key_digests:
+                self._digest_store.add_digests(record.key_digests)
         if self._apply_queue.queue:
             self._apply_queue.apply_ready()
 
@@ -276,7 +284,7 @@ class AttemptTable:
         fencing = self._fencing
         if fencing.is_position_verified:
             self._outbox.send(
-                coordinator, Confirm(number, self._apply_queue.position + fencing.position_offset)
+                coordinator, Confirm(number, fencing.encrypt_position(self._apply_queue.position))
             )
 
     def _remove_attempt(self, participation: ParticipantState) -> None:
@@ -284,6 +292,19 @@ class AttemptTable:
         self.finished.put(participation.attempt_id, True)
         if self._fencing.unresolved:
             self._fencing.resolve_attempt(participation.attempt_id)
+
+
+def _collect_key_digests(participation: ParticipantState, execution: Execution) -> dict[str, bytes]:
+    """Return, by origin, the digests that neighbors have sent for the steps that `execution` commits."""
+    entries, batch = participation.cascade.key_digests.copy(), participation.header.batch
+    for index, transaction in participation.transactions.items():
+        if transaction.source is not None and transaction.source.key_digest:
+            entries[index] = transaction.source.path[0], transaction.source.key_digest
+    digests: dict[str, bytes] = {}
+    for index, (origin, digest) in entries.items():
+        if isinstance(execution.results.get(index), Accepted) and not (batch and index in batch.probes):
+            digests[origin] = digests.get(origin, b"") + digest
+    return digests
 
 
 def _build_commit(

@@ -109,9 +109,7 @@ class Consensus:
 
     def handle_forgotten(self, sender: str, reply: Forgotten) -> None:
         instance = self.instances.get((reply.coordinator, reply.number))
-        if instance is not None and self._fencing.verify_position(
-            sender, reply.position, instance.attempt_id
-        ):
+        if instance is not None and self._fencing.verify_position(sender, reply.position):
             self._finish(instance, None)
 
     def _handle_tick(self) -> None:

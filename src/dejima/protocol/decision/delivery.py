@@ -127,7 +127,7 @@ class Delivery:
         committed = self.unconfirmed.get(confirm.number)
         if committed is None:
             return
-        if confirm.position > self._positions.get(sender, 0):
+        if confirm.position > self._positions.get(sender, b""):
             self._positions[sender] = confirm.position
         committed.remaining.pop(sender, None)
         if not committed.remaining:

@@ -4,17 +4,27 @@ from collections import defaultdict
 from collections.abc import Callable
 from random import Random
 
-from dejima.errors import OrderingChangedError
+from msgspec.structs import replace
+
 from dejima.protocol.clock import Clock
 from dejima.protocol.decision.witness_view import WitnessView
 from dejima.protocol.identifiers import BOOT_SHIFT, AttemptId
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.outbox import Outbox
+from dejima.protocol.positions import KEY_BYTES, decrypt_position, encrypt_position, upgrade_position
 from dejima.protocol.records import Identity
 from dejima.protocol.recovery import RecoveredState
-from dejima.protocol.witness_messages import Enlist, Enlisted, Register, RegisterReply
+from dejima.protocol.witness_messages import (
+    Enlist,
+    Enlisted,
+    Heartbeat,
+    IncarnationVector,
+    Register,
+    RegisterReply,
+)
 
 _RETRY_TICKS = 5
+_MAX_GAP_COUNT = 64
 
 
 class Fencing:
@@ -29,9 +39,6 @@ class Fencing:
         view: WitnessView,
         recovered: RecoveredState,
     ) -> None:
-        ordering = roster.alliance.settings.ordering
-        if recovered.identity.boot and recovered.identity.ordering != ordering:
-            raise OrderingChangedError(roster.name, recovered.identity.ordering, ordering)
         self._roster = roster
         self._clock = clock
         self._outbox = outbox
@@ -44,7 +51,15 @@ class Fencing:
         self._recovered_revision = recovered.last_revision
         self.fence_reason = recovered.identity.fence_reason
         self.is_resynchronizing = recovered.identity.is_resynchronizing
-        self.position_offset = recovered.identity.position_offset
+        self.first_identifier = recovered.identity.first_identifier
+        """Not 0 if this peer has ever resynchronized."""
+        self.position_key = recovered.identity.position_key
+        self._reported_position, self._reported_time = -1, 0
+        self._earlier_gaps = recovered.identity.revision_gaps
+        self._is_vouched = False
+        self._is_vouched_by_mirror = recovered.is_vouched_by_mirror
+        self.recent_commits = recovered.recent_commits
+        self.may_lose_keys = recovered.identity.may_lose_keys
         self.is_approved = False
         self.is_registered = False
         """The witnesses have approved this boot, and no resynchronization is in progress."""
@@ -62,14 +77,14 @@ class Fencing:
 
     def _start_boot(self, boot: int) -> None:
         self.boot, self.last_identifier = boot, boot << BOOT_SHIFT
+        self.nonce = self._random.getrandbits(63)
         if self.is_resynchronizing:
-            self.position_offset = boot << BOOT_SHIFT
-        nonce, position = (
-            self._random.getrandbits(63),
-            self._recovered_position + self.position_offset,
-        )
-        self._request = Register(boot, nonce, self._recovered_revision, position, self.is_resynchronizing)
-        self._approvals: dict[str, set[str]] = {self._view.home_set: set()}
+            self.first_identifier = self.last_identifier
+        self._request = Register(boot, self.nonce, self._recovered_revision, b"", self.is_resynchronizing)
+        self._approvals: dict[str, dict[str, IncarnationVector]] = {self._view.home_set: {}}
+        """By witness set and witness, the stamp of its approval."""
+        self._unchecked_witnesses = dict.fromkeys(self._view.home_witnesses)
+        """Those that may still show that this boot began with an old state."""
         self._outbox.log(self.create_identity())
         self._send_requests()
 
@@ -85,14 +100,18 @@ class Fencing:
 
     def create_identity(self) -> Identity:
         last_revision = self.last_identifier if self.is_registered else self._request.last_revision
+        is_vouched = self.is_registered or self._is_vouched or self._is_vouched_by_mirror
         return Identity(
             self.boot,
             last_revision,
             self.fence_reason,
             self.is_resynchronizing,
-            self.position_offset,
+            self.first_identifier,
             None if self.is_current else self._recovered_position,
-            self._roster.alliance.settings.ordering,
+            is_vouched=is_vouched and not self.fence_reason,
+            position_key=self.position_key,
+            revision_gaps=self._list_revision_gaps() if self.is_registered else self._earlier_gaps,
+            may_lose_keys=self.may_lose_keys and self.is_resynchronizing,
         )
 
     def resolve_attempt(self, attempt_id: AttemptId) -> None:
@@ -102,49 +121,111 @@ class Fencing:
 
     def handle_register_reply(self, sender: str, reply: RegisterReply) -> None:
         self._view.handle_stamp(sender, reply.stamp)
-        if self.is_approved or reply.nonce != self._request.nonce:
+        if reply.nonce != self.nonce or sender not in self._unchecked_witnesses:
             return
-        if reply.is_stale and self.is_resynchronizing:
-            self._start_boot(reply.boot + 1)
+        mark, position = reply.mark, upgrade_position(reply.mark.position)
+        is_boot_used = mark.boot >= self.boot and not reply.is_approved
+        if is_boot_used and self.is_resynchronizing and not self.is_approved:
+            self._start_boot(mark.boot + 1)
+        elif is_boot_used and not self.is_approved:
+            self.fence_peer(f"witness {sender} has seen a later start of this peer than its log and mirror")
+        elif not (
+            self.verify_position(sender, position) and self.verify_revision(sender, mark.last_revision)
+        ):
             return
-        if reply.is_stale:
-            self.fence_peer(
-                f"witness {sender} has seen a later state of this peer than its log and mirror hold"
-            )
-            return
-        self.lost_attempts.update(reply.numbers)
+        elif is_boot_used:
+            del self._unchecked_witnesses[sender]
+        elif reply.is_approved:
+            self._add_approval(sender, reply)
+        else:
+            self._request = replace(self._request, position=max(position, self._request.position))
+            self._outbox.send(sender, self._request)
+
+    def _add_approval(self, witness: str, reply: RegisterReply) -> None:
         witness_sets = self._roster.alliance.witness_sets
-        self._approvals.setdefault(self._view.locations[sender][0], set()).add(sender)
-        new_sets = [name for name in reply.witness_sets if name in witness_sets.keys() - self._approvals]
-        if new_sets:
-            self._approvals.update({name: set() for name in new_sets})
-            self._send_requests()
-        if all(2 * len(approvals) > len(witness_sets[name]) for name, approvals in self._approvals.items()):
-            self.is_approved = True
-            if not self.is_resynchronizing:
-                self.complete_registration()
+        self._approvals[self._view.locations[witness][0]][witness] = reply.stamp
+        if not reply.stamp.is_recovering:
+            del self._unchecked_witnesses[witness]
+        for name in reply.mark.witness_sets:
+            if name in witness_sets and name not in self._approvals:
+                self._approvals[name] = {}
+                self._unchecked_witnesses.update(dict.fromkeys(witness_sets[name]))
+                self._send_requests()
+        if not self.is_approved:
+            self.lost_attempts.update(reply.numbers)
+            self._count_approvals()
+
+    def _count_approvals(self) -> None:
+        """A recovering witness may have lost its evidence, so it counts only if others have vouched."""
+        for name, approvals in self._approvals.items():
+            incarnations = self._view.incarnations.get(name, ()) if self._is_vouched else ()
+            approval_count = sum(
+                self._view.is_valid(*approval, incarnations) for approval in approvals.items()
+            )
+            if 2 * approval_count <= len(self._roster.alliance.witness_sets[name]):
+                return
+        self.is_approved = True
+        if not self.is_resynchronizing:
+            self.complete_registration()
+
+    def vouch_for_boot(self) -> None:
+        """The mirror process or all neighbors have confirmed that the log is complete."""
+        self._is_vouched = True
+        if not self.is_approved:
+            self._count_approvals()
 
     def complete_registration(self) -> None:
         self.is_registered, self.is_resynchronizing = True, False
+        self.position_key = self.position_key or self._random.randbytes(KEY_BYTES)
         self._log_identity()
+
+    def encrypt_position(self, position: int) -> bytes:
+        """Return a durable `position` for other nodes. It requires `is_position_verified`."""
+        self._reported_position = position
+        self._reported_time = max(self._reported_time + 1, int(self._clock.now * 1e6))
+        return encrypt_position(self.position_key, self.boot, self._reported_time, position)
+
+    def send_heartbeat(self, heartbeat: Heartbeat) -> None:
+        """It replaces a witness's evidence of earlier boots, so that must have been checked first."""
+        approvals = self._approvals[self._view.home_set]
+        for witness in self._view.home_witnesses:
+            if witness in approvals or witness not in self._unchecked_witnesses:
+                self._outbox.send(witness, heartbeat)
+        for witness in self._list_unchecked_witnesses():
+            self._outbox.send(witness, self._request)
+
+    def _list_unchecked_witnesses(self) -> list[str]:
+        """A witness that has restarted since its approval may have lost its promise, and copied evidence."""
+        for approvals in self._approvals.values():
+            for witness, stamp in approvals.items():
+                if not self._view.is_valid(witness, stamp, ()):
+                    self._unchecked_witnesses[witness] = None
+        return list(self._unchecked_witnesses)
 
     def _log_identity(self) -> None:
         self._outbox.log(self.create_identity())
         if self.is_current:
             self._outbox.call_when_durable(setattr, self, "is_position_verified", True)
 
-    def verify_position(self, witness: str, position: int, attempt_id: AttemptId) -> bool:
-        """Return whether an attempt that `witness` has forgotten must have aborted. If not, fence."""
-        if attempt_id in self.unresolved and position > self._request.position:
-            self.fence_peer(f"witness {witness} has seen position={position}, which the log and mirror lack")
+    def verify_position(self, node: str, encrypted: bytes) -> bool:
+        """Return whether this peer has every commit up to a position that `node` stores. If not, fence."""
+        if encrypted and not self._request.is_resynchronizing:
+            boot, position = decrypt_position(self.position_key, encrypted)
+            max_position = self._recovered_position if boot < self.boot else self._reported_position
+            if position > max_position and boot << BOOT_SHIFT >= self.first_identifier:
+                self.fence_peer(f"{node} has seen a later position of this peer than its log and mirror hold")
         return not self.fence_reason
 
-    def verify_revision(self, coordinator: str, revision: int) -> bool:
-        """Return whether a committed `revision` that is not open here has been applied. If not, fence."""
-        request = self._request
-        if request.last_revision < revision < self.boot << BOOT_SHIFT and not request.is_resynchronizing:
-            self.fence_peer(f"{coordinator} has committed revision={revision}, which the log and mirror lack")
+    def verify_revision(self, node: str, revision: int) -> bool:
+        """Return whether this peer has, or had, a `revision` that a commit record names. If not, fence."""
+        if any(low < revision < high for low, high in self._list_revision_gaps()):
+            self.fence_peer(f"{node} has seen a commit of {revision=}, which the log and mirror lack")
         return not self.fence_reason
+
+    def _list_revision_gaps(self) -> tuple[tuple[int, int], ...]:
+        if self._request.is_resynchronizing:
+            return ()
+        return (*self._earlier_gaps, (self._recovered_revision, self.boot << BOOT_SHIFT))[-_MAX_GAP_COUNT:]
 
     def enlist(self, witness_set: str, on_enlisted: Callable[[], None]) -> None:
         """Have the home witnesses remember that every later boot must register with `witness_set` too."""
@@ -167,10 +248,8 @@ class Fencing:
 
     def _send_requests(self) -> None:
         if not self.is_approved and not self.fence_reason:
-            for name, approvals in self._approvals.items():
-                for witness in self._roster.alliance.witness_sets[name]:
-                    if witness not in approvals:
-                        self._outbox.call_when_durable(self._outbox.send, witness, self._request)
+            for witness in self._list_unchecked_witnesses():
+                self._outbox.call_when_durable(self._outbox.send, witness, self._request)
         for name in self._enlist_waiters:
             for witness in self._view.home_witnesses:
                 self._outbox.send(witness, Enlist(name))

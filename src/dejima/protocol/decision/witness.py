@@ -15,10 +15,13 @@ from dejima.protocol.interface import Effects, ProtocolViolationError, ResultCal
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Message
 from dejima.protocol.outbox import Outbox
+from dejima.protocol.positions import upgrade_position
 from dejima.protocol.records import BallotCast, IncarnationsSeen, LogTrimmed, PeerMarked, Record
+from dejima.protocol.upgrade import upgrade_witness_records
 from dejima.protocol.witness_messages import BallotReply, IncarnationVector, PeerMark
 
 _RETRY_TICKS = 5
+_HEARTBEAT_SYNC_SECONDS = 0.2
 _READY_TIMEOUT_TICKS = 150
 """After this long, a node that has not answered no longer delays readiness."""
 
@@ -41,7 +44,7 @@ class Witness:
         self._majority = len(self._members) // 2 + 1
         self.store = WitnessStore()
         self._stamp = IncarnationVector((0,) * len(self._members), is_recovering=True)
-        for record in records:
+        for record in upgrade_witness_records(records):
             if isinstance(record, IncarnationsSeen):
                 self._stamp = IncarnationVector(record.incarnations, is_recovering=True)
             else:
@@ -51,12 +54,15 @@ class Witness:
         self._notified_peers: set[str] = set()
         """Peers that have answered this process or are down. Any other may still deem it unreachable."""
         self._is_starting = True
+        self._has_unsynced_heartbeat = False
+        self._heartbeat_sync_time = 0.0
         self._peer_handlers: dict[type, Callable[[str, Any], None]] = {
             witness_messages.Accept: self._handle_accept,
             witness_messages.Promise: self._handle_promise,
             witness_messages.Trim: self._handle_trim,
             witness_messages.Register: self._handle_register,
             witness_messages.Enlist: self._handle_enlist,
+            witness_messages.Heartbeat: self._handle_heartbeat,
             messages.Ping: self._handle_ping,
             messages.Pong: lambda sender, _: self._notified_peers.add(sender),
         }
@@ -101,6 +107,9 @@ class Witness:
         self._notified_peers.add(node)
 
     def poll(self, now: float) -> Effects:
+        if self._has_unsynced_heartbeat and abs(now - self._heartbeat_sync_time) >= _HEARTBEAT_SYNC_SECONDS:
+            self._has_unsynced_heartbeat, self._heartbeat_sync_time = False, now
+            self._outbox.request_sync()
         if self._is_starting:
             self._clock.set_time(now)
             self._clock.run_timers()
@@ -143,7 +152,7 @@ class Witness:
         coordinator, number = cast.coordinator, cast.number
         log = self.store.logs[coordinator]
         if is_forgotten(log, number):
-            position = self.store.marks[sender].position
+            position = upgrade_position(self.store.marks[sender].position)
             self._outbox.send(sender, witness_messages.Forgotten(coordinator, number, position))
             return
         entry = log.ballots.get(number)
@@ -170,22 +179,26 @@ class Witness:
         self._send_when_durable(sender, witness_messages.Trimmed(trim.watermark))
 
     def _handle_register(self, sender: str, request: witness_messages.Register) -> None:
-        """Check a starting peer's log, and promise to accept no revision that it lacks."""
-        mark = self.store.marks[sender]
-        is_repeated = (mark.boot, mark.nonce) == (request.boot, request.nonce)
-        is_stale = mark.boot >= request.boot and not is_repeated
+        """Approve a peer that has all that this witness knows of, and promise to accept no lost revision."""
+        mark = replace(self.store.marks[sender])
+        lost_revisions = (request.last_revision, request.boot << BOOT_SHIFT)
+        is_current = (
+            mark.last_revision <= request.last_revision or mark.last_revision > lost_revisions[1]
+        ) and upgrade_position(mark.position) <= request.position
+        is_approved = (mark.boot, mark.nonce) == (request.boot, request.nonce) or (
+            mark.boot < request.boot and (is_current or request.is_resynchronizing)
+        )
+        if is_approved:
+            self._store_record(PeerMarked(sender, PeerMark(request.boot, request.nonce), lost_revisions))
         numbers = []
         if request.is_resynchronizing:
             numbers = [number for number, entry in self.store.logs[sender].ballots.items() if entry.record]
-        else:
-            is_stale |= mark.last_revision > request.last_revision or mark.position > request.position
-        if not is_stale:
-            lost_revisions = (request.last_revision, request.boot << BOOT_SHIFT)
-            self._store_record(PeerMarked(sender, PeerMark(request.boot, request.nonce), lost_revisions))
-        reply = witness_messages.RegisterReply(
-            request.nonce, self._stamp, is_stale, mark.witness_sets, mark.boot, numbers
-        )
+        reply = witness_messages.RegisterReply(request.nonce, self._stamp, is_approved, mark, numbers)
         self._send_when_durable(sender, reply)
+
+    def _handle_heartbeat(self, sender: str, heartbeat: witness_messages.Heartbeat) -> None:
+        self._store_record(PeerMarked(sender, PeerMark(position=heartbeat.position)))
+        self._has_unsynced_heartbeat = True
 
     def _handle_enlist(self, sender: str, request: witness_messages.Enlist) -> None:
         self._store_record(PeerMarked(sender, PeerMark(witness_sets=(request.witness_set,))))

@@ -4,6 +4,7 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
+from dejima.protocol.positions import upgrade_position
 from dejima.protocol.records import BallotCast, LogTrimmed, PeerMarked, Record, WitnessCheckpoint
 from dejima.protocol.witness_messages import Ballots, CommitRecord, DecisionLog, PeerMark
 
@@ -101,6 +102,6 @@ class WitnessStore:
         if other.boot > mark.boot:
             mark.boot, mark.nonce = other.boot, other.nonce
         mark.last_revision = max(mark.last_revision, other.last_revision)
-        mark.position = max(mark.position, other.position)
+        mark.position = max(upgrade_position(mark.position), upgrade_position(other.position))
         if other.witness_sets:
             mark.witness_sets = tuple(sorted({*mark.witness_sets, *other.witness_sets}))

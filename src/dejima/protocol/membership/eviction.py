@@ -77,4 +77,4 @@ class Evictions:
             self._transactions.acknowledge_attempt(reply.attempt_id)
         elif not awaited:
             for peer in reply.evicted:
-                self._delivery.handle_confirm(peer, Confirm(reply.attempt_id[1], 0))
+                self._delivery.handle_confirm(peer, Confirm(reply.attempt_id[1], b""))

@@ -27,6 +27,7 @@ from dejima.protocol.membership.copy_source import CopySource
 from dejima.protocol.membership.eviction import Evictions
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.installation import Installer
+from dejima.protocol.membership.key_recovery import KeyRecovery
 from dejima.protocol.membership.negotiation import Negotiator
 from dejima.protocol.membership.plan import Files
 from dejima.protocol.membership.progress import describe_progress
@@ -68,7 +69,9 @@ class Reconfiguration:
         delivery: Delivery,
         participant: Participant,
         coordinator: Coordinator,
+        key_recovery: KeyRecovery,
     ) -> None:
+        self._roster = roster
         self._clock = clock
         self._jobs = jobs
         self._runner = runner
@@ -102,6 +105,7 @@ class Reconfiguration:
             delivery,
             tracker,
             receivers,
+            key_recovery,
         )
         apply_queue.observer = self
         self.proposals = self._negotiator.proposals
@@ -119,6 +123,8 @@ class Reconfiguration:
     def reload_files(self, files: Files) -> None:
         """Consent to `files`, and try refused changes again."""
         self._installer.request_installation(files)
+        if self._fencing.is_resynchronizing:  # It installs nothing yet, and may wait for an evicted peer.
+            self._roster.listed_peers = files.alliance.peers.keys()
         self.is_active = True
 
     def create_checkpoint(self) -> list[Record]:

@@ -103,7 +103,7 @@ class Negotiator:
         self.proposals[name] = Proposal(
             self._roster.name, target, tuple(sorted(parties)), {self._roster.name: offer}
         )
-        self.proposals[name].is_omitted = record.stage is Stage.LEFT and self._fencing.position_offset > 0
+        self.proposals[name].is_omitted = record.stage is Stage.LEFT and self._fencing.first_identifier > 0
 
     def _track_copy(self, proposal: Proposal) -> None:
         """A late offer must not leave a copy tracked: a switch needs all members' checksums or none."""

@@ -8,7 +8,6 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from dejima.database.interface import CommitStore
 from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.apply.queue import ApplyQueue
 from dejima.protocol.decision.consensus import Consensus
@@ -17,6 +16,7 @@ from dejima.protocol.decision.fencing import Fencing
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.copy_receiver import CopyReceiver, Receivers
 from dejima.protocol.membership.groups import Groups
+from dejima.protocol.membership.key_recovery import KeyRecovery
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.tracking import COPY_ID, TrackedCopy, Tracker
 from dejima.protocol.messages import CopyState, Stage
@@ -26,9 +26,12 @@ from dejima.protocol.records import Identity, PeerCheckpoint, Record
 RESYNCHRONIZATION_ID = COPY_ID
 
 
-def create_resynchronization_log(database: CommitStore) -> list[Record]:
-    """Return the records of a new log with which a peer resynchronizes `database` when it starts."""
-    return [PeerCheckpoint(database.get_applied_position(), 0, {}, []), Identity(is_resynchronizing=True)]
+def create_resynchronization_log(position: int, *, may_lose_keys: bool = False) -> list[Record]:
+    """Return the records of a new log with which a peer resynchronizes a database at `position`."""
+    return [
+        PeerCheckpoint(position, 0, {}, []),
+        Identity(is_resynchronizing=True, may_lose_keys=may_lose_keys),
+    ]
 
 
 @dataclass(eq=False)
@@ -46,6 +49,7 @@ class Resynchronizer:
     _delivery: Delivery
     _tracker: Tracker
     _receivers: Receivers
+    _key_recovery: KeyRecovery
 
     def __post_init__(self) -> None:
         self._remaining_groups: list[str] | None = None
@@ -54,6 +58,7 @@ class Resynchronizer:
         self._difference_counts = [0]
         """Of each round."""
         self._refusal = ""
+        self._sources: set[str] = set()
 
     def advance_repair(self) -> bool:
         """Return True when the peer has finished and is registered."""
@@ -70,8 +75,9 @@ class Resynchronizer:
             return False
         *previous_counts, difference_count = self._difference_counts
         if difference_count == 0:
-            self._finish_repair()
-            return True
+            if has_all_keys := self._fetch_keys():
+                self._finish_repair()
+            return has_all_keys
         if difference_count in previous_counts:
             cause = self._refusal or "the putbacks of its groups undo each other"
             fencing.fence_peer(f"resynchronization failed: {cause}; restore a newer backup and repeat it")
@@ -82,6 +88,16 @@ class Resynchronizer:
     def handle_tick(self) -> None:
         for receiver in self._receivers.by_group.values():
             self._detector.probe_node(receiver.source)
+
+    def _fetch_keys(self) -> bool:
+        """Return whether the sources of the copies, and all other reachable neighbors, have sent theirs."""
+        members = {member for name in self._list_groups() for member in self._groups.states[name].others}
+        for neighbor in sorted(self._roster.listed_peers & members):
+            is_needed = neighbor in self._sources or not self._detector.is_unreachable(neighbor)
+            if is_needed and not self._key_recovery.fetch_digests(neighbor):
+                self._detector.probe_node(neighbor)
+                return False
+        return True
 
     def _list_groups(self) -> list[str]:
         records = self._groups.records
@@ -96,7 +112,9 @@ class Resynchronizer:
         sources = [member for member in state.others if member in self._roster.listed_peers]
         sources = [member for member in sources if member not in self._declining_members]
         if not sources:
-            # This peer had not been admitted yet.
+            # This peer had not been admitted yet, or all other members are evicted.
+            if receiver is not None:
+                self._end_pass(name, receiver)
             self._groups.set_stage(remaining_groups.pop(), Stage.JOINING)
             self._declining_members.clear()
             return
@@ -107,6 +125,7 @@ class Resynchronizer:
         elif receiver.were_digests_equal or receiver.is_caught_up:
             self._end_pass(remaining_groups.pop(), receiver)
             self._difference_counts[-1] += not receiver.were_digests_equal
+            self._sources.add(receiver.source)
             self._declining_members.clear()
         elif receiver.has_ended() or self._is_better_source(source, receiver.source):
             self._end_pass(name, receiver)
@@ -118,6 +137,8 @@ class Resynchronizer:
             receiver.advance_copy()
 
     def _is_better_source(self, candidate: str, current: str) -> bool:
+        if current not in self._roster.listed_peers:
+            return True
         return self._detector.is_unreachable(current) and not self._detector.is_unreachable(candidate)
 
     def _handle_mismatch(self, name: str, source: str, members: tuple[str, ...]) -> None:
@@ -144,5 +165,7 @@ class Resynchronizer:
         self._outbox.log(
             PeerCheckpoint(self._apply_queue.position, self._order.released_timestamp, unreleased, [])
         )
+        self._fencing.recent_commits.timestamp = self._order.released_timestamp
+        self._outbox.log(self._fencing.recent_commits.create_record())
         self._fencing.complete_registration()
         self._delivery.schedule_trim()

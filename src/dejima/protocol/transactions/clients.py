@@ -9,6 +9,7 @@ from dejima.protocol.attempts.coordinator_state import Failed
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.clock import Clock, get_size_allowance
 from dejima.protocol.interface import ReplyCallback
+from dejima.protocol.key_digests import KeyDigester
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.locks import LockTable
 from dejima.protocol.membership.roster import Roster
@@ -30,6 +31,7 @@ class ClientRequests:
     _hot_keys: HotKeys
     _transactions: TransactionTable
     _coordinator: Coordinator
+    _digester: KeyDigester
 
     def __post_init__(self) -> None:
         self._next_deadline = math.inf
@@ -44,6 +46,7 @@ class ClientRequests:
             self._admit_transaction(transaction, refusal, None)
         else:
             transaction.fingerprint = compute_fingerprint(transaction.statements)
+            transaction.key_digest = self._digester.compute_digest(transaction.key, transaction.fingerprint)
             self._transactions.find_key(
                 transaction.key, partial(self._admit_transaction, transaction, refusal)
             )
@@ -65,7 +68,8 @@ class ClientRequests:
         reply = transaction.waiters[0][1]
         if transaction.session is not None:
             self._locks.release(transaction.session)
-        if not transaction.fingerprint.startswith(earlier.fingerprint):
+        fingerprint = earlier.fingerprint
+        if not transaction.fingerprint.startswith(fingerprint) and transaction.key_digest != fingerprint:
             message = f"idempotency key {transaction.key!r} was already used with other statements"
             refusal = Refusal(Status.INVALID, "idempotency_key_reused", message, self._roster.name)
             self._outbox.reply(reply, Outcome(Status.INVALID, error=refusal))
@@ -75,6 +79,7 @@ class ClientRequests:
             # An interactive client has seen results, so its statements must not run again.
             if not (earlier.statements or transaction.captured):
                 earlier.statements, earlier.priority = transaction.statements, transaction.priority
+                earlier.key_digest = transaction.key_digest
             earlier.waiters += transaction.waiters
 
     def _expire_deadlines(self) -> None:

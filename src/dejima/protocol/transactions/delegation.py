@@ -151,7 +151,13 @@ class ContentionRouter:
         transaction.ticket = ticket = source.ticket if source else self._random.getrandbits(63)
         transaction.forwarded_update = update
         self._transactions.by_ticket[ticket] = transaction
-        message = Delegate(ticket, (*(source.path if source else ()), self._roster.name), host, update)
+        message = Delegate(
+            ticket,
+            (*(source.path if source else ()), self._roster.name),
+            host,
+            update,
+            transaction.key_digest,
+        )
         self._delegations[ticket] = _Delegation(transaction, delegate, message, self._clock.tick)
         self._outbox.counters["delegated_writes"] += 1
         self._outbox.send(delegate, message)

@@ -1,21 +1,22 @@
 """The stored results of idempotency keys."""
 
 from collections.abc import Callable
-from functools import partial
 from hashlib import blake2b
 
 import msgspec
 
-from dejima.database.jobs import LookUpResults
+from dejima.database.jobs import LookUpResults, Procedure
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.job_queue import JobQueue
-from dejima.transactions import Outcome, Statement
+from dejima.protocol.key_digests import KeyDigester, format_result_key
+from dejima.transactions import Outcome, Statement, Status
 
 
 class StoredResult(msgspec.Struct, array_like=True, gc=False):
     """A stored format."""
 
     fingerprint: bytes
+    """Or the key's digest, if a resynchronization has recovered nothing else."""
     attempt_id: AttemptId | None
     outcome: Outcome
 
@@ -51,7 +52,9 @@ def _describe_value(value: object) -> object:
 class ResultLookup:
     """Reads the keys of one poll in one database job."""
 
-    def __init__(self, jobs: JobQueue) -> None:
+    def __init__(self, jobs: JobQueue, digester: KeyDigester | None) -> None:
+        """`digester` is given if a resynchronization may have stored digests in place of results."""
+        self._digester = digester
         self._jobs = jobs
         self.waiting: _Lookups = {}
         self._new_keys: list[str] = []
@@ -65,13 +68,25 @@ class ResultLookup:
     def submit_lookups(self) -> None:
         if self._new_keys:
             keys, self._new_keys = self._new_keys, []
-            self._jobs.submit_job(LookUpResults(keys), partial(self._handle_results, keys))
+            self._jobs.run_procedure(self._read_results(keys))
 
     def abandon_lookups(self) -> None:
         """Answer every lookup as if its key were unknown, for a peer that handles no more results."""
         self._handle_results(list(self.waiting), [None] * len(self.waiting))
 
-    def _handle_results(self, keys: list[str], results: list[bytes | None]) -> None:
-        for key, encoded in zip(keys, results, strict=True):
+    def _read_results(self, keys: list[str]) -> Procedure[None]:
+        digester = self._digester
+        digest_keys = (
+            [format_result_key(digester.compute_digest(key, b"")) for key in keys] if digester else []
+        )
+        values = yield LookUpResults(keys + digest_keys)
+        results = [encoded and decode_result(encoded) for encoded in values[: len(keys)]]
+        for index, digest in enumerate(values[len(keys) :]):
+            if digest and results[index] is None:
+                results[index] = StoredResult(digest, None, Outcome(Status.COMMITTED))
+        self._handle_results(keys, results)
+
+    def _handle_results(self, keys: list[str], results: list[StoredResult | None]) -> None:
+        for key, result in zip(keys, results, strict=True):
             for on_result in self.waiting.pop(key):
-                on_result(None if encoded is None else decode_result(encoded))
+                on_result(result)

@@ -30,6 +30,7 @@ class Transaction:
     fingerprint: bytes = b""
     waiters: list[tuple[float, ReplyCallback]] = field(default_factory=list)
     """(deadline, callback) of each waiting client."""
+    key_digest: bytes = b""
     attempt_id: AttemptId | None = None
     """The attempt that may commit this write. While it is set, no other runs it and none refuses it."""
     outcome: Outcome | None = None

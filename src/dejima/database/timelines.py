@@ -1,0 +1,49 @@
+"""Which start of a peer made each of its commits. After a rollback, a position alone names other commits."""
+
+import secrets
+
+from msgspec import Struct, msgpack
+from msgspec.structs import replace
+
+from dejima.database.interface import CommitStore
+from dejima.database.metadata import INSTALLATION_ID, TIMELINES
+
+MAX_TIMELINE_COUNT = 1024
+
+
+class TimelineHistory(Struct, frozen=True, array_like=True):
+    """A stored format. Two copies have the same state if installation, position and timeline are equal."""
+
+    installation_id: bytes = b""
+    timelines: tuple[tuple[int, int], ...] = ((0, 0),)
+    """(first position, timeline id), oldest first. Timeline 0 has the commits that predate timelines."""
+    schema_position: int = 0
+    """The last position at which columns were changed while the peer was stopped."""
+    clock_offset: float = 0.0
+    """The system time minus the `RetentionClock` when the last timeline began."""
+
+    def find_timeline(self, position: int) -> int | None:
+        """Return the id of the timeline that has `position`, or None if it is no longer known."""
+        return next((timeline for first, timeline in reversed(self.timelines) if first <= position), None)
+
+    def has_state(self, other: "TimelineHistory", position: int) -> bool:
+        """Return whether the state of `other` at `position` is also the state of this history there."""
+        timeline = self.find_timeline(position)
+        is_same_timeline = timeline is not None and timeline == other.find_timeline(position)
+        return is_same_timeline and self.installation_id == other.installation_id
+
+    def begin_timeline(self, position: int) -> "TimelineHistory":
+        """Return the history in which the commits after `position` have a new, random timeline."""
+        timelines = [entry for entry in self.timelines if entry[0] <= position]
+        timelines.append((position + 1, secrets.randbits(64)))
+        return replace(self, timelines=tuple(timelines[-MAX_TIMELINE_COUNT:]))
+
+
+def read_history(database: CommitStore) -> TimelineHistory:
+    if encoded := database.get_metadata(TIMELINES):
+        return msgpack.decode(encoded, type=TimelineHistory)
+    return TimelineHistory(database.get_metadata(INSTALLATION_ID))
+
+
+def write_history(database: CommitStore, history: TimelineHistory) -> None:
+    database.set_metadata(TIMELINES, msgpack.encode(history))

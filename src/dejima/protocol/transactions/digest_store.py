@@ -1,0 +1,78 @@
+"""Keeps the key digests of neighbors' writes, in numbered blocks that expire as stored results do."""
+
+from dataclasses import dataclass
+from functools import partial
+from hashlib import blake2b
+
+from msgspec.structs import replace
+
+from dejima.database.interface import Commit
+from dejima.database.jobs import LookUpResults, Procedure
+from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
+from dejima.protocol.decision.fencing import Fencing
+from dejima.protocol.job_queue import JobQueue
+from dejima.protocol.key_digests import DIGEST_BYTES
+from dejima.protocol.outbox import Outbox
+from dejima.protocol.records import KeyDigestsSaved
+from dejima.protocol.recovery_messages import KeyDigestReply, KeyDigestRequest
+
+BLOCK_DIGEST_COUNT = 128
+REPLY_BLOCK_COUNT = 16
+
+
+@dataclass(eq=False)
+class KeyDigestStore:
+    """Until its block is full, a digest is durable in the log: first with its vote, then in checkpoints."""
+
+    _outbox: Outbox
+    _jobs: JobQueue
+    _fencing: Fencing
+    _apply_queue: ApplyQueue
+    _by_origin: dict[str, KeyDigestsSaved]
+
+    def __post_init__(self) -> None:
+        self._unapplied_blocks: dict[str, bytes] = {}
+
+    def add_digests(self, digests_by_origin: dict[str, bytes]) -> None:
+        """Keep the digests of a commit whose `Applied` record has just been logged."""
+        for origin, digests in digests_by_origin.items():
+            saved = self._by_origin.get(origin) or self._by_origin.setdefault(origin, KeyDigestsSaved(origin))
+            saved.digests += digests
+            if len(saved.digests) >= BLOCK_DIGEST_COUNT * DIGEST_BYTES:
+                self._store_block(saved)
+
+    def create_checkpoint(self) -> list[KeyDigestsSaved]:
+        return [replace(saved) for saved in self._by_origin.values()]
+
+    def handle_request(self, sender: str, request: KeyDigestRequest) -> None:
+        if self._fencing.is_current or self._fencing.is_resynchronizing:
+            self._jobs.run_procedure(self._send_digests(sender, request))
+
+    def _store_block(self, saved: KeyDigestsSaved) -> None:
+        key = self._format_block_key(saved.origin, saved.block_count)
+        self._unapplied_blocks[key] = saved.digests
+        commit = Commit("", [], [(key, saved.digests)])
+        self._apply_queue.enqueue_local(QueuedCommit(commit, {}, partial(self._finish_block, key)))
+        saved.block_count, saved.digests = saved.block_count + 1, b""
+        self._outbox.log(replace(saved))
+
+    def _finish_block(self, key: str) -> None:
+        del self._unapplied_blocks[key]
+
+    def _send_digests(self, origin: str, request: KeyDigestRequest) -> Procedure[None]:
+        saved = self._by_origin.get(origin) or KeyDigestsSaved(origin)
+        end_block = saved.block_count if request.end_block is None else request.end_block
+        start_block = max(0, end_block - REPLY_BLOCK_COUNT)
+        keys = [self._format_block_key(origin, index) for index in range(start_block, end_block)]
+        unapplied_blocks = [self._unapplied_blocks.get(key) for key in keys]
+        latest_digests = saved.digests if request.end_block is None else b""
+        stored_blocks = (yield LookUpResults(keys)) if keys else []
+        blocks = [first or second for first, second in zip(unapplied_blocks, stored_blocks, strict=True)]
+        digests = b"".join([latest_digests, *filter(None, blocks)])
+        self._outbox.send(origin, KeyDigestReply(request.nonce, digests, start_block if any(blocks) else 0))
+
+    def _format_block_key(self, origin: str, index: int) -> str:
+        """No client can guess it, and a resynchronization, which restarts the numbers, changes it."""
+        return blake2b(
+            f"{origin} {index}".encode(), digest_size=16, key=self._fencing.position_key
+        ).hexdigest()

@@ -1,0 +1,164 @@
+"""Opens and recovers a peer's log, mirror and database, and begins its next timeline."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+from contextlib import ExitStack, closing
+from functools import partial
+from pathlib import Path
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from dejima.config.launch import PeerLaunch
+from dejima.config.model import Alliance, PeerConfig
+from dejima.config.peer import NO_MIRROR
+from dejima.database.connect import get_sqlite_path, open_database
+from dejima.database.interface import Database
+from dejima.database.managed import ManagedDatabase
+from dejima.database.timelines import TimelineHistory, read_history, write_history
+from dejima.errors import DatabaseUnavailableError, LogGapError
+from dejima.protocol.records import LogHeader
+from dejima.protocol.upgrade import upgrade_peer_state
+from dejima.runtime.mirror_client import RemoteMirror
+from dejima.runtime.tls import TlsIdentity
+from dejima.runtime.writer import MIRROR_RETRY_SECONDS, LogWriter
+from dejima.server.process import get_directory_owner
+from dejima.storage.directory import LogDirectory
+from dejima.storage.interface import Mirror, MirrorUnavailableError
+from dejima.storage.log import Log
+from dejima.storage.mirror import RETAINED_SEGMENT_COUNT_WITHOUT_SNAPSHOT, DirectoryMirror, read_definitions
+from dejima.storage.recovery import Recovery, recover_database, resynchronize_mirror
+from dejima.storage.replay import compute_table_versions, list_altered_tables
+
+_Result = TypeVar("_Result")
+
+logger = logging.getLogger(__name__)
+
+
+class PeerStorage:
+    """Holds the locks of the peer's directories until `close`. The caller closes the database."""
+
+    def __init__(self, launch: PeerLaunch, identity: TlsIdentity) -> None:
+        self._launch = launch
+        self._database_path = get_sqlite_path(launch.database_url)
+        self._log: Log | None = None
+        self._table_versions: dict[str, bytes] = {}
+        self.history = TimelineHistory()
+        self.open_listeners: list[Callable[[], None]] = []
+        """Called before each change of the views. A migration begins by removing all views."""
+        self.managed_database = ManagedDatabase(self._open_adapter, launch.alliance, launch.peer)
+        # One closed segment is enough to have a segment in common with a mirror that missed a checkpoint.
+        retained_count = RETAINED_SEGMENT_COUNT_WITHOUT_SNAPSHOT if launch.mirror == NO_MIRROR else 1
+        with ExitStack() as resources:
+            self.local = LogDirectory(
+                Path(launch.data_directory), get_directory_owner(launch), retained_count
+            )
+            resources.callback(self.local.close)
+            self.mirror = _open_mirror(launch, identity)
+            if self.mirror is not None:
+                resources.enter_context(closing(self.mirror))
+            self.close = resources.pop_all().close
+
+    def recover_database(self) -> Recovery:
+        """See `dejima.storage.recovery.recover_database`."""
+        if isinstance(self.mirror, RemoteMirror):
+            self.mirror.connect()
+        copies = [self.local] if self.mirror is None else [self.local, self.mirror]
+        if any(copy.describe_log().next_sequence for copy in copies) and self._is_uninstalled():
+            raise LogGapError(
+                "the peer has a log, but its tables are not in the database: they were uninstalled, or the "
+                "database precedes the peer's first start; restore a newer backup, or keep this database "
+                "with `dejima peer resynchronize`"
+            )
+        recovery = recover_database(
+            self.local, self.mirror, self._database_path, self.managed_database.open_handle
+        )
+        if recovery.is_restored and (tables := ", ".join(self._launch.peer.exempt_tables)):
+            cause = f"the log has no writes to exempt tables; restore these from your own backup: {tables}"
+            logger.warning("exempt_tables_outdated", extra={"cause": cause})
+        state = recovery.state
+        upgrade_peer_state(state, self._launch.alliance)
+        self.managed_database.read_time = recovery.clock.read_time
+        is_confirmed = recovery.was_mirror_current and isinstance(self.mirror, RemoteMirror)
+        state.is_vouched_by_mirror = is_confirmed and state.identity.is_vouched
+        return recovery
+
+    async def start_writer(self, recovery: Recovery) -> LogWriter:
+        """Begin a timeline in the log and then in the database, whose state thus stays one of the log."""
+        state, database = recovery.state, recovery.database
+        create_header = None
+        if not state.is_log_stale:
+            self.history = read_history(database).begin_timeline(state.position)
+            self.history = replace(self.history, clock_offset=time.time() - recovery.clock.read_time())
+            if state.header and list_altered_tables(state.header.table_versions, self._table_versions):
+                self.history = replace(self.history, schema_position=state.position)
+            create_header = partial(self.create_header, recovery.clock.read_time)
+        self._log = await self.retry_while_unavailable(partial(self._open_log, create_header))
+        if not state.is_log_stale:
+            write_history(database, self.history)
+            database.sync_commits()
+        return LogWriter(self._log, self._reconnect_mirror if isinstance(self.mirror, RemoteMirror) else None)
+
+    def create_header(self, read_time: Callable[[], float]) -> LogHeader:
+        retention_seconds = self._launch.alliance.settings.idempotency_retention_seconds
+        return LogHeader(self.history, self._table_versions, read_time(), retention_seconds)
+
+    async def retry_while_unavailable(self, operation: Callable[[], _Result]) -> _Result:
+        """Wait for a database server, and for a mirror process, which tells whether the disk is current."""
+        last_cause = ""
+        while True:
+            try:
+                return operation()
+            except (MirrorUnavailableError, DatabaseUnavailableError) as error:
+                is_mirror = isinstance(error, MirrorUnavailableError)
+                if not (is_mirror or self.local.describe_log().next_sequence):
+                    raise  # At the first start, the URL is more likely wrong than the server down.
+                if str(error) != last_cause:
+                    last_cause = str(error)
+                    event = "mirror_unavailable" if is_mirror else "database_unavailable"
+                    logger.warning(event, extra={"cause": last_cause})
+                await asyncio.sleep(MIRROR_RETRY_SECONDS)
+
+    def _open_adapter(self, alliance: Alliance, config: PeerConfig) -> Database:
+        for listener in self.open_listeners:
+            listener()
+        database = open_database(alliance, config, self._launch.database_url)
+        exempt_tables = {name.lower() for name in config.exempt_tables}
+        versions = compute_table_versions(database)
+        versions = {name: version for name, version in versions.items() if name.lower() not in exempt_tables}
+        if versions != self._table_versions:
+            self._table_versions = versions
+            if self._log is not None:
+                self._log.append_header()
+        return database
+
+    def _is_uninstalled(self) -> bool:
+        """An empty SQLite database does not count, because its mirror can replace it without loss."""
+        if self._database_path is not None:
+            definitions = read_definitions(self._database_path)
+            return bool(definitions) and "dejima_commits" not in dict(definitions)
+        from dejima.database.postgresql.installation import is_installed
+
+        return not is_installed(self._launch.database_url)
+
+    def _open_log(self, create_header: Callable[[], LogHeader] | None) -> Log:
+        if isinstance(self.mirror, RemoteMirror) and not self.mirror.is_connected:
+            self._reconnect_mirror()
+        return Log(self.local, self.mirror, create_header)
+
+    def _reconnect_mirror(self) -> None:
+        assert isinstance(self.mirror, RemoteMirror)
+        self.mirror.connect()
+        resynchronize_mirror(self.local, self.mirror, self._database_path)
+
+
+def _open_mirror(launch: PeerLaunch, identity: TlsIdentity) -> Mirror | None:
+    if launch.mirror == NO_MIRROR:
+        return None
+    if Path(launch.mirror).is_absolute():
+        return DirectoryMirror(
+            Path(launch.mirror), get_directory_owner(launch), get_sqlite_path(launch.database_url)
+        )
+    return RemoteMirror(launch.mirror, identity, Path(launch.data_directory))

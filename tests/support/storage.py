@@ -1,0 +1,73 @@
+"""Copies and replaces the parts of a peer's storage, as disk snapshots and database dumps do."""
+
+import shutil
+import subprocess
+from functools import cache
+from pathlib import Path
+
+import psycopg
+
+SQLITE_PREFIX = "sqlite:///"
+
+
+@cache
+def _get_program_directory():
+    return Path(subprocess.check_output(["pg_config", "--bindir"], text=True).strip())
+
+
+class DirectoryPart:
+    """The entries of `directory` that match `pattern`."""
+
+    def __init__(self, directory, pattern="*"):
+        self._directory, self._pattern = Path(directory), pattern
+
+    def save_copy(self, destination):
+        _copy_entries(self._directory, destination, self._pattern)
+        return destination
+
+    def restore_copy(self, source):
+        """With None, leave the part empty."""
+        for path in self._directory.glob(self._pattern):
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+        if source is not None:
+            _copy_entries(source, self._directory, self._pattern)
+
+
+class PostgresqlPart:
+    def __init__(self, url):
+        self._url = url
+
+    def save_copy(self, destination):
+        subprocess.run([_get_program_directory() / "pg_dump", "-f", destination, self._url], check=True)
+        return destination
+
+    def restore_copy(self, source):
+        with psycopg.connect(self._url, autocommit=True) as connection:
+            connection.execute("DROP SCHEMA IF EXISTS dejima_internal, public CASCADE; CREATE SCHEMA public")
+        if source is not None:
+            options = ["-Xq", "--set=ON_ERROR_STOP=1", "-f", source, self._url]
+            subprocess.run(
+                [_get_program_directory() / "psql", *options], check=True, stdout=subprocess.DEVNULL
+            )
+
+
+def list_storage_parts(cluster, peer):
+    """Return the "database", the "log" and, if there is one, the "mirror" of `peer`."""
+    entry, nodes = cluster.manifest.peers[peer], cluster.manifest.nodes
+    parts = {"log": DirectoryPart(entry.data_directory, "log")}
+    if entry.database_url.startswith(SQLITE_PREFIX):
+        path = Path(entry.database_url.removeprefix(SQLITE_PREFIX))
+        parts["database"] = DirectoryPart(path.parent, f"{path.name}*")
+    else:
+        parts["database"] = PostgresqlPart(entry.database_url)
+    if f"{peer}.mirror" in nodes:
+        parts["mirror"] = DirectoryPart(nodes[f"{peer}.mirror"].data_directory)
+    elif entry.mirror != "none":
+        parts["mirror"] = DirectoryPart(entry.mirror)
+    return parts
+
+
+def _copy_entries(source, destination, pattern):
+    destination.mkdir(parents=True, exist_ok=True)
+    for path in source.glob(pattern):
+        (shutil.copytree if path.is_dir() else shutil.copy)(path, destination / path.name)
