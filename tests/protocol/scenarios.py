@@ -1,8 +1,10 @@
 """Scripted schedules on the simulator. Times are virtual, so no test depends on the machine's speed."""
 
 from dataclasses import dataclass
+from unittest.mock import patch
 
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Settings, SharedTable
+from dejima.protocol.attempts.partial_inputs import PartialInputFilter
 from dejima.simulation.actions import UpdateItem
 from dejima.simulation.clients import Clients
 from dejima.simulation.cluster import Cluster
@@ -13,6 +15,9 @@ from dejima.simulation.progress import retry_until_final, wait_until_idle, wait_
 from dejima.simulation.safety import check_copies, check_safety
 from dejima.simulation.schema import STATE_QUERY, build_alliance, open_databases
 from dejima.transactions import Statement, Status
+
+send_partial_inputs = patch.object(PartialInputFilter, "_list_possible_senders", lambda *_: [])
+"""Makes a test's peers send at once what they would withhold, as they do after a premature release."""
 
 
 class Scenario:

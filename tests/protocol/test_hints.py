@@ -13,7 +13,13 @@ from dejima.simulation.network import Conditions
 from dejima.simulation.safety import check_safety
 from dejima.simulation.schema import STATE_QUERY, build_alliance, open_databases
 from dejima.transactions import Status
-from tests.protocol.scenarios import LayoutScenario, Scenario, SqlAction, create_rule_scenario
+from tests.protocol.scenarios import (
+    LayoutScenario,
+    Scenario,
+    SqlAction,
+    create_rule_scenario,
+    send_partial_inputs,
+)
 
 
 def generate_cyclic_layout(random):
@@ -66,6 +72,7 @@ def test_steady_diamond_costs_no_retry_and_no_release():
     assert scenario.list_messages(Proceed) == []
 
 
+@send_partial_inputs
 def test_partial_sum_is_withheld_although_the_complete_sum_changes_the_same_column():
     schema = """
         CREATE TABLE cell (id INTEGER PRIMARY KEY, x INTEGER, y INTEGER);

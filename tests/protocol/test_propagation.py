@@ -5,7 +5,7 @@ from dejima.protocol.messages import Decision, Delta, Vote, VoteType
 from dejima.protocol.witness_messages import Accept
 from dejima.simulation.actions import UpdateItem, UpdatePair
 from dejima.transactions import Status
-from tests.protocol.scenarios import LayoutScenario, SqlAction, create_rule_scenario
+from tests.protocol.scenarios import LayoutScenario, SqlAction, create_rule_scenario, send_partial_inputs
 
 
 def start_two_path_transaction():
@@ -27,6 +27,7 @@ def test_hazard_01_vote_that_lacks_a_changed_group_does_not_commit():
     assert scenario.get_values("abc") == [1, 1, 1]
 
 
+@send_partial_inputs
 def test_hazard_02_echo_does_not_sustain_a_withdrawn_change():
     schema = """
         CREATE TABLE cell (id INTEGER PRIMARY KEY, x INTEGER, y INTEGER, alarm INTEGER);
