@@ -13,7 +13,7 @@ from dejima.database import waiting
 from dejima.database.connect import get_sqlite_path, open_database
 from dejima.database.interface import Commit
 from dejima.database.sqlite import checkpoints
-from dejima.database.sqlite.damage import CorruptDatabaseError, mark_corrupt
+from dejima.database.sqlite.damage import CorruptDatabaseError, check_marked_database, mark_corrupt
 from dejima.database.sqlite.snapshots import copy_database
 from dejima.errors import StorageError
 from dejima.transactions import RefusalError, Statement
@@ -141,6 +141,15 @@ def test_corruption_that_a_reader_meets_stops_the_peer_and_reaches_no_copy(open_
         copy_database(path, tmp_path / "copy.db")
     with pytest.raises(CorruptDatabaseError):
         member.restart()
+
+
+def test_marked_database_with_a_stale_index_is_corrupt(direct):
+    direct.execute("""CREATE TABLE shifts (a, b); CREATE INDEX shifts_a ON shifts (a);
+        INSERT INTO shifts VALUES (1, 2); PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET sql = replace(sql, '(a)', '(b)')""")
+    mark_corrupt(direct.filename, "a lost page")
+    with pytest.raises(CorruptDatabaseError, match="shifts_a"):
+        check_marked_database(direct.filename)
 
 
 def test_direct_blob_write_is_refused(open_member, direct):

@@ -15,6 +15,7 @@ from dejima.errors import StorageError
 _CORRUPTION_ERRORS = (apsw.CorruptError, apsw.NotADBError)
 _CONSTRAINT_REPORTS = ("ok", "NULL value in ", "CHECK constraint ", "non-", "NUMERIC value ", "TEXT value ")
 """Prefixes of the reports of an integrity check that an intact file with legacy rows can cause."""
+_FULL_TEXT_REPORTS = ("fts5: ", "malformed inverted index ", "unable to validate the inverted index ")
 
 
 class CorruptDatabaseError(StorageError):
@@ -52,7 +53,7 @@ def check_structure(connection: apsw.Connection, filename: str, pragma: str = "q
     connection.pragma("ignore_check_constraints", True)
     try:
         for (report,) in connection.execute(f"PRAGMA main.{pragma}"):
-            if not str(report).startswith(_CONSTRAINT_REPORTS) and "fts" not in str(report).lower():
+            if not str(report).startswith(_CONSTRAINT_REPORTS + _FULL_TEXT_REPORTS):
                 raise mark_corrupt(filename, " ".join(str(report).split())[:200])
     except _CORRUPTION_ERRORS as error:
         raise mark_corrupt(filename, error) from error
