@@ -5,7 +5,7 @@ A span is `(SPAN, name, low, high, codes)`. Without `codes`, it covers `(name, v
 those integers or, if `low` is None, of the checksums of the keys.
 
 Two lock sets can conflict through spans without a common key. Only the locks of large transactions have
-spans, and whatever compares those with other locks must call `conflicts_by_span` as well.
+spans, and whatever compares those with other locks must ask a `SpanIndex` as well.
 """
 
 from array import array
@@ -16,11 +16,11 @@ from zlib import crc32
 
 from msgspec import msgpack
 
-from dejima.changes import EXCLUSIVE, READ, LockKey, LockSet
+from dejima.changes import EXCLUSIVE, LockKey, LockSet
 
 SPAN = "dejima_span"
 HAS_SPANS: LockKey = (SPAN,)
-"""A lock set that has a span also has this key, for reading."""
+"""A lock set that has a span also has this key, with the mode 0."""
 
 _MIN_PACKED_KEY_COUNT = 32
 
@@ -40,7 +40,7 @@ def pack_locks(locks: LockSet) -> LockSet:
     for (name, mode), keys in groups.items():
         if len(keys) >= _MIN_PACKED_KEY_COUNT and name != SPAN:
             keys = [_pack_keys(name, keys)]
-            packed[HAS_SPANS] = READ
+            packed[HAS_SPANS] = 0
         for key in keys:
             packed[key] = packed.get(key, 0) | mode
     return packed
@@ -63,6 +63,7 @@ class SpanIndex:
 
     def __init__(self, locks: LockSet) -> None:
         self._spans: dict[str, list[tuple[LockKey, int]]] = {}
+        self.names = self._spans.keys()
         self.add_spans(locks)
 
     def add_spans(self, locks: LockSet) -> None:
@@ -78,13 +79,6 @@ class SpanIndex:
                 if mode | span_mode == EXCLUSIVE and overlaps(span, key):
                     return True
         return False
-
-
-def conflicts_by_span(first: LockSet, second: LockSet) -> bool:
-    """Return whether a span of either set conflicts with a lock of the other."""
-    return (HAS_SPANS in first and SpanIndex(first).has_conflict(second.items())) or (
-        HAS_SPANS in second and SpanIndex(second).has_conflict(first.items())
-    )
 
 
 def _covers_key(span: LockKey, key: LockKey) -> bool:

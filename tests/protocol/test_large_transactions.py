@@ -7,7 +7,7 @@ import pytest
 from dejima.config.model import RejectRule, Settings, Share
 from dejima.protocol.attempts.transfer import WINDOW_CHUNK_COUNT
 from dejima.protocol.interface import ProtocolViolationError
-from dejima.protocol.messages import ChunkReply, ChunkRequest, Confirm, Decision, Delta, DeltaOffer
+from dejima.protocol.messages import ChunkReply, ChunkRequest, Confirm, Decision, Delta, DeltaOffer, Vote
 from dejima.simulation import reconfiguration
 from dejima.transactions import Status
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
@@ -84,7 +84,7 @@ def test_unrelated_write_commits_while_a_large_one_is_undecided():
     assert large.status is Status.COMMITTED
 
 
-@pytest.mark.parametrize("chunk_rows", [3, 100], ids=["row_locks", "table_locks"])
+@pytest.mark.parametrize("chunk_rows", [3, 100], ids=["row_locks", "spans"])
 def test_large_write_does_not_starve_among_conflicting_ones(chunk_rows):
     scenario = create_scenario("ab", "bc", chunk_rows=chunk_rows)
     small, large = [], None
@@ -98,6 +98,27 @@ def test_large_write_does_not_starve_among_conflicting_ones(chunk_rows):
     scenario.heal_and_check()
     assert {transaction.status for transaction in [large, *small]} == {Status.COMMITTED}
     assert scenario.select_rows("c", "SELECT sum(value - id) FROM item") == [(1000 * len(small) - ROW_COUNT,)]
+
+
+@pytest.mark.parametrize("peer", "abc")
+def test_undecided_large_write_delays_only_the_writes_of_its_rows(peer):
+    scenario = create_scenario("ab", "bc", chunk_rows=40)
+    large = scenario.submit_transaction("a", SqlAction(f"{UPDATE.sql} WHERE id <= 80"))
+    scenario.wait_for_message(Vote, sender="b")
+    number = scenario.list_messages(Vote)[0].number
+    votes = scenario.hold_messages(Vote, sender="c", receiver="a", number=number)
+    scenario.wait_for_message(Vote, sender="c")
+    small = []
+    for key in (81, 80):
+        small.append(
+            scenario.submit_transaction(peer, SqlAction(f"UPDATE item SET value = 0 WHERE id = {key}"))
+        )
+        scenario.run_for(0.02)
+    assert [transaction.open_request_count for transaction in small] == [0, 1]
+    scenario.release_messages(votes)
+    scenario.heal_and_check()
+    assert {transaction.status for transaction in [large, *small]} == {Status.COMMITTED}
+    assert count_updated_rows(scenario) == [79] * 3
 
 
 @pytest.mark.parametrize("message_type", [DeltaOffer, ChunkRequest, Decision, Confirm])

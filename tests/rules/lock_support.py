@@ -5,7 +5,7 @@ import apsw
 from dejima.changes import READ, WRITE
 from dejima.database.sqlite.schema import read_catalog, read_tables
 from dejima.rules.locks.planner import LockPlanner
-from dejima.spans import conflicts_by_span
+from dejima.spans import SpanIndex
 
 
 class LockedDatabase:
@@ -54,6 +54,8 @@ class LockedDatabase:
 
 def has_conflict(first, second):
     modes = ((first[key], second[key]) for key in first.keys() & second.keys())
-    return conflicts_by_span(first, second) or any(
-        (left & READ and right & WRITE) or (left & WRITE and right & READ) for left, right in modes
+    return (
+        SpanIndex(first).has_conflict(second.items())
+        or SpanIndex(second).has_conflict(first.items())
+        or any((left & READ and right & WRITE) or (left & WRITE and right & READ) for left, right in modes)
     )

@@ -95,11 +95,13 @@ class Engine:
 
     def _capture_statements(self, statements: Sequence[Statement], operations: ChunkList) -> Trial:
         backend, steps = self._backend, [Step(statements=statements, is_partial=True)]
-        if isinstance(backend, SupportsSpilling) and not self._names_shared_table(statements):
-            with backend.spill_operations(operations):
-                trial, spilled_count = self.run_trial(steps), backend.get_spilled_count()
-        else:
-            trial, spilled_count = self.run_trial(steps), 0
+        with self._executor.allow_spans():
+            if isinstance(backend, SupportsSpilling) and not self._names_shared_table(statements):
+                with backend.spill_operations(operations):
+                    trial, spilled_count = self.run_trial(steps), backend.get_spilled_count()
+            else:
+                trial, spilled_count = self.run_trial(steps), 0
+        self._executor.lock_chunks(statements, operations.chunks, trial.locks)
         if isinstance(result := trial.steps[0], Accepted):
             operations.add_rows(result.operations[spilled_count:])
             trial.steps = [Accepted([], {}, result.results, chunks=tuple(operations.chunks))]
@@ -111,6 +113,9 @@ class Engine:
 
     def estimate_locks(self, statements: Sequence[Statement]) -> LockSet:
         return self._executor.estimate_locks(statements, self._predictor.visible_tables)
+
+    def estimate_read_locks(self, statements: Sequence[Statement]) -> LockSet:
+        return self._executor.estimate_read_locks(statements)
 
     def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet:
         return self._executor.coarsen_locks(locks, max_key_count)

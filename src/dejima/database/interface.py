@@ -264,6 +264,9 @@ class Database(CommitStore, Protocol):
         The result omits statements that no trial has compiled, and writes that cannot change a shared table.
         """
 
+    def estimate_read_locks(self, statements: Sequence[Statement]) -> LockSet:
+        """Like `estimate_locks`, for the READ locks and spans of `capture_statements`."""
+
     def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet:
         """Return a set that covers `locks`, with a table lock for each table past `max_key_count` keys."""
 

@@ -118,6 +118,9 @@ class ManagedDatabase:
     def estimate_locks(self, statements: Sequence[Statement]) -> LockSet:
         return self.adapter.estimate_locks(statements)
 
+    def estimate_read_locks(self, statements: Sequence[Statement]) -> LockSet:
+        return self.adapter.estimate_read_locks(statements)
+
     def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet:
         return self.adapter.coarsen_locks(locks, max_key_count)
 

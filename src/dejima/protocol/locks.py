@@ -4,6 +4,7 @@ from collections import deque
 from collections.abc import Container
 
 from dejima.changes import EXCLUSIVE, READ, WRITE, LockKey, LockSet
+from dejima.spans import HAS_SPANS, SpanIndex
 
 Rank = tuple[int, str, int]
 """(priority, coordinator, number). The lower rank is older."""
@@ -24,7 +25,8 @@ class LockOwner:
 
 
 def _select_missing(locks: LockSet, held: LockSet) -> LockSet:
-    return {key: missing for key, mode in locks.items() if (missing := mode & ~held.get(key, 0))}
+    missing = {key: added for key, mode in locks.items() if (added := mode & ~held.get(key, 0))}
+    return missing | {HAS_SPANS: 0} if HAS_SPANS in locks else missing
 
 
 class _LockIndex:
@@ -34,6 +36,7 @@ class _LockIndex:
         self._readers: dict[LockKey, list[LockOwner]] = {}
         self._writers: dict[LockKey, list[LockOwner]] = {}
         self.written_keys = self._writers.keys()
+        self._spans: dict[LockOwner, SpanIndex] = {}
 
     def add(self, owner: LockOwner, locks: LockSet) -> None:
         readers, writers = self._readers, self._writers
@@ -42,8 +45,12 @@ class _LockIndex:
                 readers.setdefault(key, []).append(owner)
             if mode & WRITE:
                 writers.setdefault(key, []).append(owner)
+        if HAS_SPANS in locks:
+            self._spans.setdefault(owner, SpanIndex({})).add_spans(locks)
 
     def remove(self, owner: LockOwner, locks: LockSet) -> None:
+        if self._spans:
+            self._spans.pop(owner, None)
         for owners_by_key, bit in ((self._readers, READ), (self._writers, WRITE)):
             for key, mode in locks.items():
                 if mode & bit and len(owners := owners_by_key.pop(key)) > 1:
@@ -57,7 +64,8 @@ class _LockIndex:
         owner_lists = (*self._readers.values(), *self._writers.values())
         return list({owner: None for owners in owner_lists for owner in owners})
 
-    def find_conflicts(self, locks: LockSet) -> list[LockOwner]:
+    def find_conflicts(self, locks: LockSet, requester: LockOwner | None) -> list[LockOwner]:
+        """The result may repeat an owner, and may include `requester`."""
         readers, writers = self._readers, self._writers
         conflicts: list[LockOwner] = []
         if readers or writers:
@@ -66,6 +74,15 @@ class _LockIndex:
                     conflicts += writers[key]
                 if mode & WRITE and key in readers:
                     conflicts += readers[key]
+        for owner, spans in self._spans.items():
+            if owner is not requester and spans.has_conflict(locks.items()):
+                conflicts.append(owner)
+        if HAS_SPANS in locks:
+            spans = SpanIndex(locks)
+            for owners_by_key, mode in ((readers, READ), (writers, WRITE)):
+                for key, owners in owners_by_key.items():
+                    if key[0] in spans.names and spans.has_conflict([(key, mode)]):
+                        conflicts += owners
         return conflicts
 
 
@@ -102,10 +119,10 @@ class LockTable:
         if held := owner.held_locks:
             locks = _select_missing(locks, held)
         blockers = owner.blockers
-        for holder in self._holders.find_conflicts(locks):
+        for holder in self._holders.find_conflicts(locks, owner):
             if holder is not owner and holder not in inherited_from:
                 blockers[holder] = None
-        for waiter in self._waiters.find_conflicts(locks):
+        for waiter in self._waiters.find_conflicts(locks, owner):
             if waiter.rank < owner.rank:
                 blockers[waiter] = None
         if not blockers:
@@ -134,14 +151,14 @@ class LockTable:
 
     def list_holders(self, owner: LockOwner) -> list[LockOwner]:
         """Return the other holders of the locks that `owner` awaits."""
-        holders = self._holders.find_conflicts(owner.awaited_locks or {})
+        holders = self._holders.find_conflicts(owner.awaited_locks or {}, owner)
         return [holder for holder in dict.fromkeys(holders) if holder is not owner]
 
     def has_conflict(self, locks: LockSet, owner: LockOwner | None = None) -> bool:
         """Return whether anyone but `owner` holds a conflicting lock, or awaits one that `owner` lacks."""
         if owner is not None and owner.held_locks:
             locks = _select_missing(locks, owner.held_locks)
-        conflicts = self._holders.find_conflicts(locks) + self._waiters.find_conflicts(locks)
+        conflicts = self._holders.find_conflicts(locks, owner) + self._waiters.find_conflicts(locks, owner)
         return any(other is not owner for other in conflicts)
 
     def grant(self, owner: LockOwner, locks: LockSet) -> None:

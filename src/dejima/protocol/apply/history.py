@@ -4,6 +4,7 @@ from collections import deque
 from itertools import islice
 
 from dejima.changes import READ, WRITE, LockSet
+from dejima.spans import HAS_SPANS, SpanIndex
 
 _MAX_KEY_COUNT = 50_000
 
@@ -35,8 +36,15 @@ class CommitHistory:
         read_keys = {key for key, mode in locks.items() if mode & READ & ~protected.get(key, 0)}
         if commit_count > len(self._lock_sets):
             return bool(read_keys)
+        spans = SpanIndex(dict.fromkeys(read_keys, READ)) if HAS_SPANS in locks else None
         for commit_locks in islice(self._lock_sets, commit_count):
             for key in commit_locks.keys() & read_keys:
                 if commit_locks[key] & WRITE:
                     return True
+            if spans and spans.has_conflict(commit_locks.items()):
+                return True
+            if HAS_SPANS in commit_locks and SpanIndex(commit_locks).has_conflict(
+                (key, READ) for key in read_keys
+            ):
+                return True
         return False

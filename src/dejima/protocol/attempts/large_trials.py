@@ -16,12 +16,11 @@ from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.tracking import Tracker
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
+from dejima.spans import pack_locks
 from dejima.transactions import StatementResult
 
 _MAX_TABLE_KEY_COUNT = 64
-"""A chunk with more lock keys in one table locks the table."""
-_MAX_HELD_KEY_COUNT = 1000
-"""An attempt that holds more lock keys takes only table locks."""
+"""An indivisible step with more lock keys in one table locks the table."""
 _MAX_KEY_COUNT_PER_TICK = 200_000
 
 
@@ -39,20 +38,21 @@ class LargeTrials:
     ) -> Evaluation[Trial]:
         """Return a valid trial of `step` with packed effects, whose locks `participation` then holds.
 
-        `expected_locks` are taken first, so that a long statement need not be repeated after a wait for them.
+        A long job takes the locks that it is expected to need first, so that it need not be repeated.
         """
         self._outbox.counters["large_trials"] += 1
         step.max_row_count = 0
         while list_unapplied(participation.predecessors):
             yield Wait.POLL
-        while not self._locks.acquire(participation, self._coarsen_locks(participation, expected_locks)):
-            yield Wait.RESUME
+        yield from self._acquire_locks(participation, self._estimator.estimate_read_locks(step.statements))
         try:
-            return (yield from self._run_chunks(participation, step))
+            return (yield from self._run_chunks(participation, step, expected_locks))
         except StepError as error:
             return Trial([Refused(error.build_refusal(self._roster.name))], {})
 
-    def _run_chunks(self, participation: ParticipantState, step: Step) -> Evaluation[Trial]:
+    def _run_chunks(
+        self, participation: ParticipantState, step: Step, expected_locks: LockSet
+    ) -> Evaluation[Trial]:
         """Run the chunks independently, or else serially, or else the undivided step."""
         results: list[StatementResult] = []
         chunks: Sequence[bytes] = ()
@@ -69,6 +69,10 @@ class LargeTrials:
             if trial is not None and (step.incoming or trial.steps[0].refusal is None):
                 return trial
         self._outbox.counters["indivisible_large_trials"] += 1
+        for locks in (expected_locks, participation.held_locks):
+            yield from self._acquire_locks(
+                participation, self._estimator.coarsen_locks(locks, _MAX_TABLE_KEY_COUNT)
+            )
         job = RunLargeStep(step, chunks, results, participation.connection_id)
         return (yield from self._run_until_valid(participation, job, step))
 
@@ -99,22 +103,20 @@ class LargeTrials:
     def _run_until_valid(
         self, participation: ParticipantState, work: TrialRequest | CaptureStep | RunLargeStep, step: Step
     ) -> Evaluation[Trial]:
-        """The result has the exact locks, although `participation` may hold coarser ones."""
+        """The result has the exact locks, although `participation` holds them in packed form."""
         runner = self._runner
         while True:
             trial: Trial = yield work
-            coarse = Trial(
-                trial.steps, self._coarsen_locks(participation, trial.locks), trial.snapshot_position
-            )
-            if (
-                wait := runner.lock_trial(participation, coarse, runner.is_stale(participation, coarse))
-            ) is None:
+            packed = Trial(trial.steps, pack_locks(trial.locks), trial.snapshot_position)
+            wait = runner.lock_trial(participation, packed, runner.is_stale(participation, packed))
+            if wait is None:
                 break
             yield wait
+            yield from self._acquire_locks(participation, packed.locks.copy())
         if self._tracker.is_enabled:
             self._tracker.extract_changes([step], trial)
         return trial
 
-    def _coarsen_locks(self, participation: ParticipantState, locks: LockSet) -> LockSet:
-        max_key_count = _MAX_TABLE_KEY_COUNT if len(participation.held_locks) < _MAX_HELD_KEY_COUNT else 0
-        return dict(self._estimator.coarsen_locks(locks, max_key_count))
+    def _acquire_locks(self, participation: ParticipantState, locks: LockSet) -> Evaluation[None]:
+        while not self._locks.acquire(participation, locks):
+            yield Wait.RESUME

@@ -84,7 +84,7 @@ class ReadPlan:
     def add_range_locks(self, parameters: Any, locks: LockSet, source: RowSource | None = None) -> None:
         """Like `add_locks`, with a span instead of a table lock for each access that has a key range."""
         source = source or self._source
-        locks[HAS_SPANS] = READ
+        locks[HAS_SPANS] = 0
         for access in self.accesses:
             if access.prefix:
                 self._add_access_locks(access, parameters, locks, source)
