@@ -43,6 +43,7 @@ class Clock:
         self._last_tick_time = -math.inf
         self._tick_handlers: list[Callable[[], None]] = []
         self._tick_conditions: list[Callable[[], object]] = []
+        self._last_true_condition: Callable[[], object] = bool
         self._alarms: list[Alarm] = []
         self._is_ticking = True
 
@@ -68,10 +69,7 @@ class Clock:
 
     def run_timers(self) -> bool:
         """Count a tick, call the handlers and return True, if a tick is due."""
-        if not self._is_ticking and self._needs_ticks():
-            self._is_ticking = True
-            self._defer_tick()
-        if self.now < self.next_tick_time:
+        if self.now < self.next_tick_time or not self._is_ticking:
             return False
         self.next_tick_time = self.now + TICK_SECONDS
         self.tick += self._next_tick_count
@@ -82,7 +80,11 @@ class Clock:
 
     def compute_deadline(self, latest_time: float = math.inf) -> float:
         """Return the wall time of the next tick or alarm, or `latest_time`. Call it after each poll."""
-        self._is_ticking = self._needs_ticks()
+        if not (self._last_true_condition() or self._find_true_condition()):
+            self._is_ticking = False
+        elif not self._is_ticking:
+            self._is_ticking = True
+            self._defer_tick()
         deadline = min(self.next_tick_time, latest_time) if self._is_ticking else latest_time
         for alarm in self._alarms:
             if alarm.time < deadline:
@@ -90,8 +92,11 @@ class Clock:
         rounding_margin = 1e-5
         return deadline - self._clock_offset + rounding_margin
 
-    def _needs_ticks(self) -> bool:
-        return any(map(operator.call, self._tick_conditions))
+    def _find_true_condition(self) -> bool:
+        for condition in filter(operator.call, self._tick_conditions):
+            self._last_true_condition = condition
+            return True
+        return False
 
     def _defer_tick(self) -> None:
         """For a node that had no work: skip the ticks during which its new work cannot count as slow."""

@@ -21,8 +21,11 @@ class JobQueue:
         return self._is_running_exclusive or bool(self._waiting)
 
     def submit_job(self, job: Job, on_result: ResultCallback) -> None:
-        self._waiting.append((job, on_result))
-        self._start_jobs()
+        if self._waiting or self._is_running_exclusive or is_exclusive(job):
+            self._waiting.append((job, on_result))
+            self._start_jobs()
+        else:
+            self._emit_job(job, on_result)
 
     def run_procedure(self, procedure: Procedure[None], result: Any = None) -> None:
         """Run `procedure` up to its next job now, and continue it with each result."""
@@ -39,9 +42,11 @@ class JobQueue:
                 if self._running_count:
                     return
                 self._is_running_exclusive = True
-            job, on_result = waiting.popleft()
-            self._running_count += 1
-            self._outbox.add_job(job, partial(self._finish_job, on_result))
+            self._emit_job(*waiting.popleft())
+
+    def _emit_job(self, job: Job, on_result: ResultCallback) -> None:
+        self._running_count += 1
+        self._outbox.add_job(job, partial(self._finish_job, on_result))
 
     def _finish_job(self, on_result: ResultCallback, result: Any) -> None:
         self._running_count -= 1

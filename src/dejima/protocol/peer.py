@@ -367,21 +367,24 @@ class Peer:
 
     def handle_result(self, callback: ResultCallback, result: Any, now: float) -> None:
         if not self._fencing.fence_reason:
-            self._clock.set_time(now)
+            if now != self._clock.wall_time:
+                self._clock.set_time(now)
             callback(result)
 
     def handle_unreachable(self, node: str, now: float) -> None:
         self._detector.handle_connection_failure(node)
 
     def poll(self, now: float) -> Effects:
-        self._clock.set_time(now)
+        if now != self._clock.wall_time:
+            self._clock.set_time(now)
         if self._fencing.fence_reason:
             self._vouching.release_requests()
             self._lookup.abandon_lookups()
             self._transactions.abandon_transactions()
             return self._outbox.take_effects()
         self._run_until_idle()
-        self._delivery.trim_if_due()
+        if self._clock.now >= self._delivery.trim_alarm.time:
+            self._delivery.handle_trim_alarm()
         if self._clock.now >= self._vouching.heartbeat_time:
             self._vouching.send_heartbeats()
         if self._clock.run_timers():
@@ -389,7 +392,8 @@ class Peer:
         if self.reconfiguration.is_active:
             self.reconfiguration.advance_changes()
             self._run_until_idle()
-        self._lookup.submit_lookups()
+        if self._lookup.waiting:
+            self._lookup.submit_lookups()
         self._runner.submit_trials()
         return self._outbox.take_effects()
 
@@ -446,7 +450,8 @@ class Peer:
             if transactions.contended:
                 self._router.route_contended()
             for queue in self._router.queues.values():
-                queue.start_granted_turn()
+                if queue.grant or queue.sessions:
+                    queue.start_granted_turn()
             if self._runner.runnable:
                 self._runner.advance_runnable()
             if voters:

@@ -66,21 +66,20 @@ class Delivery:
         self._positions = recovered.retained_positions
         self._untrimmed_witnesses = set(view.home_witnesses if fencing.boot > 1 else ())
         self._watermark = 0
-        self._trim_alarm = clock.create_alarm()
+        self.trim_alarm = clock.create_alarm()
         self._set_trim_alarm()
         self._clock.add_timer(self._handle_tick, lambda: self.unconfirmed)
 
-    def trim_if_due(self) -> None:
-        if self._clock.now >= self._trim_alarm.time:
-            self._trim_alarm.time = math.inf
-            if self._fencing.is_registered:
-                self._trim_witnesses()
-            if self._untrimmed_witnesses:
-                self._set_trim_alarm()
+    def handle_trim_alarm(self) -> None:
+        self.trim_alarm.time = math.inf
+        if self._fencing.is_registered:
+            self._trim_witnesses()
+        if self._untrimmed_witnesses:
+            self._set_trim_alarm()
 
     def _set_trim_alarm(self) -> None:
-        if self._trim_alarm.time == math.inf:
-            self._trim_alarm.time = self._clock.now + TRIM_INTERVAL_SECONDS * self._random.uniform(0.5, 1.0)
+        if self.trim_alarm.time == math.inf:
+            self.trim_alarm.time = self._clock.now + TRIM_INTERVAL_SECONDS * self._random.uniform(0.5, 1.0)
 
     def schedule_trim(self) -> None:
         self._untrimmed_witnesses.update(self._view.home_witnesses)

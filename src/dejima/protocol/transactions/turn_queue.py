@@ -51,12 +51,12 @@ class TurnQueue(BatchPolicy):
 
     def __post_init__(self) -> None:
         self._waiting: deque[Transaction] = deque()
-        self._sessions: list[Transaction] = []
+        self.sessions: list[Transaction] = []
         """Includes the interactive transactions of `_waiting`."""
         self._size_limit = BatchSizeLimit(MAX_BATCH_SIZE)
         self._turn: int | None = None
         self._request_tick = 0
-        self._grant: TurnGrant | None = None
+        self.grant: TurnGrant | None = None
         self._attempt: CoordinatorState | None = None
         self._refusal_ratio = 0.0
         self._changed_groups: tuple[str, ...] = ()
@@ -67,26 +67,26 @@ class TurnQueue(BatchPolicy):
     def add_transaction(self, transaction: Transaction) -> None:
         self._waiting.append(transaction)
         if transaction.session is not None:
-            self._sessions.append(transaction)
+            self.sessions.append(transaction)
         self._request_turn()
 
     def handle_grant(self, grant: TurnGrant) -> None:
         if grant.turn != self._turn:
             self._outbox.send(self._host, TurnEnd(grant.turn, False))
         elif self._attempt is None:
-            self._grant = grant
+            self.grant = grant
 
     def start_granted_turn(self) -> None:
-        if self._sessions:
+        if self.sessions:
             self._remove_blocking_sessions()
-        grant, max_size = self._grant, self._size_limit.step_count
+        grant, max_size = self.grant, self._size_limit.step_count
         if grant is None:
             return
         if grant.predecessor is not None and not self._attempts.finished.get(grant.predecessor):
             predecessor = self._attempts.participations.get(grant.predecessor)
             if predecessor is None or not predecessor.held_locks:
                 return
-        self._grant = None
+        self.grant = None
         transactions: list[Transaction] = []
         # A batch that is expected to hold a refused step would only abort.
         expected_refusal_count = self._refusal_ratio * min(len(self._waiting), max_size)
@@ -150,8 +150,8 @@ class TurnQueue(BatchPolicy):
 
     def _remove_blocking_sessions(self) -> None:
         """An interactive transaction cannot wait for its turn while an earlier turn waits for its locks."""
-        self._sessions = [entry for entry in self._sessions if entry in self._waiting]
-        for transaction in self._sessions:
+        self.sessions = [entry for entry in self.sessions if entry in self._waiting]
+        for transaction in self.sessions:
             if transaction.session is not None and transaction.session.waiters:
                 self._waiting.remove(transaction)
                 self._transactions.schedule_unbatched(transaction)
@@ -186,7 +186,7 @@ class TurnQueue(BatchPolicy):
 
     def _requeue(self, transactions: list[Transaction]) -> None:
         self._waiting.extendleft(reversed(transactions))
-        self._sessions = [transaction for transaction in self._waiting if transaction.session is not None]
+        self.sessions = [transaction for transaction in self._waiting if transaction.session is not None]
         self._request_turn()
 
     def _request_turn(self) -> None:
@@ -200,10 +200,10 @@ class TurnQueue(BatchPolicy):
     def _take_turn(self) -> None:
         """Run without the host's grant. As a batch, the writes that need the host are refused together."""
         assert self._turn is not None
-        self._grant = TurnGrant(self._turn, self._order.create_timestamp(), False, None)
+        self.grant = TurnGrant(self._turn, self._order.create_timestamp(), False, None)
 
     def _end_turn(self, is_aborted: bool) -> None:
         assert self._turn is not None
         self._outbox.send(self._host, TurnEnd(self._turn, is_aborted))
-        self._turn = self._grant = self._attempt = None
+        self._turn = self.grant = self._attempt = None
         self._request_turn()
