@@ -10,6 +10,8 @@ from typing import NamedTuple
 from dejima.changes import Row, RowChange
 from dejima.database.chunks import expand_changes, get_chunks
 from dejima.database.interface import Step, StepResult
+from dejima.database.memory import MemoryBudget
+from dejima.database.refusals import StepError
 from dejima.protocol.messages import Delta
 
 StepChanges = dict[int, list[RowChange]]
@@ -59,10 +61,12 @@ class Cascade:
         "may_stay_packed",
         "outputs",
         "pending_deltas",
+        "size_error",
     )
 
     def __init__(self) -> None:
         self.checksums: dict[str, int] = {}
+        self.size_error: StepError | None = None
         self.outputs: list[Output] = []
         self.key_digests: dict[int, tuple[str, bytes]] = {}
         """By step index, the origin and the digest of its idempotency key."""
@@ -105,18 +109,23 @@ class Cascade:
         self.pending_deltas.append(delta)
         return True
 
-    def consume_deltas(self) -> bool:
+    def consume_deltas(self, max_bytes: int) -> bool:
         """Turn pending deltas into inputs, and return whether there is a new one.
 
         Changes that their group knows are no input. The deltas after a packed input stay pending until this
-        peer has sent its own, which in a cycle usually equal them.
+        peer has sent its own, which in a cycle usually equal them. Packed changes that would expand past
+        `max_bytes` set `size_error` instead.
         """
         input_count = len(self._inputs)
         while self.pending_deltas and not (self.is_packed and len(self._inputs) > input_count):
             delta = self.pending_deltas.pop(0)
             steps = delta.steps
             if self.is_packed or (len(steps) == 1 and get_chunks(steps.get(0, ()))):
-                steps = self._match_packing(delta)
+                try:
+                    steps = self._match_packing(delta, MemoryBudget(max_bytes))
+                except StepError as error:
+                    self.size_error = error
+                    return True
             propagated, group = self._propagated_changes, delta.group
             new_steps: StepChanges = {}
             for index, changes in steps.items():
@@ -128,7 +137,7 @@ class Cascade:
                 self._inputs.append(_Input(group, new_steps, (delta.tag, *delta.ancestors)))
         return len(self._inputs) > input_count
 
-    def _match_packing(self, delta: Delta) -> StepChanges:
+    def _match_packing(self, delta: Delta, budget: MemoryBudget) -> StepChanges:
         """Return the steps of `delta`. If it is a second cause, expand them and all earlier entries."""
         if self.may_stay_packed and not (self._inputs or self.outputs):
             self.is_packed = True
@@ -137,13 +146,14 @@ class Cascade:
         if self._propagated_changes.issuperset(entries):
             return delta.steps
         if self.is_packed:
+            candidates = self.list_candidates()
+            for changes, expanded in [(each, expand_changes(each, budget)) for _, each in candidates]:
+                changes[:] = expanded
             self.is_packed = False
-            for _, changes in (candidates := self.list_candidates()):
-                changes[:] = expand_changes(changes)
             self._propagated_changes = {
                 (group, 0, change) for group, changes in candidates for change in changes
             }
-        return {index: expand_changes(changes) for index, changes in delta.steps.items()}
+        return {index: expand_changes(changes, budget) for index, changes in delta.steps.items()}
 
     def list_candidates(self) -> list[tuple[str, list[RowChange]]]:
         """Return (group, changes) for the inputs of an attempt with one step, and then for its outputs.

@@ -87,7 +87,10 @@ class Executor:
                 yield from self._propagator.propagate_with_checks(participation, execution)
             else:
                 self._propagator.propagate_changes(participation, execution, execution.results)
-            if not (cascade.pending_deltas and cascade.consume_deltas()):
+            if not (
+                cascade.pending_deltas
+                and cascade.consume_deltas(self._roster.alliance.settings.max_transaction_bytes)
+            ):
                 return attempts.record_execution(participation, execution)
 
     def _run_inputs(self, participation: ParticipantState) -> Evaluation[TrialRun | None]:
@@ -97,7 +100,12 @@ class Executor:
         may_follow = self._roster.alliance.settings.pipelining
         while True:
             if cascade.pending_deltas:
-                cascade.consume_deltas()
+                cascade.consume_deltas(self._roster.alliance.settings.max_transaction_bytes)
+            if cascade.size_error:
+                self._attempts.fail_attempt(
+                    participation, Failure(cascade.size_error.build_refusal(self._roster.name))
+                )
+                return None
             if cascade.is_packed:
                 return (yield from self._run_large_step(participation, None))
             predecessors: pipeline.Predecessors | None = ()

@@ -97,7 +97,9 @@ class Participant:
         if refusal is not None:
             self._attempts.fail_attempt(participation, Failure(refusal))
         elif participation.cascade.add_delta(delta) and participation.phase is not Phase.EVALUATING:
-            if participation.phase is not Phase.FAILED and participation.cascade.consume_deltas():
+            if participation.phase is not Phase.FAILED and participation.cascade.consume_deltas(
+                self._roster.alliance.settings.max_transaction_bytes
+            ):
                 self._executor.start_evaluation(participation)
             else:
                 self._attempts.pending_voters[participation] = None
