@@ -9,6 +9,9 @@ from pathlib import Path
 import pytest
 
 import dejima
+from dejima.database.interface import Database, Reader
+from dejima.database.jobs import LockEstimator
+from dejima.database.scans import ScanRunner
 
 SOURCE_DIRECTORY = Path(dejima.__file__).parent
 LAYERS = [
@@ -65,6 +68,23 @@ def test_protocol_imports_no_io_or_clock():
     imported = {name[0] for package, _, name in list_imports() if package == "protocol"}
     assert "msgspec" in imported
     assert imported & io_modules == set()
+
+
+def test_protocol_calls_no_database():
+    """It imports no type with a connection, and names no method of one, except those that need none."""
+    imported = {name[-1] for package, _, name in list_imports() if package == "protocol"}
+    assert "RunTrials" in imported
+    assert imported.isdisjoint({"CommitStore", "Database", "Engine", "ManagedDatabase", "Reader"})
+    methods = {name for name in (*dir(Database), *dir(Reader), "run_job") if not name.startswith("_")}
+    methods -= {*dir(LockEstimator), *dir(ScanRunner), "close"}
+    calls = [
+        f"{file}:{node.lineno}"
+        for file in (SOURCE_DIRECTORY / "protocol").rglob("*.py")
+        for node in ast.walk(ast.parse(file.read_bytes()))
+        if isinstance(node, ast.Attribute) and node.attr in methods
+    ]
+    assert "apply_commits" in methods
+    assert calls == []
 
 
 @pytest.mark.parametrize(

@@ -1,315 +1,33 @@
-"""A peer: connects the protocol's components, and routes events to them."""
+"""A peer: passes the events of its driver and its clients to the components, and runs their work queues."""
 
 import math
 from collections.abc import Callable
 from functools import partial
-from random import Random
 from typing import Any
 
 from dejima.changes import LockSet
 from dejima.config.model import Alliance
-from dejima.database.jobs import CheckServer, LockEstimator, Procedure
-from dejima.database.scans import ScanRunner
-from dejima.protocol import messages, recovery_messages, witness_messages
-from dejima.protocol.apply.barrier import SnapshotBarrier
-from dejima.protocol.apply.history import CommitHistory
-from dejima.protocol.apply.ordering import TimestampOrder
-from dejima.protocol.apply.queue import ApplyQueue
-from dejima.protocol.attempts.coordinator import Coordinator
-from dejima.protocol.attempts.executor import Executor
-from dejima.protocol.attempts.large_trials import LargeTrials
-from dejima.protocol.attempts.participant import Participant
+from dejima.database.jobs import CheckServer, Procedure
+from dejima.protocol import messages
+from dejima.protocol.assembly import PeerAssembly
 from dejima.protocol.attempts.participant_state import ParticipantState
-from dejima.protocol.attempts.propagation import Propagator
-from dejima.protocol.attempts.steps import StepBuilder
-from dejima.protocol.attempts.table import AttemptTable
-from dejima.protocol.attempts.transfer import DeltaTransfer
-from dejima.protocol.attempts.trials import AttemptTrials
-from dejima.protocol.clock import Clock
-from dejima.protocol.decision.consensus import Consensus
-from dejima.protocol.decision.delivery import Delivery
-from dejima.protocol.decision.fencing import Fencing
-from dejima.protocol.decision.vouching import Vouching
-from dejima.protocol.decision.witness_view import WitnessView
 from dejima.protocol.interface import (
     Captured,
     Effects,
     PeerStatus,
-    ProtocolViolationError,
     ReplyCallback,
     ResultCallback,
 )
-from dejima.protocol.job_queue import JobQueue
-from dejima.protocol.key_digests import KeyDigester
-from dejima.protocol.links import LinkMonitor
-from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.locks import LockTable
-from dejima.protocol.membership.groups import Groups
-from dejima.protocol.membership.key_recovery import KeyRecovery
-from dejima.protocol.membership.manager import Reconfiguration
 from dejima.protocol.membership.plan import Files
-from dejima.protocol.membership.roster import Roster
-from dejima.protocol.membership.tracking import Tracker
-from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import PeerCheckpoint
 from dejima.protocol.recovery import RecoveredState
-from dejima.protocol.status import create_status
-from dejima.protocol.transactions.clients import ClientRequests
-from dejima.protocol.transactions.coalescing import Coalescer
-from dejima.protocol.transactions.delegation import ContentionRouter
-from dejima.protocol.transactions.digest_store import KeyDigestStore
-from dejima.protocol.transactions.hot_keys import HotKeys
-from dejima.protocol.transactions.results import ResultLookup
-from dejima.protocol.transactions.retries import RetryTable
-from dejima.protocol.transactions.scheduler import Scheduler
-from dejima.protocol.transactions.sessions import Session, Sessions
-from dejima.protocol.transactions.table import TransactionTable
+from dejima.protocol.transactions.sessions import Session
 from dejima.protocol.transactions.transaction import Transaction
-from dejima.protocol.transactions.turn_host import TurnHost
-from dejima.protocol.transactions.turn_queue import TurnQueue
-from dejima.protocol.trial_runner import TrialRunner
 from dejima.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
 
-_Handlers = dict[type, Callable[[str, Any], None]]
 
-
-class Peer:
+class Peer(PeerAssembly):
     """Implements `Node`. The caller runs `install_files` before the first event."""
-
-    def __init__(
-        self,
-        files: Files,
-        estimator: LockEstimator,
-        scans: ScanRunner,
-        recovered: RecoveredState,
-        idempotency_secret: bytes,
-        random: Random,
-        now: float,
-    ) -> None:
-        """The database must durably hold the commits up to `recovered.position`."""
-        name = files.config.name
-        self._roster = roster = Roster(name, files.alliance)
-        self._clock = clock = Clock(now)
-        self._outbox = outbox = Outbox(name)
-        self._locks = locks = LockTable()
-        self._jobs = jobs = JobQueue(outbox)
-        history = CommitHistory(recovered.position)
-        self._runner = runner = TrialRunner(clock, outbox, jobs, history, locks, estimator)
-        self._links = links = LinkMonitor(roster, clock, outbox)
-        self._detector = detector = FailureDetector(roster, clock, outbox, links)
-        self._groups = groups = Groups(roster, outbox, recovered.groups)
-        tracker = Tracker(clock, groups, scans)
-
-        self._view = view = WitnessView(roster, detector)
-        self._fencing = fencing = Fencing(roster, clock, outbox, random, view, recovered)
-        self._consensus = consensus = Consensus(roster, clock, outbox, random, view, detector, fencing)
-        self._order = order = TimestampOrder(roster, clock, outbox, detector, recovered.timestamp)
-        self._apply_queue = apply_queue = ApplyQueue(clock, outbox, jobs, history)
-        self.barrier = SnapshotBarrier(roster, outbox, fencing, groups, order, apply_queue)
-
-        digester = KeyDigester(idempotency_secret)
-        self._digest_store = KeyDigestStore(outbox, jobs, fencing, apply_queue, recovered.key_digests)
-        self._key_recovery = KeyRecovery(clock, outbox, random, fencing, apply_queue, digester)
-        self._lookup = lookup = ResultLookup(jobs, digester if fencing.first_identifier else None)
-        self._transactions = transactions = TransactionTable(
-            roster, clock, outbox, locks, lookup, apply_queue, recovered.unacknowledged
-        )
-        self._attempts = attempts = AttemptTable(
-            clock, outbox, fencing, locks, runner, order, apply_queue, transactions, self._digest_store
-        )
-        for revisions in recovered.prepared.values():
-            attempts.restore_attempt(revisions)
-        self._delivery = delivery = Delivery(
-            roster, clock, outbox, random, detector, view, fencing, order, attempts, recovered
-        )
-        self._vouching = Vouching(
-            roster, clock, outbox, detector, fencing, groups, apply_queue, attempts, recovered
-        )
-        hot_keys = HotKeys(roster, clock)
-        steps = StepBuilder(roster, transactions)
-        trials = AttemptTrials(locks, runner, tracker, steps)
-        large_trials = LargeTrials(roster, outbox, estimator, locks, runner, tracker)
-        self._transfer = transfer = DeltaTransfer(clock, outbox, detector, groups, attempts)
-        propagator = Propagator(roster, outbox, random, groups, steps, trials, transfer)
-        executor = Executor(
-            roster,
-            clock,
-            outbox,
-            history,
-            locks,
-            runner,
-            detector,
-            fencing,
-            consensus,
-            groups,
-            hot_keys,
-            attempts,
-            steps,
-            trials,
-            large_trials,
-            propagator,
-        )
-        self._participant = participant = Participant(
-            roster,
-            clock,
-            outbox,
-            detector,
-            links,
-            fencing,
-            consensus,
-            groups,
-            order,
-            transactions,
-            attempts,
-            executor,
-            delivery,
-        )
-        self._coordinator = coordinator = Coordinator(
-            roster,
-            clock,
-            outbox,
-            detector,
-            links,
-            view,
-            fencing,
-            consensus,
-            locks,
-            order,
-            hot_keys,
-            attempts,
-            executor,
-            participant,
-            delivery,
-        )
-
-        retries = RetryTable(roster, clock, outbox, detector, locks, transactions)
-        coalescer = Coalescer(
-            roster, clock, outbox, estimator, locks, hot_keys, transactions, retries, coordinator, delivery
-        )
-        self._scheduler = Scheduler(
-            roster, clock, estimator, hot_keys, transactions, retries, coordinator, coalescer
-        )
-        self._clients = clients = ClientRequests(
-            roster, clock, outbox, detector, locks, hot_keys, transactions, coordinator, digester
-        )
-        self._sessions = Sessions(roster, clock, outbox, jobs, history, locks, runner, order, clients)
-        self._turns = TurnHost(roster, clock, outbox, detector, order)
-
-        def create_queue(host: str) -> TurnQueue:
-            return TurnQueue(
-                host,
-                roster,
-                clock,
-                outbox,
-                detector,
-                fencing,
-                order,
-                transactions,
-                hot_keys,
-                retries,
-                attempts,
-                coordinator,
-            )
-
-        self._router = ContentionRouter(
-            roster, clock, outbox, random, jobs, detector, groups, order, transactions, create_queue
-        )
-        self.reconfiguration = Reconfiguration(
-            roster,
-            clock,
-            outbox,
-            random,
-            jobs,
-            history,
-            runner,
-            tracker,
-            detector,
-            fencing,
-            consensus,
-            groups,
-            locks,
-            order,
-            apply_queue,
-            transactions,
-            attempts,
-            delivery,
-            participant,
-            coordinator,
-            self._key_recovery,
-        )
-        self.reconfiguration.listeners.append(self._router.clear_routes)
-        self._create_status = partial(
-            create_status, clock, outbox, detector, transactions, attempts, hot_keys, links
-        )
-        self._is_checking_server = False
-        self._handlers = {name: self._create_peer_handlers()}
-        """By sender, for the nodes that have sent a message."""
-        self._witness_handlers = self._create_witness_handlers()
-
-    def _create_peer_handlers(self) -> _Handlers:
-        return {
-            messages.Delta: self._participant.handle_delta,
-            messages.DeltaOffer: self._transfer.handle_offer,
-            messages.ChunkRequest: self._transfer.handle_request,
-            messages.ChunkReply: partial(self._transfer.handle_reply, self._participant.handle_delta),
-            messages.Progress: self._coordinator.handle_progress,
-            messages.Proceed: self._participant.handle_proceed,
-            messages.Vote: self._coordinator.handle_vote,
-            messages.QueueHost: self._coordinator.handle_queue_host,
-            messages.Contended: self._coordinator.handle_contended,
-            messages.Wound: self._coordinator.handle_wound,
-            messages.Blocking: self._coordinator.handle_blocking,
-            messages.FloorRequest: self._coordinator.handle_floor_request,
-            messages.Floor: self._order.handle_floor,
-            messages.Decision: self._attempts.handle_decision,
-            messages.Finished: self._attempts.handle_finished,
-            messages.Confirm: self._delivery.handle_confirm,
-            messages.Query: self._coordinator.handle_query,
-            messages.Recheck: self._participant.handle_recheck,
-            messages.Stalled: self._participant.handle_stalled,
-            messages.TurnRequest: self._turns.handle_request,
-            messages.TurnEnd: self._turns.handle_end,
-            messages.TurnGrant: self._router.handle_grant,
-            messages.Delegate: self._router.handle_delegate,
-            messages.DelegateReply: self._router.handle_reply,
-            **self.reconfiguration.create_handlers(),
-            witness_messages.Heartbeat: self._vouching.handle_heartbeat,
-            recovery_messages.VouchRequest: self._vouching.handle_request,
-            recovery_messages.VouchReply: self._vouching.handle_reply,
-            recovery_messages.KeyDigestRequest: self._digest_store.handle_request,
-            recovery_messages.KeyDigestReply: self._key_recovery.handle_reply,
-            messages.VerifyRequest: self.barrier.handle_message,
-            messages.VerifyReply: self.barrier.handle_message,
-            **self._create_liveness_handlers(),
-        }
-
-    def _create_witness_handlers(self) -> _Handlers:
-        return {
-            witness_messages.BallotReply: self._consensus.handle_reply,
-            witness_messages.Voided: self._consensus.handle_voided,
-            witness_messages.Forgotten: self._consensus.handle_forgotten,
-            witness_messages.IncarnationVector: self._view.handle_stamp,
-            witness_messages.Trimmed: self._delivery.handle_trimmed,
-            witness_messages.RegisterReply: self._fencing.handle_register_reply,
-            witness_messages.Enlisted: self._fencing.handle_enlisted,
-            **self._create_liveness_handlers(),
-        }
-
-    def _create_liveness_handlers(self) -> _Handlers:
-        return {
-            messages.Ping: self._links.handle_ping,
-            messages.Pong: self._detector.handle_pong,
-        }
-
-    def _find_handler(self, sender: str, message_type: type) -> Callable[[str, Any], None]:
-        alliance = self._roster.alliance
-        if sender in alliance.peers:
-            self._handlers[sender] = self._handlers[self._roster.name]
-        elif sender in alliance.witness_locations:
-            self._handlers[sender] = self._witness_handlers
-        if message_type not in self._handlers.get(sender, ()):
-            raise ProtocolViolationError(f"{sender} may not send {message_type.__name__} to a peer")
-        return self._handlers[sender][message_type]
 
     # The driver's interface.
 

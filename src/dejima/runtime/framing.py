@@ -6,7 +6,7 @@ from typing import TypeVar
 
 from dejima.protocol.interface import ProtocolViolationError
 
-WIRE_VERSION = 1
+WIRE_VERSION = 2
 NODE_GREETING = b"dejima-node/%d" % WIRE_VERSION
 MIRROR_GREETING = b"dejima-mirror/%d" % WIRE_VERSION
 MAX_FRAME_BYTES = 256 << 20
