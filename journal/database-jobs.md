@@ -65,3 +65,6 @@ P1 on SQLite adds one sync of the database between the apply and the confirmatio
 - A hot row's host did not probe its own neighbors while a turn was stuck. If the next turn came from the other side, the
   silent member was detected a second time, and refusals took 1.5 s. A test that had passed by timing showed it.
 - A limit on the batch size that followed one slow batch shrank after every stall. It now follows the faster of the last two.
+- The first lanes resumed inside libuv's socket callback, and PostgreSQL peers crashed within seconds on CPython 3.14.
+  `uv__io_poll` publishes a pointer to its stack, the greenlet had overwritten that, and `remove_reader` followed it. Moving only that
+  call out of the lane would have left every other close or timer exposed, so lanes resume from `call_soon`.

@@ -1,6 +1,9 @@
 """Runs blocking-style calls in greenlets, which return to the event loop whenever they wait.
 
 A call that never waits costs two stack switches, and its result is ready in the same pass of the loop.
+
+A lane runs only from a `call_soon` callback. While libuv runs socket and timer callbacks, it keeps pointers
+into its own C stack, which a greenlet overwrites. Stopping a watcher or a timer would then follow them.
 """
 
 import asyncio
@@ -54,11 +57,11 @@ class Lane(Waiter):
 
     def wait_for_socket(self, descriptor: int, timeout_seconds: float | None, needs_write: bool) -> bool:
         loop, timer, self._descriptor = self._loop, None, descriptor
-        loop.add_reader(descriptor, self._resume, self._wait_count, True)
+        loop.add_reader(descriptor, loop.call_soon, self._resume, self._wait_count, True)
         if needs_write:
-            loop.add_writer(descriptor, self._resume, self._wait_count, True)
+            loop.add_writer(descriptor, loop.call_soon, self._resume, self._wait_count, True)
         if timeout_seconds is not None:
-            timer = loop.call_later(timeout_seconds, self._resume, self._wait_count, False)
+            timer = loop.call_later(timeout_seconds, loop.call_soon, self._resume, self._wait_count, False)
         is_ready: bool = self._suspend()
         self._unwatch_socket()
         if timer is not None:
@@ -66,7 +69,7 @@ class Lane(Waiter):
         return is_ready
 
     def sleep(self, seconds: float) -> None:
-        self._loop.call_later(seconds, self._resume, self._wait_count)
+        self._loop.call_later(seconds, self._loop.call_soon, self._resume, self._wait_count)
         self._suspend()
 
     def run_in_thread(self, call: Callable[[], Result]) -> Result:
