@@ -121,6 +121,8 @@ class StatementPlan:
             analyzer.analyze_statement(tree)
         except RecursionError:
             raise StatementError("statement_too_complex", "the statement is nested too deeply") from None
+        for access in analyzer.graph.accesses if self.writes else ():
+            access.has_locking_clause = False  # The rows that it writes are locked under all their keys.
         for name in self._missed_tables:
             analyzer.graph.add_access(self._schema.tables[name])
         return analyzer
