@@ -6,6 +6,8 @@ import pytest
 
 from dejima.changes import WRITE
 from dejima.database.interface import Step, TrialRequest
+from dejima.rules.locks.claims import IS_INCLUDED_PARAMETER, KEYS_PARAMETER
+from dejima.transactions import Statement
 from tests.database.members import build_step, define_share, have_conflict
 
 SCHEMA = """
@@ -70,3 +72,13 @@ def test_query_returns_the_remaining_rows_of_a_composite_key(open_member):
     [second] = database.run_trials([TrialRequest([step], excluded_keys=list_written_keys(first))])
     assert [trial.steps[0].results[0].rows for trial in (first, second)] == [[(1,), (2,)], [(3,)]]
     assert not have_conflict(first, second)
+
+
+def test_claim_can_leave_rows_to_the_trials_that_it_overlaps(open_member):
+    member = open_member(SCHEMA)
+    executor = member.database.executor
+    sql = "SELECT zone FROM cab ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"
+    claim = executor.planner.compile_statement(sql).claim
+    query = claim.build_key_query(sql, executor.backend.catalog.dialect, offset=2)
+    trial = member.run_statements(Statement(query, {KEYS_PARAMETER: "[2]", IS_INCLUDED_PARAMETER: False}))
+    assert trial.steps[0].results[0].rows == [(8, 4)]

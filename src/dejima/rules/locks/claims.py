@@ -75,7 +75,7 @@ class Claim:
             f"OFFSET {offset}" if offset else "",
         ]
         texts = [sql[: tokens.items[start].start], " ".join(pieces), sql[tokens.items[end].start :]]
-        return [remove_locking_clauses(text, dialect) for text in texts] if dialect == "sqlite" else texts
+        return [remove_locking_clauses(text, dialect) for text in texts]
 
     def _build_key_list(self, dialect: str) -> str:
         columns = [self.table.columns[name] for name in self.identity.columns]
