@@ -147,3 +147,15 @@ def test_precondition_reads_the_state_before_the_putbacks(open_member, rule_grou
     member = open_member(schema, *shares)
     [free], [busy] = (member.run_incoming(("g", [("t", (7,), None, (7, key))])).steps for key in (1, 2))
     assert (len(free.operations), busy.refusal.message) == (2, "busy")
+
+
+def test_batch_of_putbacks_is_repeated_in_an_order_that_satisfies_a_constraint(open_pair):
+    schema = "CREATE TABLE item (id int PRIMARY KEY, driver int {})"
+    origin, receiver = open_pair(
+        [schema.format(""), schema.format("UNIQUE")], "id, driver", "SELECT * FROM item"
+    )
+    insert = f"INSERT INTO item VALUES {', '.join(f'({key}, {key})' for key in range(20))}"
+    for sql in (insert, *(f"UPDATE item SET driver = driver + {offset}" for offset in (100, 100, 1))):
+        assert submit_statements(origin, receiver, sql) is None
+    assert submit_statements(origin, receiver, "UPDATE item SET driver = id % 19").code == "unique_violation"
+    assert receiver.select_rows("SELECT * FROM item ORDER BY id") == [(key, key + 201) for key in range(20)]

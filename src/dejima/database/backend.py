@@ -125,3 +125,9 @@ class SupportsSpilling(Protocol):
 
     def get_spilled_count(self) -> int:
         """Return how many of that trial's `operations` are in `chunks` too."""
+
+
+@runtime_checkable
+class SupportsBatches(Protocol):
+    def execute_batch(self, calls: Sequence[tuple[Any, Any]]) -> None:
+        """Like `fetch_rows` for each (statement, parameters) in order, up to the first failure."""

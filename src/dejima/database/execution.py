@@ -6,11 +6,12 @@ from contextvars import ContextVar
 from typing import Any, NamedTuple, Protocol, runtime_checkable
 
 from dejima.changes import EXCLUSIVE, READ, LockSet, Row
-from dejima.database.backend import Backend, ViewWrite
+from dejima.database.backend import Backend, SupportsBatches, ViewWrite
 from dejima.database.chunks import unpack_operations
 from dejima.database.claims import ClaimRegistry, ClaimRunner
 from dejima.database.refusals import StepError
 from dejima.database.waiting import yield_if_due
+from dejima.rules.locks.constraints import Lookup
 from dejima.rules.locks.escalation import MAX_LOCK_COUNT
 from dejima.rules.locks.planner import LockPlanner
 from dejima.rules.locks.reads import NO_LOOKUPS
@@ -37,6 +38,13 @@ class CompiledStatement(NamedTuple):
     prepared: Any
     lock_plan: StatementPlan
     claim_runner: ClaimRunner[Any] | None
+
+
+def _needs_rows_for_locks(statement: CompiledStatement) -> bool:
+    bounds = (bound for access in statement.lock_plan.read_plan.accesses for bound in access.bounds)
+    return bool(statement.claim_runner) or any(
+        isinstance(each, Lookup) for bound in bounds for each in bound.values
+    )
 
 
 class SqlExecutor:
@@ -101,6 +109,25 @@ class SqlExecutor:
             return self.backend.fetch_rows(statement, parameters)
         except StepError:
             lock_plan.add_failure_locks(parameters, locks)
+            raise
+
+    def execute_rules(self, calls: Sequence[tuple[str, Any]]) -> None:
+        """Like `execute_rule` for each (SQL, parameters). They form one batch if no lock depends on a row."""
+        rules = {sql: self.compile_rule(sql) for sql in dict(calls)}
+        if not isinstance(self.backend, SupportsBatches) or any(map(_needs_rows_for_locks, rules.values())):
+            for sql, parameters in calls:
+                self.execute_rule(sql, parameters)
+            return
+        locks = self.locks
+        if len(locks) > MAX_LOCK_COUNT:
+            self.planner.escalator.escalate_locks(locks)
+        for sql, parameters in calls:
+            rules[sql].lock_plan.add_read_locks(parameters, locks)
+        try:
+            self.backend.execute_batch([(rules[sql].prepared, parameters) for sql, parameters in calls])
+        except StepError:
+            for sql, parameters in calls:
+                rules[sql].lock_plan.add_failure_locks(parameters, locks)
             raise
 
     def execute_statement(self, statement: Statement) -> tuple[StatementResult, str, list[ViewWrite]]:

@@ -16,10 +16,12 @@ from dejima.database.projections import ViewChanges
 from dejima.database.refusals import FOREIGN_KEY_VIOLATION, StepError
 from dejima.database.shares import SharedView
 from dejima.database.waiting import yield_if_due
-from dejima.rules.putbacks.form import get_execution_rank
+from dejima.rules.putbacks.form import Change, Putback, get_execution_rank
 from dejima.transactions import RefusalError, Status
 
 Request = tuple[SharedView, list[RowChange]]
+
+_MIN_BATCH_ROW_COUNT, _MAX_BATCH_ROW_COUNT = 8, 500
 
 
 class _LostRowError(StepError):
@@ -72,14 +74,28 @@ def _run_putback(
             if current is None and protects_rows:
                 message = f"{view.label}: an updated row is missing, or is deleted together with another row"
                 raise _LostRowError(PUTBACK_MISMATCH, message, f"key={key!r:.200}")
-        yield_if_due()
         if current != after:
             pairs.append((current, after))
     if not pairs:
         return True
     operation_count = len(executor.backend.operations)
-    view.prepared_putback.apply_changes(pairs, executor.execute_rule)
+    if len(pairs) >= _MIN_BATCH_ROW_COUNT and view.putback.is_row_wise:
+        _apply_in_batches(view.prepared_putback, sorted(pairs, key=get_execution_rank), executor)
+    else:
+        view.prepared_putback.apply_changes(pairs, executor.execute_rule)
     return len(executor.backend.operations) > operation_count
+
+
+def _apply_in_batches(putback: Putback, changes: Sequence[Change], executor: SqlExecutor) -> None:
+    for start in range(0, len(changes), _MAX_BATCH_ROW_COUNT):
+        executor.execute_rules(
+            [
+                (statement.sql, statement.bind_parameters(old, new))
+                for old, new in changes[start : start + _MAX_BATCH_ROW_COUNT]
+                for statement in putback.select_statements(old, new)
+            ]
+        )
+        yield_if_due()
 
 
 def _is_order_dependent(error: StepError | RefusalError) -> bool:
@@ -172,6 +188,7 @@ def _run_until_blocked(requests: list[Request], executor: SqlExecutor, protects_
 
 def _try_putback(request: Request, executor: SqlExecutor, protects_rows: bool = False) -> bool:
     """Like `_run_putback`, but an error leaves no operations."""
+    yield_if_due()
     start = len(executor.backend.operations)
     executor.backend.push_savepoint()
     try:

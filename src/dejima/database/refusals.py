@@ -32,6 +32,10 @@ def build_row_limit_error(max_changed_rows: int) -> StepError:
     return StepError(TRANSACTION_TOO_LARGE, message, status=Status.INVALID)
 
 
+def build_view_write_error() -> StepError:
+    return StepError("rule_failed", "a rule or a trigger writes a shared table instead of a base table")
+
+
 def estimate_row_bytes(row: Row) -> int:
     byte_count = _VALUE_OVERHEAD_BYTES * len(row)
     for value in row:

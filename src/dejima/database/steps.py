@@ -212,7 +212,7 @@ class StepRunner:
         result, target, view_writes = self._executor.execute_statement(statement)
         if view_writes:
             if target not in self._views_by_sql_name:
-                raise StepError("rule_failed", "a trigger writes a shared table instead of a base table")
+                raise refusals.build_view_write_error()
             write_shared_table(self._views_by_sql_name[target], view_writes, self._executor, markers)
         expected_row_count = statement.expected_row_count
         if expected_row_count is not None and result.row_count != expected_row_count:

@@ -31,7 +31,7 @@ from dejima.database.postgresql.statements import (
 from dejima.database.postgresql.store import PostgresqlStore
 from dejima.database.postgresql.trials import TrialRunner, TrialState
 from dejima.database.postgresql.values import check_shared_type, describe_parameter
-from dejima.database.refusals import StepError, collect_result_rows
+from dejima.database.refusals import StepError, build_view_write_error, collect_result_rows
 from dejima.errors import StorageError
 from dejima.transactions import StatementResult, Status
 
@@ -55,7 +55,7 @@ def _exclude_sequences(operations: Sequence[Any]) -> list[Operation]:
 
 
 class PostgresqlBackend:
-    """Implements `Backend` and `SupportsSpilling`. Each greenlet can have a trial of its own."""
+    """Implements `Backend`, `SupportsBatches` and `SupportsSpilling`. Each greenlet has its own trial."""
 
     def __init__(
         self, url: str, peer: str, schema: MemberSchema, store: PostgresqlStore, pool: RunnerPool
@@ -181,11 +181,16 @@ class PostgresqlBackend:
                 self._name_invalid_column(query, parameters, operation_count, step_error)
             raise step_error from None
         if view_writes:
-            raise StepError(
-                "rule_failed", "a rule or a trigger writes a shared table instead of a base table"
-            )
+            raise build_view_write_error()
         query.has_succeeded = True
         return rows
+
+    def execute_batch(self, calls: Sequence[tuple[Query, Any]]) -> None:
+        state = _get_state()
+        with _translate_errors():
+            has_run = all(query.has_succeeded for query, _ in calls) and state.execute_batch(calls)
+        for query, parameters in () if has_run else calls:
+            self.fetch_rows(query, parameters)
 
     def _fetch_committed_rows(self, statement: Query | str, parameters: Any) -> list[Row]:
         self.begin_trial(())

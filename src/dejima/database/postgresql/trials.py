@@ -2,7 +2,7 @@
 
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 from psycopg import pq
@@ -78,6 +78,10 @@ class TrialState(ABC):
     @abstractmethod
     def truncate_operations(self, operation_count: int) -> None:
         """Undo all but the first `operation_count` operations, and recover from a failed statement."""
+
+    def execute_batch(self, queries: Sequence[tuple[Query, Any]]) -> bool:
+        """Like `execute_query` for each, in one round trip. Return False if they must run one by one."""
+        return False
 
     def end_step(self) -> None:
         if self.last_query is not None:
@@ -168,15 +172,40 @@ class TrialRunner(TrialState):
             else:
                 result = self._execute_call(call, collect_rows, is_final)
         except (ServerError, StepError) as error:
-            transaction.has_failed = True
-            if not isinstance(error, ServerError) or error.was_queued:
-                transaction.queue_rollback()  # The server's savepoints are unknown.
+            self._record_failure(error)
             raise
         if is_final:
             transaction.record_rollback()
         else:
             transaction.sent_count = len(self.operations)
         return result
+
+    def execute_batch(self, queries: Sequence[tuple[Query, Any]]) -> bool:
+        try:
+            if any(self.auditor.get_scope(query, self.connection) for query, _ in queries):
+                return False
+            calls = [self.prepare_call(*each) for each in queries]
+            self.last_query, self.has_unchecked_replay = None, False
+            try:
+                self.transaction.queue_state()
+                self.connection.start_calls(calls)
+                view_writes = [
+                    write for command, _ in calls for write in self.read_result(command, None, self)[3]
+                ]
+            finally:
+                self.connection.finish_calls()
+            if view_writes:
+                raise refusals.build_view_write_error()
+        except (ServerError, StepError) as error:
+            self._record_failure(error)
+            raise
+        self.transaction.sent_count = len(self.operations)
+        return True
+
+    def _record_failure(self, error: ServerError | StepError) -> None:
+        self.transaction.has_failed = True
+        if not isinstance(error, ServerError) or error.was_queued:
+            self.transaction.queue_rollback()  # The server's savepoints are unknown.
 
     def prepare_call(self, query: Query, parameters: Any) -> Call:
         type_oids, arguments = encode_parameters(query.keys, parameters)

@@ -1,9 +1,11 @@
 """Trial transactions on one SQLite connection."""
 
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
+from itertools import groupby
+from operator import itemgetter
 from typing import Any
 
 import apsw
@@ -45,7 +47,7 @@ def _build_foreign_key_error() -> StepError:
 
 
 class SqliteBackend:
-    """Implements `Backend`, `SupportsForeignKeyDeferral` and `SupportsSerialChunks`."""
+    """Implements `Backend`, `SupportsBatches`, `SupportsForeignKeyDeferral` and `SupportsSerialChunks`."""
 
     def __init__(
         self, connection: apsw.Connection, filename: str, config: PeerConfig, settings: Settings
@@ -255,10 +257,12 @@ class SqliteBackend:
         finally:
             self._capture.set_enabled(True)
 
-    def fetch_rows(self, statement: str, parameters: Any, is_client_sql: bool = False) -> list[Row]:
+    def fetch_rows(
+        self, statement: str, parameters: Any, is_client_sql: bool = False, is_batch: bool = False
+    ) -> list[Row]:
         self._deadline = 0.0
         try:
-            cursor = self._cursor.execute(statement, parameters)
+            cursor = (self._cursor.executemany if is_batch else self._cursor.execute)(statement, parameters)
             return collect_result_rows(cursor) if is_client_sql else self._budget.collect_rows(cursor)
         except apsw.InterruptError:
             raise self._build_limit_error() from None
@@ -271,6 +275,15 @@ class SqliteBackend:
                 raise limit_error from None
             if self._capture.unread_row is not None:
                 self._complete_capture(is_client_sql)
+
+    def execute_batch(self, calls: Sequence[tuple[str, Any]]) -> None:
+        for statement, run in groupby(calls, itemgetter(0)):
+            self.fetch_rows(statement, self._iterate_parameters(run), is_batch=True)
+
+    def _iterate_parameters(self, calls: Iterable[tuple[str, Any]]) -> Iterator[Any]:
+        for _, parameters in calls:
+            self._deadline = 0.0
+            yield parameters
 
     def _complete_capture(self, is_client_sql: bool) -> None:
         try:
@@ -297,9 +310,7 @@ class SqliteBackend:
 
     def _record_view_write(self, *arguments: Any) -> None:
         if self._view_writes is None:
-            raise StepError(
-                "rule_failed", "a rule or a trigger writes a shared table instead of a base table"
-            )
+            raise refusals.build_view_write_error()
         event, values = arguments[0], arguments[1:]
         self._budget.add_rows((values, values))  # They are copied to canonical rows.
         if event == "update":
