@@ -5,10 +5,12 @@ Keys are ECDSA P-256: generating one takes microseconds, and every TLS client ac
 
 import ipaddress
 from collections.abc import Sequence
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
@@ -18,6 +20,8 @@ from dejima.errors import DejimaError
 
 MAX_COMMON_NAME_BYTES = 64
 CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
+_DOCUMENT_PREFIX = b"dejima document\0"
+"""Keeps the signature of a document from being valid for a certificate."""
 
 
 class CertificateError(DejimaError):
@@ -125,6 +129,25 @@ def issue_credentials(
         authority, create_signing_request(node_name, private_key), hosts, generation=generation
     )
     return Credentials(certificate, private_key)
+
+
+def sign_document(authority: Credentials, content: bytes) -> bytes:
+    """Return the signature's length in one byte, the signature and `content`."""
+    key = _load_private_key(authority.private_key)
+    signature = key.sign(_DOCUMENT_PREFIX + content, ec.ECDSA(hashes.SHA256()))
+    return len(signature).to_bytes() + signature + content
+
+
+def verify_document(authority_certificates: bytes, document: bytes) -> bytes:
+    """Return the content that one of the authorities passed to `sign_document`."""
+    offset = 1 + int.from_bytes(document[:1])
+    signature, content = document[1:offset], document[offset:]
+    for certificate in x509.load_pem_x509_certificates(authority_certificates):
+        if isinstance(key := certificate.public_key(), ec.EllipticCurvePublicKey):
+            with suppress(InvalidSignature):
+                key.verify(signature, _DOCUMENT_PREFIX + content, ec.ECDSA(hashes.SHA256()))
+                return content
+    raise CertificateError("the signature is not that of the alliance's authority")
 
 
 def get_generation(certificate: bytes) -> int:

@@ -160,6 +160,9 @@ class StubPeer:
     def add_commit_listener(self, listener):
         self.listeners.append(listener)
 
+    def find_read_refusal(self, sql):
+        return None
+
     def is_ready(self):
         return self.status.state == "ready"
 

@@ -172,6 +172,8 @@ class QueryExecutor:
         if not self._service.is_ready():
             return self.not_ready
         sql = statement.sql
+        if refusal := self._service.find_read_refusal(sql):
+            return refusal
         if not self._is_embedded or len(sql) > MAX_INLINE_SQL_LENGTH or sql in self._slow_sql:
             return None
         result = self._call_reader(lambda reader: reader.execute_query(statement, INLINE_TIMEOUT_SECONDS))
@@ -183,12 +185,12 @@ class QueryExecutor:
         self.counts.inline_count += 1
         return result
 
-    def _finish_query(self, query: WorkerQuery, reply: Callable[[T], None], result: T) -> None:
+    def _finish_query(self, query: WorkerQuery, reply: Callable[[T | Refusal], None], result: T) -> None:
         self._worker_queries.discard(query)
         if query.cpu_seconds < INLINE_TIMEOUT_SECONDS / 2:
             # The inline run was preempted, or had a cold cache or other parameters.
             self._slow_sql.discard(query.statement.sql)
-        reply(result)
+        reply(self._service.find_read_refusal(query.statement.sql) or result)
 
     def _pop_idle_reader(self) -> Reader | None:
         while True:

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from dejima.cli import (
+    alliance,
     bench,
     check,
     cluster,
@@ -49,6 +50,7 @@ app.command("check")(check.check_alliance)
 app.command("explain")(explain.explain_peer)
 app.add_typer(cluster.app, name="cluster")
 app.command("reconfigure")(reconfigure.reconfigure_nodes)
+app.add_typer(alliance.app, name="alliance")
 app.command("verify")(verify.verify_alliance)
 app.command("diff")(diff.list_differences)
 app.add_typer(nodes.peer_app, name="peer")

@@ -114,6 +114,8 @@ class GroupRecord(_Record, tag=14):
     """Their late messages are no protocol violation."""
     checksum: int | None = None
     """Of the copies with which the group started, unless a switch has followed."""
+    copied_tables: tuple[str, ...] = ()
+    """The base tables that an unfinished join has written."""
 
 
 class Installed(_Record, tag=15):

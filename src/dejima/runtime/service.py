@@ -1,5 +1,6 @@
 """What a running peer offers to its client APIs. Call every method on the event loop's thread."""
 
+import re
 from collections.abc import Callable
 from typing import Protocol
 
@@ -9,7 +10,7 @@ from dejima.database.comparison import TableReport
 from dejima.database.interface import Reader
 from dejima.database.timelines import TimelineHistory
 from dejima.protocol.interface import Captured, PeerStatus, ReplyCallback
-from dejima.transactions import Outcome, Statement, TransactionRequest
+from dejima.transactions import Outcome, Refusal, Statement, TransactionRequest
 
 
 class DataService(Protocol):
@@ -23,6 +24,9 @@ class DataService(Protocol):
 
     def open_reader(self) -> Reader: ...
 
+    def find_read_refusal(self, sql: str) -> Refusal | None:
+        """Refuse `sql` if it may read rows that a join has only partly copied."""
+
     def is_ready(self) -> bool:
         """Whether this process may answer reads."""
 
@@ -30,6 +34,11 @@ class DataService(Protocol):
 class PeerService(DataService, Protocol):
     alliance: Alliance
     history: TimelineHistory
+    partial_copy_pattern: re.Pattern[str] | None
+    """None while `find_read_refusal` refuses nothing. It changes together with `rules_version`."""
+
+    def run_migration(self, script: str, reply: ReplyCallback) -> None:
+        """Check, log and apply `script` like a migration.sql. It waits for the locks of all sessions."""
 
     async def get_outcome(self, idempotency_key: str) -> Outcome | None: ...
 

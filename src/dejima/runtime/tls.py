@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 
 from dejima.config.launch import NodeLaunch
 from dejima.config.model import Alliance
+from dejima.config.publication import PUBLISHER_NAME
 from dejima.errors import ConfigurationError
 from dejima.protocol.interface import ProtocolViolationError
 
@@ -59,12 +60,13 @@ class TlsIdentity:
     def check_certificate(self, certificate: Certificate, expected_name: str = "") -> None:
         """Raise `ProtocolViolationError` unless `certificate` is valid now.
 
-        It must name `expected_name` or, without one, any other node of the alliance.
+        It must name `expected_name` or, without one, any other node of the alliance or its publisher.
         """
         name, generation = certificate.name, certificate.generation
         if expected_name and name != expected_name:
             raise ProtocolViolationError(f"the certificate names {name!r}; expected {expected_name!r}")
-        if name not in self._alliance.addresses or (name == self.name and not expected_name):
+        is_listed = name in self._alliance.addresses or name == PUBLISHER_NAME
+        if not is_listed or (name == self.name and not expected_name):
             raise ProtocolViolationError(f"{name!r} is not another node of the alliance")
         if _is_revoked(certificate, self._alliance):
             raise ProtocolViolationError(f"the certificate of {name!r} has the revoked {generation=}")

@@ -9,8 +9,11 @@ from typing import Any, Protocol
 from msgspec import msgpack
 
 from dejima.config.model import Alliance
+from dejima.config.publication import PUBLISHER_NAME
+from dejima.protocol.interface import ProtocolViolationError
 from dejima.runtime.connection import MAX_SEND_BUFFER_BYTES, Connection
 from dejima.runtime.framing import MAX_FRAME_BYTES, NODE_GREETING, decode_payload
+from dejima.runtime.gossip import GOSSIP_PREFIX, Gossip
 from dejima.runtime.sockets import CONNECT_TIMEOUT_SECONDS, parse_address, start_listener
 from dejima.runtime.tls import TlsIdentity
 
@@ -49,6 +52,7 @@ class Transport:
         self, alliance: Alliance, identity: TlsIdentity, decode_messages: Callable[[bytes], list[Any]]
     ) -> None:
         self.sent_frame_count = 0
+        self.gossip: Gossip | None = None
         self._alliance = alliance
         self._identity = identity
         self._decode_messages = decode_messages
@@ -107,10 +111,16 @@ class Transport:
         if route.last_failure:
             route.last_failure = ""
             logger.info("connected", extra={"remote": connection.node})
+        if self.gossip is not None:
+            self.gossip.add_connection(connection)
         for payload in route.take_queued_payloads():
             connection.send_frame(payload)
 
     def handle_frame(self, connection: Connection, payload: bytes) -> None:
+        if payload.startswith(GOSSIP_PREFIX) and self.gossip is not None:
+            return self.gossip.handle_frame(connection, payload)
+        if connection.node == PUBLISHER_NAME:
+            raise ProtocolViolationError("the publisher sent a protocol message")
         self._receiver.handle_messages(connection.node, decode_payload(self._decode_messages, payload))
 
     def handle_closed(self, connection: Connection) -> None:
@@ -126,7 +136,9 @@ class Transport:
         if connection.is_established:
             route = self._routes[connection.node]
             route.connections.remove(connection)
-            if not route.connections and not connection.violation:
+            if self.gossip is not None:
+                self.gossip.connections.discard(connection)
+            if not (route.connections or connection.violation or connection.node == PUBLISHER_NAME):
                 self._start_connect(connection.node, route)  # A refusal detects a crash without a timeout.
 
     def _split_frame(self, node: str, messages: list[Any]) -> None:

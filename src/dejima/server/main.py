@@ -60,7 +60,7 @@ async def _serve(launch: Launch, reload_launch: Callable[[], Launch]) -> None:
         process = NodeProcess(launch, resources)
         gc.freeze()
         gc.enable()  # The syntax trees of compiled rules are cyclic garbage, and would fragment the heap.
-        await _start_role(process, launch)
+        await _start_role(process, process.launch)
         gc.collect()
         gc.freeze()
         gc.set_threshold(*GC_THRESHOLDS)

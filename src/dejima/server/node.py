@@ -20,9 +20,10 @@ async def start_driver(
     if database is not None:
         driver.job_runner = JobRunner(database, driver.report_failure)
     process.resources.push_async_callback(driver.close)
+    transport.gossip = process.gossip
     await transport.start(process.launch.listen_address, driver)
     process.resources.callback(transport.close)
-    process.reload_hooks.append(lambda launch: transport.reload_alliance(launch.alliance))
+    process.reloader.hooks.append(lambda launch: transport.reload_alliance(launch.alliance))
     process.is_ready = node.is_ready
     driver.schedule_poll()
     return driver

@@ -15,6 +15,7 @@ from dejima.runtime.mirror_client import RemoteMirror
 from dejima.server.node import start_driver
 from dejima.server.peer_storage import PeerStorage
 from dejima.server.process import NodeProcess
+from dejima.server.reloads import Activation
 from dejima.server.scans import ChildScanRunner
 from dejima.server.service import RunningPeer
 from dejima.server.workers.pool import WorkerPool
@@ -50,14 +51,12 @@ async def start_peer(process: NodeProcess, launch: PeerLaunch) -> None:
         await service.drain_writes()
         await asyncio.gather(apis.close(), *([workers.drain_requests()] if workers else []))
 
-    def reload_files(new_launch: Launch) -> None:
+    def load_credentials(new_launch: Launch) -> Activation:
         assert isinstance(new_launch, PeerLaunch)
-        reload_credentials = apis.context.prepare_reload(new_launch)
-        service.reload_files(new_launch)
-        reload_credentials()
-        if workers is not None:
-            workers.reload_credentials(new_launch)
+        return (workers or apis.context).prepare_reload(new_launch)
 
     process.get_fence_reason = lambda: service.get_status().fence_reason
     process.drain = drain
-    process.reload_hooks.append(reload_files)
+    process.reloader.loaders.append(load_credentials)
+    process.reloader.install_launch = service.install_launch
+    process.reloader.load_initial_files()

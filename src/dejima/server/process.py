@@ -8,22 +8,15 @@ from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack
 from pathlib import Path
 
-from dejima.config.launch import Launch, NodeLaunch, PeerLaunch
+from dejima.config.launch import Launch, NodeLaunch
 from dejima.errors import DejimaError
+from dejima.runtime.gossip import Gossip
 from dejima.runtime.tls import TlsIdentity
+from dejima.server.publications import PublicationStore
+from dejima.server.reloads import Reloader
 
 READY_CHECK_SECONDS = 0.02
 FENCE_CHECK_SECONDS = 1.0
-_FIXED_KEYS = (
-    "name",
-    "witness_sets",
-    "settings",
-    "listen_address",
-    "database_url",
-    "mirror",
-    "http_address",
-    "sql_address",
-)
 
 logger = logging.getLogger(__name__)
 
@@ -36,18 +29,20 @@ class NodeProcess:
     """A role adds what it opens to `resources`, which close in reverse order, and sets the hooks."""
 
     def __init__(self, launch: Launch, resources: AsyncExitStack) -> None:
-        self.launch = launch
-        self.resources = resources
-        self.identity = TlsIdentity(launch)
         self.data_directory = Path(launch.data_directory)
+        publications = PublicationStore(self.data_directory)
+        self.launch = publications.merge_into(launch)
+        self.resources = resources
+        self.identity = TlsIdentity(self.launch)
+        self.reloader = Reloader(launch, publications)
+        self.reloader.loaders.append(self.identity.prepare_reload)
+        self.gossip = Gossip(publications, self.reloader.adopt_publication)
         self.owner = get_directory_owner(launch)
         self.failure: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
         """Setting a result stops the process."""
         self.is_ready: Callable[[], bool] = lambda: True
         self.get_fence_reason: Callable[[], str] = lambda: ""
         self.drain: Callable[[], Awaitable[None]] | None = None
-        self.reload_hooks: list[Callable[[Launch], None]] = []
-        """Called in reverse order. Only the last may refuse a launch, and it must then change nothing."""
 
     async def run_until_stopped(self, reload_launch: Callable[[], Launch]) -> None:
         loop = asyncio.get_running_loop()
@@ -88,35 +83,13 @@ class NodeProcess:
         """Also write the error, if any, to the file `reloaded`, for the command that sent the signal."""
         cause = ""
         try:
-            launch = reload_launch()
-            _check_fixed_keys(self.launch, launch)
-            reload_identity = self.identity.prepare_reload(launch)
-            for hook in reversed(self.reload_hooks):
-                hook(launch)
-            reload_identity()
+            self.reloader.reload_files(reload_launch())
         except (DejimaError, OSError) as error:
             cause = str(error)
             logger.error("reload_failed", extra={"cause": cause})
-        else:
-            logger.info("credentials_reloaded")
         self._write_file("reloaded", cause)
 
     def _write_file(self, name: str, text: str) -> Path:
         temporary_file = self.data_directory / f"{name}.tmp"
         temporary_file.write_text(text)
         return temporary_file.replace(self.data_directory / name)
-
-
-def _check_fixed_keys(running: Launch, reloaded: Launch) -> None:
-    """Refuse a reload that would silently leave part of the new configuration unused."""
-    for key in _FIXED_KEYS:
-        values = [getattr(launch.alliance, key, getattr(launch, key, None)) for launch in (running, reloaded)]
-        if values[0] != values[1]:
-            raise DejimaError(f"{key} cannot change while {running.name} runs")
-    if (
-        len({launch.peer.http_workers for launch in (running, reloaded) if isinstance(launch, PeerLaunch)})
-        > 1
-    ):
-        raise DejimaError(f"http_workers cannot change while {running.name} runs")
-    if len({not getattr(launch, "client_certificate_file", None) for launch in (running, reloaded)}) > 1:
-        raise DejimaError(f"client_certificate_file cannot be added or removed while {running.name} runs")

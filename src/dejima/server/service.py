@@ -1,21 +1,29 @@
 """The `PeerService` of a real process."""
 
 import asyncio
+import re
+import uuid
 from collections.abc import Callable
 from time import monotonic, time
 from typing import TypeVar, TypeVarTuple
 
+from msgspec.structs import replace
+
 from dejima.changes import LockSet
-from dejima.config.launch import PeerLaunch
+from dejima.config.launch import Launch, PeerLaunch
 from dejima.config.model import Group
 from dejima.database.comparison import TableReport
+from dejima.database.engine import Engine
 from dejima.database.interface import Reader
 from dejima.database.managed import ManagedDatabase
 from dejima.database.timelines import TimelineHistory
 from dejima.protocol.interface import Captured, PeerStatus, ReplyCallback
+from dejima.protocol.membership.installation import InstallationRequest
 from dejima.protocol.membership.plan import Files
+from dejima.protocol.messages import Stage
 from dejima.protocol.peer import Peer
 from dejima.runtime.driver import Driver
+from dejima.server.partial_copies import READ_PATTERN, compile_name_pattern
 from dejima.server.verification.verifier import Verifier
 from dejima.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
 
@@ -49,17 +57,57 @@ class RunningPeer:
         self._announced_position = peer.position
         driver.poll_listeners.append(self._announce_commits)
         peer.reconfiguration.listeners.append(self._handle_reconfiguration)
+        self.partial_copy_pattern = self._compile_partial_copy_pattern()
 
-    def reload_files(self, launch: PeerLaunch) -> None:
-        self._peer.reconfiguration.reload_files(Files(launch.alliance, launch.peer))
+    def install_launch(
+        self, launch: Launch, activate: Callable[[], None], on_finished: Callable[[str], None]
+    ) -> None:
+        assert isinstance(launch, PeerLaunch)
+        request = InstallationRequest(Files(launch.alliance, launch.peer), activate, on_finished)
+        self._peer.reconfiguration.request_installation(request)
         self._driver.schedule_poll()
+
+    def run_migration(self, script: str, reply: ReplyCallback) -> None:
+        def send_outcome(cause: str) -> None:
+            refusal = Refusal(Status.INVALID, "migration_refused", cause, self.name)
+            reply(Outcome(refusal.status, error=refusal) if cause else Outcome(Status.COMMITTED))
+
+        files, refusal = self._peer.reconfiguration.get_settled_files(), self._check_admission(None)
+        if files is None or refusal is not None:
+            refusal = refusal or self._create_refusal("not_ready", "is starting or installing other files")
+            return reply(Outcome(refusal.status, error=refusal))
+        config = replace(
+            files.config, migration_sql=f"/* {uuid.uuid4()} */ {script}"
+        )  # Equal scripts run once.
+        request = InstallationRequest(Files(files.alliance, config), on_finished=send_outcome)
+        self._call_peer(self._peer.reconfiguration.request_installation, request)
+
+    def find_read_refusal(self, sql: str) -> Refusal | None:
+        if self.partial_copy_pattern is None or not (match := self.partial_copy_pattern.search(sql)):
+            return None
+        predicate = f"is joining a group, and has copied only part of its rows into {match[0]}"
+        return self._create_refusal("copy_incomplete", predicate) if READ_PATTERN.search(sql) else None
 
     def _handle_reconfiguration(self) -> None:
         self.alliance = self._peer.alliance
+        self.partial_copy_pattern = self._compile_partial_copy_pattern()
         self.rules_version += 1
+
+    def _compile_partial_copy_pattern(self) -> re.Pattern[str] | None:
+        records, adapter = self._peer.reconfiguration.records.values(), self._database.adapter
+        if not (tables := {table for record in records for table in record.copied_tables}):
+            return None
+        assert isinstance(adapter, Engine)
+        started = [record for record in records if record.stage is Stage.STARTED]
+        complete_views = {
+            f"{record.group}_{table}" for record in started for table in record.definition.tables
+        }
+        return compile_name_pattern(adapter.executor.catalog, tables, complete_views)
 
     def submit(self, request: TransactionRequest, reply: ReplyCallback) -> None:
         refusal = self._check_admission(request.idempotency_key)
+        for statement in request.statements if self.partial_copy_pattern and self.is_ready() else ():
+            refusal = refusal or self.find_read_refusal(statement.sql)
         self._call_peer(self._peer.submit, request, reply, time(), refusal)
 
     async def get_outcome(self, idempotency_key: str) -> Outcome | None:
@@ -95,6 +143,8 @@ class RunningPeer:
         reply: ReplyCallback,
         lock_timeout_seconds: float | None = None,
     ) -> None:
+        if refusal := self.find_read_refusal(statement.sql):
+            return reply(Outcome(refusal.status, error=refusal))
         self._call_peer(
             self._peer.execute_in_session, session_id, statement, reply, time(), lock_timeout_seconds
         )

@@ -21,7 +21,7 @@ logger = logging.getLogger(__name__)
 async def start_witness(process: NodeProcess, launch: WitnessLaunch) -> None:
     local = process.resources.enter_context(closing(LogDirectory(process.data_directory, process.owner)))
     witness = Witness(launch.name, launch.alliance, read_current_records(local), SystemRandom(), time.time())
-    process.reload_hooks.append(lambda new_launch: witness.reload_alliance(new_launch.alliance))
+    process.reloader.hooks.append(lambda new_launch: witness.reload_alliance(new_launch.alliance))
     await start_driver(process, witness, LogWriter(Log(local)))
     process.resources.callback(asyncio.create_task(_log_recovery(witness)).cancel)
 

@@ -128,12 +128,16 @@ class Deployment:
     def _check_addresses(self, alliance: Alliance) -> None:
         if self.listen_address is not None and split_address(self.listen_address) is None:
             raise DejimaError(f"--listen {self.listen_address} is not host:port, such as 0.0.0.0:7400")
-        for name in list_nodes(alliance):
-            if name not in alliance.addresses:
-                table = f"{'peers' if name in alliance.peers else 'witnesses'}.{name}"
-                raise ConfigurationError(
-                    str(self.directory / ALLIANCE_FILE_NAME),
-                    f"{table}.address",
-                    "a deployed alliance needs the address of every node",
-                    f'add address = "host:port" under [{table}], or use `dejima cluster up`',
-                )
+        check_addresses(self.directory, alliance)
+
+
+def check_addresses(directory: Path, alliance: Alliance) -> None:
+    for name in list_nodes(alliance):
+        if name not in alliance.addresses:
+            table = f"{'peers' if name in alliance.peers else 'witnesses'}.{name}"
+            raise ConfigurationError(
+                str(directory / ALLIANCE_FILE_NAME),
+                f"{table}.address",
+                "a deployed alliance needs the address of every node",
+                f'add address = "host:port" under [{table}], or use `dejima cluster up`',
+            )

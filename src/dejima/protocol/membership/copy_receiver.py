@@ -66,7 +66,7 @@ class RowWriter:
         changes = [(table, key, own_row, row) for (table, key, row), own_row in pairs if own_row != row]
         step = Step(replay=[], incoming=[(view, changes)])
         [trial] = yield RunTrials([TrialRequest([step])])
-        view_changes = self._tracker.extract_changes([step], trial)
+        view_changes = self._tracker.split_changes([step], trial)
         is_valid = not (
             own_rows is None or self.is_stopped or self._history.is_stale(trial.locks, position, {})
         )
@@ -79,6 +79,7 @@ class RowWriter:
             self._row_count = min(2 * self._row_count, CHUNK_ROW_COUNT)
             self.written_count += len(changes)
             if changes:
+                self._tracker.record_copied_tables(view, trial)
                 commit = Commit(COPY_ID, trial.operations, [])
                 entry = QueuedCommit(commit, trial.locks, self._finish_chunk, None, view_changes)
                 return self._apply_queue.enqueue_local(entry)

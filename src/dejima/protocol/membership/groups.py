@@ -1,6 +1,7 @@
 """The groups of a peer, as they are in effect."""
 
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass
 from hashlib import blake2b
 
@@ -48,6 +49,8 @@ class Groups:
         self.expected: dict[str, GroupRecord] = {}
         """Configurations that other members may already use, because this one has agreed to them."""
         self.deferred_deltas: deque[tuple[str, Delta]] = deque(maxlen=_MAX_DEFERRED_DELTA_COUNT)
+        self.listeners: list[Callable[[], None]] = []
+        """Called after the groups or the compiled shares may have changed."""
         for record in records.values():
             self.set_record(record)
 
@@ -70,6 +73,18 @@ class Groups:
         self.set_record(msgspec.structs.replace(self.records[name], stage=stage, checksum=checksum))
         self._outbox.log(self.records[name])
         self._outbox.request_sync()
+
+    def add_copied_tables(self, name: str, tables: set[str]) -> None:
+        record = self.records.get(name)
+        if record is not None and record.stage is Stage.COPYING and not tables <= set(record.copied_tables):
+            copied_tables = tuple(sorted(tables.union(record.copied_tables)))
+            self.set_record(msgspec.structs.replace(record, copied_tables=copied_tables))
+            self._outbox.log(self.records[name])
+            self.notify_listeners()
+
+    def notify_listeners(self) -> None:
+        for listener in self.listeners:
+            listener()
 
     def has_member(self, name: str, peer: str) -> bool:
         record = self.records.get(name)

@@ -46,6 +46,20 @@ def _take_verdict(check: Scan[MigrationVerdict]) -> MigrationVerdict | None:
 
 
 @dataclass(eq=False)
+class InstallationRequest:
+    files: Files
+    activate: Callable[[], None] = lambda: None
+    """Puts the nodes and credentials of `files` into effect.
+
+    That follows their installation, unless that is stalled: it may be waiting for a node's new address.
+    """
+    on_finished: Callable[[str], None] = lambda _: None
+    """Called once with the cause of the refusal, or "". After a refusal, the caller undoes any activation."""
+    is_activated: bool = False
+    is_started: bool = False
+
+
+@dataclass(eq=False)
 class Installer:
     _roster: Roster
     _clock: Clock
@@ -64,8 +78,8 @@ class Installer:
         self._check: Scan[MigrationVerdict] | None = None
         self._empty_check: Scan[MigrationVerdict] | None = None
         self._is_checker_loaded = False
-        self._migrating: Files | None = None
-        self.pending: Files | None = None
+        self._migrating: InstallationRequest | None = None
+        self.pending: InstallationRequest | None = None
         self.error = ""
         """Why the latest files are not in use."""
 
@@ -74,19 +88,32 @@ class Installer:
         self.record = installed or Installed({}, {}, _list_migration_digests(files))
         self._record_nodes(files.alliance)
         if self._needs_migration(files):
-            self.pending, files = files, plan.describe_records(self._groups.records, files)
+            self.pending, files = (
+                InstallationRequest(files),
+                plan.describe_records(self._groups.records, files),
+            )
         yield from self.install_files(files, Stage.JOINING if installed else Stage.INITIAL)
         self._outbox.log(self.record)
 
-    def request_installation(self, files: Files) -> None:
+    def request_installation(self, request: InstallationRequest) -> None:
+        """Raise `ConfigurationError`, without any effect, if the files change the witness sets."""
+        files = request.files
         self._record_nodes(files.alliance)
         self._outbox.log(self.record)
         self.error, self._lock_tick = "", self._clock.tick
         if files == self.files and not (self.pending or self._needs_migration(files)):
+            self.activate_request(request)
             self._on_installed()
-        else:
-            self.pending = files
-            self._update_alliance()
+            return request.on_finished("")
+        if self.pending is not None and not self.pending.is_started:
+            self.pending.on_finished("newer files replaced these before they were installed")
+        self.pending = request
+        self._update_alliance()
+
+    def activate_request(self, request: InstallationRequest) -> None:
+        if not request.is_activated:
+            request.is_activated = True
+            request.activate()
 
     def install_files(self, files: Files, new_stage: Stage = Stage.JOINING) -> Procedure[None]:
         """Compile the shares in effect and the proposed ones. No transaction may hold a lock."""
@@ -117,18 +144,20 @@ class Installer:
         waited_ticks = self._clock.tick - self._lock_tick
         if self._migrating is not None:
             self._advance_migration(self._migrating)
-        elif self.pending is None or waited_ticks < 0:
+        elif self.pending is None or self.pending.is_started or waited_ticks < 0:
             return
-        elif self._needs_migration(self.pending) and not self._load_checker(self.pending):
+        elif self._needs_migration(self.pending.files) and not self._load_checker(self.pending.files):
             self._lock_tick = self._clock.tick
         elif not self._locks.acquire_peer_lock(self._owner):
             if waited_ticks > _LOCK_WAIT_TICKS + self._clock.slack_ticks:
                 self._locks.release(self._owner)
                 self._lock_tick = self._clock.tick + _LOCK_RETRY_TICKS
-        elif self._needs_migration(self.pending):
+                self.activate_request(self.pending)
+        elif self._needs_migration(self.pending.files):
+            self.pending.is_started = True
             self._migrating, self._runner.is_paused = self.pending, True
             self._check = self._tracker.scans.start_migration_check(
-                *self.pending, self._list_views(self.pending)
+                *self.pending.files, self._list_views(self.pending.files)
             )
         else:
             self._jobs.run_procedure(self._finish_installation(self.pending))
@@ -141,14 +170,17 @@ class Installer:
         self._is_checker_loaded = self._is_checker_loaded or _take_verdict(self._empty_check) is not None
         return self._is_checker_loaded
 
-    def _finish_installation(self, files: Files, error: str = "") -> Procedure[None]:
+    def _finish_installation(self, request: InstallationRequest, error: str = "") -> Procedure[None]:
+        request.is_started = True
         if not error:
             try:
-                yield from self.install_files(files)
+                yield from self.install_files(request.files)
             except ConfigurationError as configuration_error:
                 error = str(configuration_error).replace(plan.PROPOSED_SUFFIX, "")
                 yield from self.install_files(self.files)
-        if self.pending is files:
+        if not error:
+            self.activate_request(request)
+        if self.pending is request:
             self.pending, self.error = None, error
         if self._empty_check is not None:
             self._empty_check.close()
@@ -156,6 +188,7 @@ class Installer:
         self._runner.is_paused = self._is_checker_loaded = False
         self._on_installed()
         self._locks.release(self._owner)
+        request.on_finished(error)
 
     def _needs_migration(self, files: Files) -> bool:
         return not set(_list_migration_digests(files)) <= set(self.record.migration_digests)
@@ -174,14 +207,15 @@ class Installer:
                 )
         return views
 
-    def _advance_migration(self, files: Files) -> None:
+    def _advance_migration(self, request: InstallationRequest) -> None:
+        files = request.files
         if self._check is None or (verdict := _take_verdict(self._check)) is None:
             return
         self._check.close()
         self._check = None
         if verdict.refusal:
             error = f"migration.sql was not applied: {verdict.refusal}"
-            self._jobs.run_procedure(self._finish_installation(files, error))
+            self._jobs.run_procedure(self._finish_installation(request, error))
             return
         records: dict[str, GroupRecord] = {}
         for share in files.config.shares:
@@ -193,7 +227,7 @@ class Installer:
         configuration = msgpack.encode([replace(self.record, migration_digests=digests), *records.values()])
         commit = Commit("migration", [], [], configuration, files.config.migration_sql or "")
         self.record = replace(self.record, migration_digests=digests)
-        on_applied = partial(self._jobs.run_procedure, self._finish_installation(files))
+        on_applied = partial(self._jobs.run_procedure, self._finish_installation(request))
         self._apply_queue.enqueue_local(QueuedCommit(commit, {}, on_applied))
 
     def _record_nodes(self, alliance: Alliance) -> None:

@@ -26,7 +26,7 @@ from dejima.protocol.membership.copy_receiver import Receivers, RowWriter
 from dejima.protocol.membership.copy_source import CopySource
 from dejima.protocol.membership.eviction import Evictions
 from dejima.protocol.membership.groups import Groups
-from dejima.protocol.membership.installation import Installer
+from dejima.protocol.membership.installation import InstallationRequest, Installer
 from dejima.protocol.membership.key_recovery import KeyRecovery
 from dejima.protocol.membership.negotiation import Negotiator
 from dejima.protocol.membership.plan import Files
@@ -35,6 +35,7 @@ from dejima.protocol.membership.resynchronization import Resynchronizer
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.switch import Switches
 from dejima.protocol.membership.tracking import TrackedCopy, Tracker
+from dejima.protocol.membership.withdrawal import Withdrawals
 from dejima.protocol.messages import CopyRequest, Stage, SwitchRequest, VerifyRequest
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import GroupRecord, Installed, Record, decode_configuration
@@ -109,8 +110,8 @@ class Reconfiguration:
         )
         apply_queue.observer = self
         self.proposals = self._negotiator.proposals
-        self.listeners: list[Callable[[], None]] = []
-        """Called after the groups or the compiled shares may have changed."""
+        tracker.find_refusal = Withdrawals(groups, self.proposals).find_refusal
+        self.records, self.listeners = groups.records, groups.listeners
         self.is_active = True
         """Whether `advance_changes` has anything to do."""
         self._clock.add_timer(self._handle_tick, lambda: self.is_active)
@@ -122,10 +123,25 @@ class Reconfiguration:
 
     def reload_files(self, files: Files) -> None:
         """Consent to `files`, and try refused changes again."""
-        self._installer.request_installation(files)
+        self.request_installation(InstallationRequest(files))
+
+    def request_installation(self, request: InstallationRequest) -> None:
+        self._installer.request_installation(request)
         if self._fencing.is_resynchronizing:  # It installs nothing yet, and may wait for an evicted peer.
-            self._roster.listed_peers = files.alliance.peers.keys()
+            self._roster.listed_peers = request.files.alliance.peers.keys()
         self.is_active = True
+        self._activate_if_stalled()
+
+    def get_settled_files(self) -> Files | None:
+        """Return the installed files, or None if the peer could not install others right away."""
+        return self._installer.files if self._can_install() and not self._installer.pending else None
+
+    def _can_install(self) -> bool:
+        return self._fencing.is_current and not self._fencing.is_resynchronizing
+
+    def _activate_if_stalled(self) -> None:
+        if self._installer.pending and not self._can_install():
+            self._installer.activate_request(self._installer.pending)
 
     def create_checkpoint(self) -> list[Record]:
         return [*self._groups.records.values(), self._installer.record]
@@ -173,6 +189,7 @@ class Reconfiguration:
     def advance_changes(self) -> None:
         fencing, tracker = self._fencing, self._tracker
         tracker.is_enabled = True
+        self._activate_if_stalled()
         if self._jobs.is_reopening():
             return
         if fencing.is_resynchronizing:
@@ -209,8 +226,7 @@ class Reconfiguration:
         for name in self._groups.records | self.proposals:
             self._source.end_sessions(name)
             self._negotiator.restart_proposal(name)
-        for listener in self.listeners:
-            listener()
+        self._groups.notify_listeners()
 
     def observe_commits(self, entries: list[QueuedCommit], position: int) -> Procedure[None]:
         for entry in entries if self._tracker.is_enabled else ():
@@ -236,8 +252,7 @@ class Reconfiguration:
             yield from self._installer.install_files(self._installer.files)
             self._source.end_sessions(name)
             self._negotiator.finish_proposal(name)
-            for listener in self.listeners:
-                listener()
+            groups.notify_listeners()
 
     def find_view(self, sender: str, request: CopyRequest | VerifyRequest) -> str | None:
         """Return the name under which the database has the requested views, if `sender` may see them."""

@@ -71,7 +71,9 @@ def plan_records(records: dict[str, GroupRecord], files: Files, new_stage: Stage
         else:
             # Another view may show rows of this member, which a running copy would delete.
             keeps_stage = record.stage is Stage.INITIAL or has_same_views(record, target)
-            planned[name] = replace(target, stage=record.stage if keeps_stage else Stage.JOINING)
+            planned[name] = replace(target, stage=Stage.JOINING)
+            if keeps_stage:
+                planned[name] = replace(target, stage=record.stage, copied_tables=record.copied_tables)
     return planned
 
 

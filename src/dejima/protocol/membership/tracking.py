@@ -4,20 +4,21 @@ While it is enabled, the tracker sees the result of every trial and every apply.
 is maintained and locked like any other, but its changes end here instead of going to a group.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from hashlib import blake2b
 from itertools import filterfalse
 
 from dejima.changes import RowChange, is_key_update_marker
 from dejima.config.model import SharedTable
-from dejima.database.interface import Accepted, Step, Trial
+from dejima.database.interface import Accepted, Refused, Step, StepResult, Trial
 from dejima.database.ranges import KeyRanges, RangeSummary, summarize_rows
 from dejima.database.scans import Scan, ScanError, ScanRunner, TableKey, summarize_group
 from dejima.protocol.apply.queue import QueuedCommit, ViewChanges
 from dejima.protocol.clock import Clock
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.messages import Stage
+from dejima.transactions import Refusal
 
 COPY_ID = "resynchronization"
 """The transaction id of every commit that copies rows from another member."""
@@ -85,6 +86,7 @@ class Tracker:
         self.scans = scans
         self._copies: dict[str, TrackedCopy] = {}
         self.is_enabled = True
+        self.find_refusal: Callable[[Step, StepResult], Refusal | None] = lambda *_: None
 
     def track_copy(self, view: str, tables: dict[str, SharedTable]) -> TrackedCopy:
         self.is_enabled = True
@@ -116,7 +118,21 @@ class Tracker:
     def _is_idle(self) -> bool:
         return len(self._groups.unstarted) == len(self._groups.states)
 
+    def find_withdrawn_step(self, steps: Sequence[Step], trial: Trial) -> tuple[int, Refused] | None:
+        """Return the index and the result of the first step that would send rows of a withdrawn share."""
+        for index, (step, result) in enumerate(zip(steps, trial.steps, strict=True)):
+            if refusal := self.find_refusal(step, result):
+                return index, Refused(refusal)
+        return None
+
     def extract_changes(self, steps: Sequence[Step], trial: Trial) -> ViewChanges:
+        """Refuse a withdrawn step and the later ones, which saw its writes. Then call `split_changes`."""
+        if withdrawn := self.find_withdrawn_step(steps, trial):
+            index, refused = withdrawn
+            trial.steps[index:] = [refused] * (len(steps) - index)
+        return self.split_changes(steps, trial)
+
+    def split_changes(self, steps: Sequence[Step], trial: Trial) -> ViewChanges:
         """Return the changes of all views, and leave in `trial` only those of the groups in effect."""
         view_changes: ViewChanges = {}
         for step, result in zip(steps, trial.steps, strict=True):
@@ -137,6 +153,10 @@ class Tracker:
     ) -> dict[str, list[RowChange]]:
         records = self._groups.records
         return {view: changes[view] for view in changes if view in records and records[view].stage in stages}
+
+    def record_copied_tables(self, view: str, trial: Trial) -> None:
+        """Call this before committing rows that a join has copied."""
+        self._groups.add_copied_tables(view, {operation[0] for operation in trial.operations})
 
     def add_commit(self, entry: QueuedCommit, position: int) -> None:
         """Follow an applied commit of rows, whose database transaction ended at `position`."""

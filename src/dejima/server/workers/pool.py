@@ -16,6 +16,7 @@ from dejima.api.server import ClientApis
 from dejima.config.launch import PeerLaunch
 from dejima.errors import DejimaError
 from dejima.runtime.driver import Driver
+from dejima.server.reloads import Activation
 from dejima.server.workers.channel import create_shared_version, map_shared_version
 from dejima.server.workers.messages import Credentials, Drain, MessageToWorker, PeerReady
 from dejima.server.workers.peer_side import ChannelToWorker
@@ -53,11 +54,18 @@ class WorkerPool:
         self._shared_version[0] += 1
         self._readiness = None
 
-    def reload_credentials(self, launch: PeerLaunch) -> None:
-        self.revoke_readiness()
-        self._launch = launch
-        self._broadcast_message(Credentials(launch))
-        self._driver.schedule_poll()
+    def prepare_reload(self, launch: PeerLaunch) -> Activation:
+        """Like `DataContext.prepare_reload`, for the peer and its workers."""
+        reload_context = self._apis.context.prepare_reload(launch)
+
+        def apply_reload() -> None:
+            reload_context()
+            self.revoke_readiness()
+            self._launch = launch
+            self._broadcast_message(Credentials(launch))
+            self._driver.schedule_poll()
+
+        return apply_reload
 
     async def drain_requests(self) -> None:
         """Stop accepting requests and wait for the running ones. The peer must keep running meanwhile."""
@@ -87,6 +95,8 @@ class WorkerPool:
             channel.flush_messages()
 
     def _pickle_reader_factory(self) -> bytes | None:
+        if self._service.partial_copy_pattern is not None:
+            return None
         with closing(self._service.open_reader()) as reader:
             return pickle.dumps(partial(type(reader), *cast(_PortableReader, reader).arguments))
 

@@ -27,7 +27,7 @@ from dejima.server.logs import configure_logging
 from dejima.server.workers import messages
 from dejima.server.workers.channel import Channel, map_shared_version
 from dejima.server.workers.messages import MessageToWorker, Write, WriteOutcome
-from dejima.transactions import Refusal, StatementResult, Status, TransactionRequest
+from dejima.transactions import Refusal, RefusalError, StatementResult, Status, TransactionRequest
 
 STATISTICS_INTERVAL_SECONDS = 1.0
 
@@ -79,8 +79,12 @@ class Worker(Channel):
         self.send_message(Write(request_id, request))
 
     def open_reader(self) -> Reader:
-        assert self.create_reader is not None
-        return self.create_reader()
+        if (create_reader := self.create_reader) is None:
+            raise RefusalError(self._context.queries.not_ready)
+        return create_reader()
+
+    def find_read_refusal(self, sql: str) -> Refusal | None:
+        return self._context.queries.not_ready if self.create_reader is None else None
 
     def is_ready(self) -> bool:
         return self._shared_version[0] == self.rules_version
@@ -173,7 +177,8 @@ class _WorkerRouter(Router):
         super()._execute_query(connection, request)
 
     def _send_rows(self, connection: Responder, request: Request, result: StatementResult | Refusal) -> None:
-        if not self._service.is_ready():  # The query may have used outdated views on a migrated database.
+        # The query may have used outdated views on a migrated database, or seen a partial copy.
+        if not self._service.is_ready() or self._service.create_reader is None:
             return self._service.relay_request(connection, request)
         super()._send_rows(connection, request, result)
 

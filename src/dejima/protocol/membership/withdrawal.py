@@ -1,0 +1,91 @@
+"""Keeps a member from sending what its files no longer share, while a group's old definition is in effect."""
+
+from dataclasses import dataclass
+
+from dejima.changes import Row, RowChange
+from dejima.config.model import SharedTable
+from dejima.database.chunks import get_chunks
+from dejima.database.interface import Step, StepResult
+from dejima.protocol.membership import plan
+from dejima.protocol.membership.groups import Groups
+from dejima.protocol.membership.proposal import Proposal
+from dejima.protocol.messages import Stage
+from dejima.transactions import Refusal, Status
+
+
+@dataclass(eq=False)
+class Withdrawals:
+    _groups: Groups
+    _proposals: dict[str, Proposal]
+
+    def find_refusal(self, step: Step, result: StepResult) -> Refusal | None:
+        """`result` must still have the changes of the proposed views."""
+        for name in result.changes:
+            proposal = self._proposals.get(name)
+            if proposal is not None and self._is_withdrawn(name, proposal, step, result):
+                message = (
+                    f"the files of {proposal.peer} no longer share this change with group {name}, "
+                    "and their reconfiguration is not in effect"
+                )
+                return Refusal(Status.UNAVAILABLE, "share_withdrawn", message, proposal.peer)
+        return None
+
+    def _is_withdrawn(self, name: str, proposal: Proposal, step: Step, result: StepResult) -> bool:
+        record, target, changes = self._groups.records[name], proposal.target, result.changes[name]
+        is_packed = bool(get_chunks(changes))
+        if not is_packed:
+            received = {
+                each
+                for group, rows in step.incoming
+                if group == name and not get_chunks(rows)
+                for each in rows
+            }
+            changes = [change for change in changes if change not in received]
+        if record.stage is not Stage.STARTED or not changes:
+            return False
+        removed = set(record.definition.members).difference(target.definition.members)
+        consenting = set(proposal.parties).difference(proposal.list_missing_consents())
+        if target.stage is Stage.LEFT or not removed <= consenting:
+            return True
+        if (view := plan.get_proposed_view(record, target)) == name:
+            return False
+        proposed_changes = result.changes.get(view, [])
+        if is_packed or get_chunks(proposed_changes):
+            return True
+        return not all(
+            _is_still_shared(
+                table,
+                target.definition.tables.get(table_name),
+                [change for change in changes if change[0] == table_name],
+                [change[3] for change in proposed_changes if change[0] == table_name and change[3]],
+            )
+            for table_name, table in record.definition.tables.items()
+        )
+
+
+def _is_still_shared(
+    table: SharedTable, proposed: SharedTable | None, changes: list[RowChange], proposed_rows: list[Row]
+) -> bool:
+    """Return whether the same step writes each new value of `changes` to the `proposed` table too."""
+    if proposed is None:
+        return not changes
+    kept = {name for name, kind in table.columns.items() if proposed.columns.get(name) is kind}
+    added = proposed.columns.keys() - table.columns.keys()
+    common_key = [name for name in table.key if name in kept]
+    shared_values = set()
+    for row in proposed_rows:
+        values = dict(zip(proposed.columns, row, strict=True))
+        key = tuple(values[name] for name in common_key)
+        # An added column may be a dropped one under a new name.
+        shared_values |= {(key, name if name in kept else "", values[name]) for name in kept | added}
+    for _, _, before, after in changes:
+        if after is None:
+            continue
+        values = dict(zip(table.columns, after, strict=True))
+        key = tuple(values[name] for name in common_key)
+        for (name, value), old_value in zip(values.items(), before or [None] * len(after), strict=True):
+            has_new_type = name in proposed.columns and name not in kept
+            is_shared = has_new_type or (key, name if name in kept else "", value) in shared_values
+            if value is not None and value != old_value and not is_shared:
+                return False
+    return True

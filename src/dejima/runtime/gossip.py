@@ -1,0 +1,68 @@
+"""Spreads the latest publication of the alliance over the connections that nodes have anyway."""
+
+import logging
+from collections.abc import Callable
+from typing import Protocol
+
+from msgspec import Struct, msgpack
+
+from dejima.errors import DejimaError
+from dejima.runtime.connection import Connection
+from dejima.runtime.framing import decode_payload
+
+GOSSIP_PREFIX = b"\xc1"
+"""No MessagePack value starts with this byte, so no frame of protocol messages does."""
+
+logger = logging.getLogger(__name__)
+
+
+class Announcement(Struct):
+    version: int
+    """Of the sender's publication, or 0."""
+    signed_publication: bytes = b""
+    """Only for a receiver that has announced a lower version."""
+    error: str = ""
+    """Why the sender did not adopt the receiver's publication."""
+
+
+class PublicationSource(Protocol):
+    version: int
+    signed_publication: bytes
+
+
+def send_announcement(connection: Connection, announcement: Announcement) -> None:
+    connection.send_frame(GOSSIP_PREFIX + msgpack.encode(announcement))
+
+
+def decode_announcement(payload: bytes) -> Announcement:
+    return decode_payload(msgpack.Decoder(Announcement).decode, payload.removeprefix(GOSSIP_PREFIX))
+
+
+class Gossip:
+    def __init__(self, source: PublicationSource, adopt_publication: Callable[[bytes], None]) -> None:
+        """`adopt_publication` updates `source`, or raises `DejimaError`."""
+        self._source = source
+        self._adopt_publication = adopt_publication
+        self.connections: set[Connection] = set()
+
+    def add_connection(self, connection: Connection) -> None:
+        self.connections.add(connection)
+        if self._source.version:
+            send_announcement(connection, Announcement(self._source.version))
+
+    def handle_frame(self, connection: Connection, payload: bytes) -> None:
+        announcement, source = decode_announcement(payload), self._source
+        if announcement.error or announcement.version == source.version:
+            return
+        if announcement.version < source.version:
+            return send_announcement(connection, Announcement(source.version, source.signed_publication))
+        if not announcement.signed_publication:
+            return send_announcement(connection, Announcement(source.version))
+        try:
+            self._adopt_publication(announcement.signed_publication)
+        except (DejimaError, OSError) as error:
+            logger.warning("publication_refused", extra={"remote": connection.node, "cause": str(error)})
+            return send_announcement(connection, Announcement(source.version, error="it refuses the file"))
+        logger.info("publication_adopted", extra={"version": source.version})
+        for other in self.connections:
+            send_announcement(other, Announcement(source.version))

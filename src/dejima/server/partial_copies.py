@@ -1,0 +1,29 @@
+"""Finds the client SQL that could read rows which a join has only partly copied."""
+
+import re
+from collections.abc import Collection, Iterable
+
+from dejima.sql.catalog import Catalog
+
+READ_PATTERN = re.compile(
+    r"\b(select|returning|table|using)\b|\bupdate\b(?:(?!\bupdate\b).)*\bfrom\b", re.I | re.S
+)
+"""A statement without these only writes its target, so other groups' plain writes continue."""
+
+
+def compile_name_pattern(
+    catalog: Catalog, tables: set[str], complete_views: Collection[str]
+) -> re.Pattern[str]:
+    """Return a pattern for the names of `tables`, and of the views and functions that read them."""
+    names = tables | {name for name, used in catalog.function_tables.items() if not tables.isdisjoint(used)}
+    views = {name: sql for name, sql in catalog.views.items() if name not in complete_views}
+    while True:
+        pattern = _compile_names(names)
+        if not (dependents := {name for name, sql in views.items() if pattern.search(sql)} - names):
+            return pattern
+        names |= dependents
+
+
+def _compile_names(names: Iterable[str]) -> re.Pattern[str]:
+    alternatives = "|".join(re.escape(name.rpartition(".")[2]).replace('"', '"+') for name in names)
+    return re.compile(rf"(?<!\w)(?:{alternatives})(?!\w)", re.IGNORECASE)

@@ -1,0 +1,95 @@
+"""Switches a running node to other files, either wholly or not at all."""
+
+import logging
+from collections.abc import Callable
+from functools import partial
+
+from dejima.config.launch import Launch, PeerLaunch
+from dejima.errors import DejimaError
+from dejima.server.publications import PublicationStore
+
+Activation = Callable[[], None]
+"""Puts what was read from a launch's files into effect. It cannot fail, and may be called again later."""
+
+logger = logging.getLogger(__name__)
+
+
+class Reloader:
+    def __init__(self, launch: Launch, publications: PublicationStore) -> None:
+        """Every `launch` parameter comes from the node's own files."""
+        self._launch = self._accepted_launch = launch
+        self._publications = publications
+        self.loaders: list[Callable[[Launch], Activation]] = []
+        """Each may raise `DejimaError`, and changes nothing."""
+        self.hooks: list[Callable[[Launch], None]] = []
+        """Each is part of every activation."""
+        self.install_launch: Callable[[Launch, Activation, Callable[[str], None]], None] = _install_at_once
+        """A peer first checks the launch's rules. See `InstallationRequest` for the two callbacks."""
+        self._active: Activation | None = None
+        self._accepted: Activation | None = None
+
+    def load_initial_files(self) -> None:
+        """Prepare the return to the first launch. Call this after adding the loaders."""
+        self._active = self._accepted = self._prepare_activation(self._launch)
+
+    def reload_files(self, launch: Launch) -> None:
+        running, reloaded = _get_fixed_values(self._launch), _get_fixed_values(launch)
+        for key, value in running.items():
+            if reloaded[key] != value:
+                raise DejimaError(f"{key} cannot change while {self._launch.name} runs")
+        activation = self._prepare_activation(launch)
+        self.install_launch(
+            self._publications.merge_into(launch),
+            partial(self._activate, activation),
+            partial(self._finish_reload, activation),
+        )
+        self._launch = launch
+
+    def adopt_publication(self, signed_publication: bytes) -> None:
+        """This does not read the node's configuration again, which may have unfinished edits."""
+        self._publications.store_publication(signed_publication, self._launch)
+        self.reload_files(self._launch)
+
+    def _activate(self, activation: Activation) -> None:
+        self._active = activation
+        activation()
+
+    def _finish_reload(self, activation: Activation, cause: str) -> None:
+        if not cause:
+            self._accepted, self._accepted_launch = activation, self._launch
+            return logger.info("credentials_reloaded")
+        logger.error("reload_failed", extra={"cause": cause.partition("\n")[0]})  # Later lines show rows.
+        self._launch = self._accepted_launch
+        if self._active is activation and self._accepted is not None:
+            self._activate(self._accepted)
+
+    def _prepare_activation(self, launch: Launch) -> Activation:
+        merged = self._publications.merge_into(launch)
+        activations = [load(merged) for load in self.loaders]
+
+        def activate_launch() -> None:
+            self._launch = launch
+            for activate in activations:
+                activate()
+            for hook in self.hooks:
+                hook(merged)
+
+        return activate_launch
+
+
+def _install_at_once(launch: Launch, activate: Activation, on_finished: Callable[[str], None]) -> None:
+    activate()
+    on_finished("")
+
+
+def _get_fixed_values(launch: Launch) -> dict[str, object]:
+    """Return what a reload would silently leave unused."""
+    values = {key: getattr(launch.alliance, key) for key in ("name", "witness_sets", "settings")}
+    values["listen_address"] = launch.listen_address
+    if isinstance(launch, PeerLaunch):
+        values |= {
+            key: getattr(launch, key) for key in ("database_url", "mirror", "http_address", "sql_address")
+        }
+        values["http_workers"] = launch.peer.http_workers
+        values["the presence of client_certificate_file"] = launch.client_certificate_file is not None
+    return values

@@ -1,0 +1,81 @@
+import shutil
+
+import pytest
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from dejima import certificates
+from dejima.config.launch import WitnessLaunch
+from dejima.config.model import Alliance
+from dejima.config.publication import Node, Publication
+from dejima.errors import DejimaError
+from dejima.server.publications import PublicationStore
+from tests.operations.test_reconfigure import INCREMENT, wait_until_in_effect, wait_until_serving
+from tests.support.alliances import ITEM_VIEW, create_item_alliance, create_item_schema
+from tests.support.clusters import wait_until
+from tests.support.deployments import invoke_command
+
+
+def test_hazard_59_fleet_joins_through_a_publication_but_only_with_consent(start_alliance):
+    alliance = create_item_alliance("ab")
+    document, share = alliance.document, {"table": "item", "view": ITEM_VIEW}
+    document["member_sets"] = {"fleets": []}
+    template = {"for_each": "fleets", "members": ["b", "{member}"]}
+    document["groups"]["with_{member}"] = document["groups"]["ab"] | template
+    alliance.peers["b"]["shares"].append(share | {"for_each": "fleets", "group": "with_{member}"})
+    cluster = start_alliance(alliance, deployed=True)
+    alliance = cluster.alliance
+    alliance.add_peer("c", create_item_schema(0))
+    alliance.peers["c"]["shares"].append(share | {"group": "with_c"})
+    alliance.document["member_sets"]["fleets"].append("c")
+    cluster.provision_node("c")
+
+    cluster.stop_node("a")
+    options = cluster.authority_directory, "--key-file", cluster.authority_key_file
+    assert "4 of 6 nodes" in invoke_command("alliance", "publish", *options)
+    cluster.stop_node("b")
+    for name in "abc":
+        cluster.start_node(name, wait=False)
+    for name in "abc":
+        wait_until_serving(cluster, name)
+    wait_until(lambda: "waiting for b" in cluster.get_status("c")["changes"]["with_c"])
+    assert cluster.query_rows("c", "SELECT count(*) FROM item") == [(0,)]
+
+    published_file = cluster.get_private_directory("b") / "data/published-alliance.toml"
+    shutil.copy(published_file, cluster.directory / "b/alliance.toml")
+    invoke_command("reconfigure", cluster.directory / "b")
+    wait_until_in_effect(cluster, "c")
+    cluster.commit_when_available("a", INCREMENT)
+    assert cluster.query_rows("c", "SELECT value FROM item WHERE id = 1") == [(1,)]
+
+
+def test_only_a_newer_signed_publication_is_adopted_and_local_edits_prevail(tmp_path):
+    authority, addresses = certificates.create_authority("test"), {"a": "a:1", "b": "b:1"}
+    (tmp_path / "authority").write_bytes(authority.certificate)
+    alliance = Alliance(
+        "test", dict.fromkeys("ab", "main"), {"main": ()}, {}, addresses, generations={"b": 3}
+    )
+    fields = dict.fromkeys(
+        ("name", "listen_address", "data_directory", "certificate_file", "private_key_file"), ""
+    )
+    launch = WitnessLaunch(alliance=alliance, authority_file=str(tmp_path / "authority"), **fields)
+
+    def publish(signer, alliance_name, version):
+        nodes = {name: Node(f"{name}:{version}", 2, "main") for name in "abc"}
+        content = msgpack.encode(Publication(alliance_name, version, nodes, ""))
+        PublicationStore(tmp_path).store_publication(certificates.sign_document(signer, content), launch)
+
+    publish(authority, "test", 5)
+    for arguments in (
+        (certificates.create_authority("test"), "test", 6),
+        (authority, "x", 6),
+        (authority, "test", 4),
+    ):
+        with pytest.raises(DejimaError):
+            publish(*arguments)
+
+    merge_into = PublicationStore(tmp_path).merge_into
+    assert merge_into(launch).alliance.addresses == {"a": "a:5", "b": "b:5", "c": "c:5"}
+    assert merge_into(launch).alliance.generations == {"a": 2, "b": 3, "c": 2}
+    edited = replace(launch, alliance=replace(alliance, peers={"a": "main"}, addresses={"a": "a:9"}))
+    assert merge_into(edited).alliance.addresses == {"a": "a:9", "c": "c:5"}
