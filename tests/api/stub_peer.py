@@ -4,6 +4,7 @@ import asyncio
 import socket
 import threading
 from collections import deque
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import uvloop
@@ -97,7 +98,10 @@ class StubPeer:
         )
         self.launch = msgspec.structs.replace(self.launch, **launch_fields)
         self.loop = uvloop.new_event_loop()
-        self.apis = self.loop.run_until_complete(start_client_apis(self, self.launch))
+        with ThreadPoolExecutor() as pool:  # Playwright runs an event loop on the calling thread.
+            self.apis = pool.submit(
+                self.loop.run_until_complete, start_client_apis(self, self.launch)
+            ).result()
         self.http_port, self.sql_port = (listener.get_port() for listener in self.apis.listeners)
         self.url = (
             f"{'https' if self.launch.client_certificate_file else 'http'}://127.0.0.1:{self.http_port}"

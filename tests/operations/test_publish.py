@@ -38,7 +38,8 @@ def test_hazard_59_fleet_joins_through_a_publication_but_only_with_consent(start
         cluster.start_node(name, wait=False)
     for name in "abc":
         wait_until_serving(cluster, name)
-    wait_until(lambda: "waiting for b" in cluster.get_status("c")["changes"]["with_c"])
+    wait_until(lambda: cluster.get_status("c")["changes"]["with_c"].endswith("with b"))
+    assert "with_c" not in cluster.get_status("b")["groups"]
     assert cluster.query_rows("c", "SELECT count(*) FROM item") == [(0,)]
 
     published_file = cluster.get_private_directory("b") / "data/published-alliance.toml"

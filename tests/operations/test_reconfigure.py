@@ -181,11 +181,10 @@ def test_members_migrate_their_schemas_and_share_a_new_column(start_alliance, po
         write_migration(
             "b", "UPDATE item SET color = 'green' WHERE id = 2;", "SELECT id, value, color FROM item"
         )
-        install_files(cluster, "b")
         with pytest.raises(
             DejimaError, match="color='blue' at the old schema; color='green' at the new schema"
         ):
-            wait_until_in_effect(cluster, "b")
+            install_files(cluster, "b")
         write_migration(
             "b", "ALTER TABLE item RENAME color TO paint;", "SELECT id, value, paint AS color FROM item"
         )

@@ -8,15 +8,18 @@ from itertools import pairwise
 from operator import sub
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from dejima.transactions import Outcome, Refusal, Status
 
 BUCKET_BOUNDS_SECONDS = (0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.0, 5.0, 10.0)
 PHASES = ("queue", "decide", "apply", "confirm")
 """The intervals between the times of `Outcome.timeline`."""
-RECENT_TRANSACTION_COUNT = 256
+RECENT_TRANSACTION_COUNT = 10_000
 RECENT_REFUSAL_COUNT = 20
 MAX_UNCOUNTED_RECORD_COUNT = 128
+MAX_ERROR_LENGTH = 500
+"""Database error text can quote a value of any size."""
 
 
 class Histogram:
@@ -42,6 +45,7 @@ class TransactionRecord(Struct, gc=False):
     status: Status
     seconds: float
     timeline: tuple[float, ...]
+    error: Refusal | None
 
 
 class TransactionMonitor:
@@ -51,19 +55,28 @@ class TransactionMonitor:
         self.latencies = {status: Histogram() for status in Status}
         self.phases = {phase: Histogram() for phase in PHASES}
         self.recent_transactions: deque[TransactionRecord] = deque(maxlen=RECENT_TRANSACTION_COUNT)
-        self.recent_refusals: deque[tuple[float, Refusal]] = deque(maxlen=RECENT_REFUSAL_COUNT)
+        self.recent_refusals: deque[TransactionRecord] = deque(maxlen=RECENT_REFUSAL_COUNT)
         self._uncounted_records: list[TransactionRecord] = []
 
     def record_outcome(self, outcome: Outcome, start_time: float) -> None:
         """Record a transaction that was submitted at the monotonic time `start_time`."""
-        now, seconds, records = time.time(), time.monotonic() - start_time, self._uncounted_records
-        records.append(
-            TransactionRecord(now, outcome.transaction_id, outcome.status, seconds, outcome.timeline)
+        seconds, records, error = time.monotonic() - start_time, self._uncounted_records, outcome.error
+        record = TransactionRecord(
+            time.time(), outcome.transaction_id, outcome.status, seconds, outcome.timeline, error
         )
-        if outcome.error is not None:
-            self.recent_refusals.append((now, outcome.error))
+        records.append(record)
+        if error is not None:
+            record.error = replace(
+                error, message=error.message[:MAX_ERROR_LENGTH], detail=error.detail[:MAX_ERROR_LENGTH]
+            )
+            self.recent_refusals.append(record)
         if len(records) >= MAX_UNCOUNTED_RECORD_COUNT:
             self.count_records()
+
+    def find_transaction(self, transaction_id: str) -> TransactionRecord | None:
+        """Return the record of the execution, rather than that of a timeout or a repeated key."""
+        records = (record for record in self.recent_transactions if record.transaction_id == transaction_id)
+        return min(records, key=lambda record: record.status is Status.PENDING, default=None)
 
     def count_records(self) -> None:
         records, self._uncounted_records = self._uncounted_records, []

@@ -17,9 +17,14 @@ def reconfigure_nodes(
     data_directory: DataDirectory = None,
 ) -> None:
     """Put edited files into effect while writes continue. Exit 1 if refused, and 3 if still pending."""
-    from dejima.tools.reconfigure import reload_nodes
+    from dejima.tools.reconfigure import ReloadPendingError, reload_nodes
 
-    report_changes(directory, reload_nodes(directory, host, data_directory), timeout)
+    try:
+        peers = reload_nodes(directory, host, data_directory, timeout)
+    except ReloadPendingError as error:
+        typer.echo(f"Not in effect yet: {error}. Repeat this command.")
+        raise typer.Exit(PENDING_EXIT_STATUS) from None
+    report_changes(directory, peers, timeout)
     typer.echo("The configuration is in effect.")
 
 

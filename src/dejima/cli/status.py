@@ -16,13 +16,13 @@ def show_status(
 ) -> None:
     """Show the state of each peer, and who is blocking what. Exit 1 if something stops transactions."""
     from dejima.tools.endpoints import find_endpoints
-    from dejima.tools.status import describe_contention, describe_problems, fetch_statuses
+    from dejima.tools.status import describe_notices, describe_problems, fetch_statuses
 
     endpoints = find_endpoints(directory) if url is None else create_url_endpoints(url, authority_file)
     statuses = fetch_statuses(endpoints)
     _print_table(statuses)
     problems = list(describe_problems(statuses))
-    print("\n".join([*problems, *describe_contention(statuses)]) or "Nothing is blocked.")
+    print("\n".join([*problems, *describe_notices(statuses)]) or "Nothing is blocked.")
     raise typer.Exit(1 if problems else 0)
 
 

@@ -13,6 +13,7 @@ from dejima.errors import ConfigurationError
 from dejima.protocol.interface import ProtocolViolationError
 
 MAX_RECORD_BYTES = 16384
+EXPIRY_NOTICE_SECONDS = 30 * 86_400
 
 
 class Certificate(NamedTuple):

@@ -6,7 +6,7 @@ from collections.abc import Collection, Iterable
 from dejima.sql.catalog import Catalog
 
 READ_PATTERN = re.compile(
-    r"\b(select|returning|table|using)\b|\bupdate\b(?:(?!\bupdate\b).)*\bfrom\b", re.I | re.S
+    r"\b(select|returning|table|using)\b|\bupdate\b(?:(?!\bupdate\b).)*?\bfrom\b", re.I | re.S
 )
 """A statement without these only writes its target, so other groups' plain writes continue."""
 

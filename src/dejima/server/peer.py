@@ -57,6 +57,7 @@ async def start_peer(process: NodeProcess, launch: PeerLaunch) -> None:
 
     process.get_fence_reason = lambda: service.get_status().fence_reason
     process.drain = drain
+    service.get_certificate_expiry_time = process.get_certificate_expiry_time
     process.reloader.loaders.append(load_credentials)
     process.reloader.install_launch = service.install_launch
     process.reloader.load_initial_files()

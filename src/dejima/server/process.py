@@ -4,17 +4,20 @@ import asyncio
 import logging
 import os
 import signal
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack
+from functools import partial
 from pathlib import Path
 
 from dejima.config.launch import Launch, NodeLaunch
 from dejima.errors import DejimaError
 from dejima.runtime.gossip import Gossip
-from dejima.runtime.tls import TlsIdentity
+from dejima.runtime.tls import EXPIRY_NOTICE_SECONDS, TlsIdentity
 from dejima.server.publications import PublicationStore
 from dejima.server.reloads import Reloader
 
+EXPIRY_CHECK_SECONDS = 3600
 READY_CHECK_SECONDS = 0.02
 FENCE_CHECK_SECONDS = 1.0
 
@@ -52,6 +55,7 @@ class NodeProcess:
         loop.add_signal_handler(signal.SIGHUP, self._reload_configuration, reload_launch)
         self.failure.add_done_callback(lambda _: stop_event.set())
         logger.info("started", extra={"pid": os.getpid(), "address": self.launch.listen_address})
+        self._check_certificate_expiry()
 
         reporter = asyncio.create_task(self._report_readiness())
         await stop_event.wait()
@@ -62,6 +66,15 @@ class NodeProcess:
             await self.drain()
         if self.failure.done():
             raise self.failure.result()
+
+    def get_certificate_expiry_time(self) -> float:
+        return self.identity.contexts.own_certificate.expiry_time
+
+    def _check_certificate_expiry(self) -> None:
+        """Witnesses and mirrors have no status or metrics, so every node also logs this."""
+        if (remaining_seconds := self.get_certificate_expiry_time() - time.time()) < EXPIRY_NOTICE_SECONDS:
+            logger.warning("certificate_expires_soon", extra={"remaining_seconds": round(remaining_seconds)})
+        asyncio.get_running_loop().call_later(EXPIRY_CHECK_SECONDS, self._check_certificate_expiry)
 
     async def _report_readiness(self) -> None:
         """Keep the file `ready` from the end of the start until the node stops or is fenced."""
@@ -80,14 +93,13 @@ class NodeProcess:
             self.failure.set_result(error)
 
     def _reload_configuration(self, reload_launch: Callable[[], Launch]) -> None:
-        """Also write the error, if any, to the file `reloaded`, for the command that sent the signal."""
-        cause = ""
+        """Write the file `reloaded` for the command that sent the signal. It has the cause of any refusal."""
+        report = partial(self._write_file, "reloaded")
         try:
-            self.reloader.reload_files(reload_launch())
+            self.reloader.reload_files(reload_launch(), report)
         except (DejimaError, OSError) as error:
-            cause = str(error)
-            logger.error("reload_failed", extra={"cause": cause})
-        self._write_file("reloaded", cause)
+            logger.error("reload_failed", extra={"cause": str(error)})
+            report(str(error))
 
     def _write_file(self, name: str, text: str) -> Path:
         temporary_file = self.data_directory / f"{name}.tmp"

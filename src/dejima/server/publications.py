@@ -34,7 +34,7 @@ class PublicationStore:
         )
 
     def store_publication(self, signed_publication: bytes, launch: Launch) -> None:
-        """Raise `DejimaError` unless the authority of the unmerged `launch` has signed a newer publication."""
+        """Raise `DejimaError` unless the authority of the unmerged `launch` signed a newer version."""
         from dejima.certificates import verify_document
 
         content = verify_document(Path(launch.authority_file).read_bytes(), signed_publication)

@@ -32,7 +32,8 @@ class Reloader:
         """Prepare the return to the first launch. Call this after adding the loaders."""
         self._active = self._accepted = self._prepare_activation(self._launch)
 
-    def reload_files(self, launch: Launch) -> None:
+    def reload_files(self, launch: Launch, report: Callable[[str], object] = lambda _: None) -> None:
+        """Raise `DejimaError`, or call `report` with "" at the activation and with the cause at a refusal."""
         running, reloaded = _get_fixed_values(self._launch), _get_fixed_values(launch)
         for key, value in running.items():
             if reloaded[key] != value:
@@ -40,8 +41,8 @@ class Reloader:
         activation = self._prepare_activation(launch)
         self.install_launch(
             self._publications.merge_into(launch),
-            partial(self._activate, activation),
-            partial(self._finish_reload, activation),
+            partial(self._activate, activation, report),
+            partial(self._finish_reload, activation, report),
         )
         self._launch = launch
 
@@ -50,18 +51,21 @@ class Reloader:
         self._publications.store_publication(signed_publication, self._launch)
         self.reload_files(self._launch)
 
-    def _activate(self, activation: Activation) -> None:
+    def _activate(self, activation: Activation, report: Callable[[str], object]) -> None:
         self._active = activation
         activation()
+        report("")
 
-    def _finish_reload(self, activation: Activation, cause: str) -> None:
+    def _finish_reload(self, activation: Activation, report: Callable[[str], object], cause: str) -> None:
         if not cause:
             self._accepted, self._accepted_launch = activation, self._launch
             return logger.info("credentials_reloaded")
         logger.error("reload_failed", extra={"cause": cause.partition("\n")[0]})  # Later lines show rows.
         self._launch = self._accepted_launch
         if self._active is activation and self._accepted is not None:
-            self._activate(self._accepted)
+            self._active = self._accepted
+            self._accepted()
+        report(cause)
 
     def _prepare_activation(self, launch: Launch) -> Activation:
         merged = self._publications.merge_into(launch)

@@ -28,6 +28,7 @@ from dejima.server.verification.verifier import Verifier
 from dejima.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
 
 DATABASE_CHECK_SECONDS = 1.0
+PROBE_INTERVAL_SECONDS = 1.0
 DRAIN_TIMEOUT_SECONDS = 3.0
 DRAIN_CHECK_SECONDS = 0.01
 
@@ -53,6 +54,8 @@ class RunningPeer:
         self._driver = driver
         self._verifier = Verifier(launch, database, peer, driver)
         self._is_draining = False
+        self._next_probe_time = 0.0
+        self.get_certificate_expiry_time: Callable[[], float | None] = lambda: None
         self._commit_listeners: list[Callable[[], None]] = []
         self._announced_position = peer.position
         driver.poll_listeners.append(self._announce_commits)
@@ -102,7 +105,7 @@ class RunningPeer:
         complete_views = {
             f"{record.group}_{table}" for record in started for table in record.definition.tables
         }
-        return compile_name_pattern(adapter.executor.catalog, tables, complete_views)
+        return compile_name_pattern(adapter.executor.backend.catalog, tables, complete_views)
 
     def submit(self, request: TransactionRequest, reply: ReplyCallback) -> None:
         refusal = self._check_admission(request.idempotency_key)
@@ -186,7 +189,11 @@ class RunningPeer:
 
     def get_status(self) -> PeerStatus:
         self._verifier.explain_refusals()
+        if monotonic() >= self._next_probe_time:  # An idle peer would not notice a failure.
+            self._next_probe_time = monotonic() + PROBE_INTERVAL_SECONDS
+            self._call_peer(self._peer.probe_neighbors, time())
         status = self._peer.get_status(time())
+        status.certificate_expiry_time = self.get_certificate_expiry_time()
         status.database_problem = self._database.adapter.get_problem()
         writer = self._driver.writer
         status.counters["log_syncs"] = writer.sync_count

@@ -11,6 +11,7 @@ import msgspec
 
 from dejima.config.alliance import list_nodes, load_alliance
 from dejima.config.launch import PeerLaunch
+from dejima.errors import DejimaError
 from dejima.protocol.interface import PeerStatus
 from dejima.tools import cluster
 from dejima.tools.credentials import NodeDirectory, is_deployment
@@ -27,9 +28,16 @@ FILES_SUBJECT = "peer.toml"
 """The key in `PeerStatus.changes` for the installation of a member's own files."""
 
 
-def reload_nodes(directory: Path, host: str | None = None, data_directory: Path | None = None) -> list[str]:
+class ReloadPendingError(DejimaError):
+    """A node has neither accepted nor refused its files yet."""
+
+
+def reload_nodes(
+    directory: Path, host: str | None = None, data_directory: Path | None = None, timeout_seconds: float = 0.0
+) -> list[str]:
     """Signal the nodes of `directory`, and return the peers among them. A cluster also starts new nodes."""
     alliance = load_alliance(directory)
+    deadline = time.monotonic() + max(timeout_seconds, RELOAD_TIMEOUT_SECONDS)
     if is_deployment(directory):
         paths = {name: NodeDirectory(directory, alliance, name).path for name in list_nodes(alliance)}
         nodes = {name: data_directory or path / "data" for name, path in paths.items() if path.is_dir()}
@@ -41,16 +49,15 @@ def reload_nodes(directory: Path, host: str | None = None, data_directory: Path 
         # The host of a mirror process has the peer's files without its data.
         peers = [name for name in peers if f"{name}.mirror" not in mirrors or nodes[name].exists()]
         others = {name: path for name, path in nodes.items() if name not in alliance.peers} | mirrors
-        _signal_nodes({name: nodes[name] for name in peers})
-        _wait_for_installation(directory, peers if others else ())
-        _signal_nodes(others)
+        _signal_nodes({name: nodes[name] for name in peers}, deadline)
+        _signal_nodes(others, deadline)
         return peers
-    manifest = _reload_cluster(directory, host)
+    manifest = _reload_cluster(directory, host, deadline)
     cluster.start_nodes(directory, host)
     return [name for name, entry in manifest.peers.items() if entry.data_directory]
 
 
-def _reload_cluster(directory: Path, host: str | None) -> Manifest:
+def _reload_cluster(directory: Path, host: str | None, deadline: float) -> Manifest:
     """Reload the peers with edited files first. If one refuses, all return to their previous launches."""
     run_directory = RunDirectory(directory)
     patterns = ("*.json", "launch/*", "certificates/*")
@@ -63,16 +70,14 @@ def _reload_cluster(directory: Path, host: str | None) -> Manifest:
         if name in manifest.peers and _is_edited(run_directory.get_launch_file(name), previous)
     }
     try:
-        _signal_nodes(edited)
-        _wait_for_installation(directory, edited)
+        _signal_nodes(edited, deadline)
     except ClusterError:
         for file, content in previous.items():
             write_private_file(file, content)
         with suppress(ClusterError):
-            _signal_nodes(edited)
-            _wait_for_installation(directory, edited)
+            _signal_nodes(edited, deadline)
         raise
-    _signal_nodes({name: path for name, path in running.items() if name not in edited})
+    _signal_nodes({name: path for name, path in running.items() if name not in edited}, deadline)
     return manifest
 
 
@@ -84,34 +89,18 @@ def _is_edited(launch_file: Path, previous: dict[Path, bytes]) -> bool:
     return old.peer != new.peer
 
 
-def _wait_for_installation(directory: Path, peers: Collection[str]) -> None:
-    """Give `peers` up to `RELOAD_TIMEOUT_SECONDS` to refuse their own files, with `ClusterError`."""
-    endpoints, deadline = (
-        find_endpoints(directory) if peers else {},
-        time.monotonic() + RELOAD_TIMEOUT_SECONDS,
-    )
-    for name in peers:
-        while time.monotonic() < deadline:
-            status = fetch_statuses({name: endpoints[name]})[name]
-            if isinstance(status, str) or status.state != "ready" or FILES_SUBJECT not in status.changes:
-                break
-            _check_refusals(name, status)
-            time.sleep(POLL_INTERVAL_SECONDS)
-
-
-def _signal_nodes(data_directories: dict[str, Path]) -> None:
+def _signal_nodes(data_directories: dict[str, Path], deadline: float) -> None:
     for name, path in data_directories.items():
         (path / "reloaded").unlink(missing_ok=True)
         os.kill(_require_ready_pid(name, path), signal.SIGHUP)
-    deadline = time.monotonic() + RELOAD_TIMEOUT_SECONDS
     for name, path in data_directories.items():
         while not (path / "reloaded").exists():
             _require_ready_pid(name, path)
             if time.monotonic() > deadline:
-                raise ClusterError(f"{name} has not reloaded its files within {RELOAD_TIMEOUT_SECONDS:g} s")
+                raise ReloadPendingError(f"{name} is still installing its files")
             time.sleep(POLL_INTERVAL_SECONDS / 10)
         if cause := (path / "reloaded").read_text():
-            raise ClusterError(f"{name} keeps its configuration: {cause}")
+            raise ClusterError(f"{name} keeps its configuration, because the change is refused: {cause}")
 
 
 def _find_ready_pid(data_directory: Path) -> int | None:

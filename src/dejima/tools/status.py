@@ -9,13 +9,11 @@ from typing import Any, NamedTuple
 import httpx
 import msgspec
 
+from dejima.api.findings import list_notices, list_problems
 from dejima.client.errors import ClientError
 from dejima.client.operations import check_response, create_http_options
 from dejima.protocol.interface import PeerStatus
 from dejima.tools.manifest import Manifest, StructT
-
-MIN_REPORTED_VOTE_AGE_SECONDS = 1.0
-"""Younger undecided votes are ordinary commits in progress."""
 
 Statuses = dict[str, PeerStatus | str]
 """The status of each peer, or why it gave none."""
@@ -66,27 +64,14 @@ def describe_problems(statuses: Statuses) -> Iterator[str]:
         if isinstance(status, str):
             yield f"{peer} gives no status: {status}"
             continue
-        if status.state != "ready":
-            yield f"{peer} is {status.state}: {status.fence_reason}".removesuffix(": ")
-        for group, reason in status.groups.items():
-            if reason:
-                yield f"{peer}: group {group} takes no writes: {reason}"
-        for subject, progress in status.changes.items():
-            if not status.groups.get(subject):
-                yield f"{peer}: the change of {subject} is not in effect: {progress}"
-        for transaction_id, coordinator, age in status.undecided_attempts:
-            if age >= MIN_REPORTED_VOTE_AGE_SECONDS:
-                yield f"{peer}: {transaction_id} has waited {age:.1f} s for the decision of {coordinator}"
+        yield from list_problems(peer, status)
         for node in status.unreachable_nodes:
             observers[node].append(peer)
     for node, peers in observers.items():
         yield f"{node} is unreachable from {', '.join(peers)}"
 
 
-def describe_contention(statuses: Statuses) -> Iterator[str]:
+def describe_notices(statuses: Statuses) -> Iterator[str]:
     for peer, status in statuses.items():
         if isinstance(status, PeerStatus):
-            for transaction_id, holders in status.lock_waits:
-                yield f"{peer}: {transaction_id} waits for a lock held by {', '.join(holders)}"
-            for key, host in status.hot_keys:
-                yield f"{peer}: writes to {key} queue at {host}"
+            yield from list_notices(peer, status)

@@ -1,22 +1,26 @@
 // Text from the peer enters the page only as text nodes, never as markup.
 const POLL_INTERVAL_MS = 1000;
-const MAX_SAMPLE_COUNT = 60;
-const LISTED_TRANSACTION_COUNT = 7;
-const MIN_BLOCKED_VOTE_SECONDS = 1; // Younger votes are ordinary commits in progress.
-const SVG_TAGS = new Set(["g", "line", "polyline", "circle", "rect", "text", "title"]);
+const REQUEST_TIMEOUT_MS = 2500;
+const MAX_OVERVIEW_AGE_MS = POLL_INTERVAL_MS + REQUEST_TIMEOUT_MS;
+const CHART_DURATION_MS = 60000;
+const SVG_TAGS = new Set(["svg", "line", "polyline", "rect", "text"]);
+const REFUSAL_STATUSES = ["rejected", "unavailable", "overloaded", "invalid"];
 
-const samples = [];
+let samples = [];
 let overview = null;
-let selectedTransaction = null;
+let overviewTime = 0;
+let isCurrent = false; // The latest request succeeded, and recently.
+let pollTimer = null;
+let pollController = null;
 
 const getElement = (id) => document.getElementById(id);
-const setChildren = (id, children) => getElement(id).replaceChildren(...children);
+const setChildren = (id, children) => updateChildren(getElement(id), createElement("div", {}, ...children));
 const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
 const formatNumber = (value) => value?.toLocaleString("en", { maximumFractionDigits: value < 100 ? 1 : 0 }) ?? "–";
 const formatDuration = (seconds) => `${formatNumber(seconds * 1000)} ms`;
 const formatTime = (seconds) => new Date(seconds * 1000).toLocaleTimeString("en-GB");
-const getHealthClass = (isHealthy) => (isHealthy ? "healthy" : "failed");
 const isReachable = (node) => !overview.status.unreachable_nodes.includes(node);
+const hasWitnessMajority = () => 2 * overview.witnesses.filter(isReachable).length > overview.witnesses.length;
 
 function createElement(tag, attributes, ...children) {
   const element = SVG_TAGS.has(tag)
@@ -25,6 +29,29 @@ function createElement(tag, attributes, ...children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
   element.append(...children);
   return element;
+}
+
+/** Replaces only the nodes that differ, so that the others keep the selection and the focus. */
+function updateChildren(parent, source) {
+  const children = [...source.childNodes];
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+  for (const [index, child] of children.entries()) {
+    const current = parent.childNodes[index];
+    if (!current) parent.append(child);
+    else if (current.cloneNode().isEqualNode(child.cloneNode())) updateChildren(current, child);
+    else current.replaceWith(child);
+  }
+}
+
+function isInUse(id) {
+  const selection = getSelection();
+  const hasSelection = !selection.isCollapsed && selection.containsNode(getElement(id), true);
+  return hasSelection || getElement(id).contains(document.activeElement);
+}
+
+function createBadge(text, isHealthy) {
+  if (!isCurrent) return createElement("span", { class: "muted" }, `? ${text}`);
+  return createElement("span", { class: isHealthy ? "healthy" : "failed" }, `${isHealthy ? "●" : "✕"} ${text}`);
 }
 
 /** Interpolates a quantile in milliseconds. Returns null for an empty histogram. */
@@ -40,35 +67,48 @@ function estimateQuantile(bucketCounts, bounds, quantile) {
   return null;
 }
 
-function addSample(previous) {
+/** Adds the interval since `previous`. No sample covers an outage or a restart. */
+function addSample(previous, startTime) {
   const seconds = overview.time - previous.time;
-  const counts = overview.bucket_counts.committed.map((count, index) => count - previous.bucket_counts.committed[index]);
-  const appliedCount = overview.status.position - previous.status.position;
-  if (seconds <= 0 || Math.min(appliedCount, ...counts) < 0) return; // The peer has restarted.
+  const getCounts = (status) => overview.bucket_counts[status].map((count, index) => count - previous.bucket_counts[status][index]);
+  const [appliedCount, previousCount] = [overview, previous].map(({ status }) => status.counters.applied_transactions ?? 0);
+  const [commitCounts, refusalCounts] = [getCounts("committed"), REFUSAL_STATUSES.flatMap(getCounts)];
+  if (seconds <= 0 || Math.min(appliedCount - previousCount, ...commitCounts, ...refusalCounts) < 0) return;
   samples.push({
-    appliedRate: appliedCount / seconds,
-    clientRate: sumValues(counts) / seconds,
-    p50: estimateQuantile(counts, overview.bucket_bounds, 0.5),
-    p99: estimateQuantile(counts, overview.bucket_bounds, 0.99),
+    startTime,
+    endTime: overviewTime,
+    commitRate: (appliedCount - previousCount) / seconds,
+    refusalRate: sumValues(refusalCounts) / seconds,
+    p50: estimateQuantile(commitCounts, overview.bucket_bounds, 0.5),
+    p99: estimateQuantile(commitCounts, overview.bucket_bounds, 0.99),
   });
-  if (samples.length > MAX_SAMPLE_COUNT) samples.shift();
+}
+
+function listProblems() {
+  return [...overview.problems, ...overview.status.unreachable_nodes.map((node) => `${node} is unreachable`)];
+}
+
+function describeState() {
+  const { status } = overview;
+  if (status.state !== "ready") return `${status.state} ${status.fence_reason}`.trim();
+  if (!hasWitnessMajority()) return "no witness majority: shared writes fail";
+  return listProblems().length ? "degraded: see the findings" : "ready";
 }
 
 function renderSummary() {
-  const { status } = overview;
-  const sample = samples.at(-1) ?? {};
-  const createBadge = (text, isHealthy) =>
-    createElement("span", { class: getHealthClass(isHealthy) }, `${isHealthy ? "●" : "✕"} ${text}`);
+  const status = isCurrent ? overview.status : null;
+  const sample = isCurrent && samples.at(-1)?.endTime === overviewTime ? samples.at(-1) : {};
+  const outage = createElement("span", { class: "failed" }, `✕ unknown: no answer since ${formatTime(overviewTime / 1000)}`);
   setChildren("peer", [`${overview.alliance} / ${overview.peer}`]);
-  setChildren("state", [createBadge(`${status.state} ${status.fence_reason}`, status.state === "ready")]);
-  setChildren("witnesses", overview.witnesses.map((name) => createBadge(name, isReachable(name))));
+  setChildren("state", [isCurrent ? createBadge(describeState(), describeState() === "ready") : outage]);
+  setChildren("witnesses", overview.witnesses.map(createNodeBadge));
   const figures = {
-    "Commits per second": sample.appliedRate,
+    "Commits per second": sample.commitRate,
     "p50 latency, ms": sample.p50,
     "p99 latency, ms": sample.p99,
-    "Position": status.position,
-    "Undecided votes": status.undecided_attempts.length,
-    "Lock waits": status.lock_waits.length,
+    "Position": status?.position,
+    "Undecided votes": status?.undecided_attempts.length,
+    "Lock waits": status?.lock_waits.length,
   };
   setChildren("summary", Object.entries(figures).map(([label, value]) =>
     createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, formatNumber(value)))));
@@ -78,142 +118,154 @@ function renderChart(id, primaryField, secondaryField) {
   const peak = Math.max(1, ...samples.flatMap((sample) => [sample[primaryField], sample[secondaryField]]));
   const magnitude = 10 ** Math.floor(Math.log10(peak));
   const maximum = Math.ceil(peak / magnitude) * magnitude;
-  const getX = (index) => 636 - ((samples.length - 1 - index) * 586) / (MAX_SAMPLE_COUNT - 1);
+  const [left, right, now] = [50, getElement(id).clientWidth - 4, Date.now()];
+  const getX = (time) => right - ((now - time) * (right - left)) / CHART_DURATION_MS;
   const getY = (value) => 150 - (140 * value) / maximum;
   const grid = [0, maximum / 2, maximum].flatMap((value) => [
-    createElement("line", { x1: 50, x2: 636, y1: getY(value), y2: getY(value) }),
-    createElement("text", { x: 44, y: getY(value) + 4, "text-anchor": "end", class: "muted" }, formatNumber(value)),
+    createElement("line", { x1: left, x2: right, y1: getY(value), y2: getY(value) }),
+    createElement("text", { x: left - 6, y: getY(value) + 4, "text-anchor": "end", class: "muted" }, formatNumber(value)),
   ]);
   const createSeries = (field, className) => {
-    const points = samples.flatMap((sample, index) => (sample[field] === null ? [] : [getX(index), getY(sample[field])]));
-    return createElement("polyline", { points: points.join(" "), class: className });
+    const segments = [];
+    let endTime = null;
+    for (const sample of samples.filter((each) => each[field] !== null)) {
+      if (sample.startTime !== endTime) segments.push([getX(sample.startTime), getY(sample[field])]);
+      segments.at(-1).push(getX(sample.endTime), getY(sample[field]));
+      endTime = sample.endTime;
+    }
+    return segments.map((points) => createElement("polyline", { points: points.join(" "), class: className }));
   };
-  setChildren(id, [...grid, createSeries(secondaryField, "secondary"), createSeries(primaryField, "primary")]);
+  setChildren(id, [...grid, ...createSeries(secondaryField, "secondary"), ...createSeries(primaryField, "primary")]);
 }
 
-function layOutEllipse(names, radiusX, radiusY) {
-  return new Map(names.map((name, index) => {
-    const angle = (2 * Math.PI * index) / names.length - 0.5;
-    return [name, { x: radiusX * Math.cos(angle), y: radiusY * Math.sin(angle) }];
-  }));
-}
-
-/** Draws this peer in the center, its groups as squares, and their other members as circles. */
-function renderGraph() {
-  const center = { x: 0, y: 0 };
-  const memberNames = [...new Set(Object.values(overview.members).flat())].filter((name) => name !== overview.peer);
-  const groupPoints = layOutEllipse(Object.keys(overview.members), 150, 88);
-  const memberPoints = layOutEllipse(memberNames, 275, 160);
-  const isDense = memberNames.length > 16;
-  const radius = isDense ? 4 : 9;
-  const edges = [];
-  const vertices = [];
-  const addEdge = (from, to, isHealthy) =>
-    edges.push(createElement("line", { x1: from.x, y1: from.y, x2: to.x, y2: to.y, class: getHealthClass(isHealthy) }));
-  const addVertex = (name, { x, y }, className, description, cornerRadius = radius) =>
-    vertices.push(createElement("g", { transform: `translate(${x} ${y})`, class: className },
-      createElement("title", {}, description),
-      createElement("rect", { x: -radius, y: -radius, width: 2 * radius, height: 2 * radius, rx: cornerRadius }),
-      createElement("text", { y: 2.7 * radius }, name)));
-
-  for (const [group, point] of groupPoints) {
-    const members = overview.members[group];
-    const problem = overview.status.groups[group] || (members.every(isReachable) ? "" : "a member is unreachable");
-    addVertex(group, point, getHealthClass(!problem), problem || "takes writes", 1);
-    for (const member of members) addEdge(point, memberPoints.get(member) ?? center, isReachable(member));
-  }
-  for (const [name, point] of memberPoints) {
-    addVertex(name, point, getHealthClass(isReachable(name)), isReachable(name) ? "reachable" : "unreachable");
-  }
-  addVertex(overview.peer, center, "primary", "this peer");
-  getElement("graph").classList.toggle("dense", isDense);
-  setChildren("graph", [...edges, ...vertices]);
+/** A peer that is not ready pings nobody, so it knows only of failures. */
+function createNodeBadge(name) {
+  const isKnown = overview.status.state === "ready" || !isReachable(name);
+  return isKnown ? createBadge(name, isReachable(name)) : createElement("span", { class: "muted" }, `? ${name}`);
 }
 
 function renderTable(id, headings, rows) {
-  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
+  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, ...[cell].flat())));
   setChildren(id, [createRow("th", rows.length ? headings : ["None"]), ...rows.map((row) => createRow("td", row))]);
 }
 
-function createTransactionButton(transaction) {
-  const button = createElement("button", {}, transaction.transaction_id || "(not started)");
-  button.addEventListener("click", () => selectTransaction(transaction));
-  return button;
+function renderHealth() {
+  const { status, members } = overview;
+  const findings = [
+    ...listProblems().map((text) => createElement("li", { class: "failed" }, text)),
+    ...overview.notices.map((text) => createElement("li", {}, text)),
+  ];
+  const placeholder = createElement("li", { class: "muted" }, isCurrent ? "None" : "Unknown");
+  setChildren("findings", isCurrent && findings.length ? findings : [placeholder]);
+  const canCommit = status.state === "ready" && !status.database_problem && hasWitnessMajority();
+  const isWritable = (group) => canCommit && !status.groups[group] && members[group].every(isReachable);
+  renderTable("groups", ["Group", "Other members"], Object.keys(members)
+    .sort((first, second) => isWritable(first) - isWritable(second))
+    .map((group) => [createBadge(group, isWritable(group)), members[group].filter((name) => name !== overview.peer).map(createNodeBadge)]));
 }
 
-function renderTables() {
-  const { status } = overview;
-  renderTable("transactions", ["Time", "Transaction", "Status", "Latency"],
-    overview.transactions.slice(0, LISTED_TRANSACTION_COUNT).map((transaction) =>
-      [formatTime(transaction.time), createTransactionButton(transaction), transaction.status, formatDuration(transaction.seconds)]));
-  renderTable("refusals", ["Time", "Status", "Peer", "Message"],
-    overview.refusals.map((refusal) => [formatTime(refusal.time), refusal.status, refusal.error.peer, refusal.error.message]));
-  renderTable("hot-keys", ["Lock key", "Queue host"], status.hot_keys);
-  renderTable("blocked", ["Group or transaction", "Cause"], [
-    ...Object.entries(status.groups).filter(([, reason]) => reason),
-    ...status.lock_waits.map(([id, holders]) => [id, `waits for a lock of ${holders.join(", ")}`]),
-    ...status.undecided_attempts
-      .filter(([, , age]) => age >= MIN_BLOCKED_VOTE_SECONDS)
-      .map(([id, coordinator, age]) => [id, `undecided by ${coordinator} for ${formatDuration(age)}`]),
-  ]);
+/** Both lists stand still while the operator selects text or has the focus in them. */
+function renderTransactions() {
+  const describe = ({ time, transaction_id: id, status }) =>
+    [formatTime(time), id ? createElement("button", { value: id }, id) : "(not started)", status];
+  if (!isInUse("transactions")) {
+    renderTable("transactions", ["Time", "Transaction", "Status", "Latency"],
+      overview.transactions.map((each) => [...describe(each), formatDuration(each.seconds)]));
+  }
+  if (!isInUse("refusals")) {
+    renderTable("refusals", ["Time", "Transaction", "Status", "Peer", "Message"],
+      overview.refusals.map((each) => [...describe(each), each.error.peer, each.error.message]));
+  }
 }
 
-function selectTransaction(transaction) {
-  selectedTransaction = transaction;
-  renderTimeline();
-}
-
-function renderTimeline() {
-  const latest = overview.transactions.find(({ timeline }) => timeline.length) ?? overview.transactions[0];
-  const transaction = selectedTransaction ?? (getElement("search").value ? null : latest);
-  if (!transaction) return setChildren("timeline", [createElement("text", { y: 16, class: "muted" }, "None")]);
-  const { timeline, seconds } = transaction;
+function renderTimeline(transactionId) {
+  const transaction = overview.selected_transaction;
+  if (!transaction) {
+    const text = transactionId
+      ? `${transactionId} is not among the last ${formatNumber(overview.retained_count)} outcomes of this peer's clients. ` +
+        "It is older, still running, from another member's client or mistyped."
+      : "Select a transaction.";
+    return setChildren("timeline", [createElement("p", { class: "muted" }, text)]);
+  }
+  const { timeline, seconds, error } = transaction;
   const spans = [
     ["total", 0, seconds],
     ...timeline.slice(1).map((end, index) => [overview.phases[index], timeline[index] - timeline[0], Math.max(0, end - timeline[index])]),
   ];
-  const scale = 470 / Math.max(...spans.map(([, start, duration]) => start + duration));
+  const scale = 100 / Math.max(...spans.map(([, start, duration]) => start + duration));
   setChildren("timeline", [
-    createElement("text", { y: 16 }, `${transaction.transaction_id} ${transaction.status}`),
-    ...spans.map(([name, start, duration], index) => createElement("g", { transform: `translate(0 ${32 + 30 * index})` },
-      createElement("text", { y: 14, class: "muted" }, name),
-      createElement("rect", { x: 80 + start * scale, width: Math.max(1, duration * scale), height: 20, rx: 2, class: index ? "primary" : "muted" }),
-      createElement("text", { x: 636, y: 14, "text-anchor": "end" }, formatDuration(duration)))),
+    createElement("p", {}, `${transaction.transaction_id} ${transaction.status}${error ? ` at ${error.peer}: ${error.message}` : ""}`),
+    ...spans.map(([name, start, duration], index) => createElement("div", { class: "phase" },
+      createElement("span", { class: "muted" }, name),
+      createElement("svg", { height: 20, class: index ? "primary" : "muted" },
+        createElement("rect", { x: `${start * scale}%`, width: `${Math.max(0.3, duration * scale)}%`, height: 20, rx: 2 })),
+      createElement("span", {}, formatDuration(duration)))),
   ]);
 }
 
-async function refreshOverview(token) {
-  const response = await fetch("console/overview", {
-    headers: { Authorization: `Bearer ${token}` },
-    signal: AbortSignal.timeout(10 * POLL_INTERVAL_MS),
-  });
-  const body = await response.json();
-  if (response.status === 401) sessionStorage.removeItem("token");
-  if (!response.ok) throw new Error(body.error.message);
-  const previous = overview;
-  overview = body;
-  if (previous) addSample(previous);
+function renderOverview() {
+  getElement("dashboard").hidden = !overview;
+  if (!overview) return;
+  samples = samples.filter(({ startTime }) => Date.now() - startTime <= CHART_DURATION_MS);
   renderSummary();
-  renderGraph();
-  renderChart("rate-chart", "appliedRate", "clientRate");
+  renderHealth();
+  renderChart("rate-chart", "commitRate", "refusalRate");
   renderChart("latency-chart", "p99", "p50");
-  renderTables();
-  renderTimeline();
+  renderTransactions();
 }
 
-/** Refreshes the page until the peer refuses the token, and then shows the sign-in form. */
+function stopPolling() {
+  clearTimeout(pollTimer);
+  pollController?.abort();
+}
+
+function signOut(message = "") {
+  stopPolling();
+  sessionStorage.removeItem("token");
+  [overview, samples, isCurrent] = [null, [], false];
+  for (const element of document.querySelectorAll("header span, main [id]")) element.replaceChildren();
+  getElement("search").value = "";
+  getElement("sign-in").hidden = false;
+  getElement("sign-out").hidden = true;
+  setChildren("error", [message]);
+  renderOverview();
+}
+
+/** Refreshes the page now and then periodically, until the peer refuses the token. */
 async function pollPeer() {
+  const token = sessionStorage.getItem("token");
+  if (token === null) return signOut();
+  if (!/^[!-~]+$/.test(token)) return signOut("A token has only ASCII characters and no spaces. Paste it without quotation marks.");
+  getElement("sign-in").hidden = true;
+  getElement("sign-out").hidden = false;
+  stopPolling();
+  const controller = (pollController = new AbortController());
+  const transactionId = getElement("search").value.trim();
+  if (isCurrent && Date.now() - overviewTime > MAX_OVERVIEW_AGE_MS) { // The browser suspended this tab.
+    isCurrent = false;
+    renderOverview();
+  }
   try {
-    const token = sessionStorage.getItem("token");
-    if (token) await refreshOverview(token);
+    const response = await fetch(`console/overview?${new URLSearchParams({ transaction: transactionId })}`, {
+      headers: { Authorization: `Bearer ${token}` },
+      signal: AbortSignal.any([controller.signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
+    });
+    const body = await response.json();
+    if (response.status === 401) return signOut(body.error.message);
+    if (!response.ok) throw new Error(body.error.message);
+    const [previous, previousTime] = [overview, overviewTime];
+    [overview, overviewTime] = [body, Date.now()];
+    if (isCurrent) addSample(previous, previousTime);
+    isCurrent = true;
     setChildren("error", []);
+    if (transactionId || !isInUse("timeline")) renderTimeline(transactionId);
   } catch (error) {
+    if (controller.signal.aborted) return;
+    isCurrent = false;
     setChildren("error", [`Cannot refresh: ${error.message}`]);
   }
-  const hasToken = Boolean(sessionStorage.getItem("token"));
-  getElement("sign-in").hidden = hasToken;
-  getElement("dashboard").hidden = !hasToken || !overview;
-  if (hasToken) setTimeout(pollPeer, POLL_INTERVAL_MS);
+  pollTimer = setTimeout(pollPeer, POLL_INTERVAL_MS);
+  renderOverview();
 }
 
 getElement("sign-in").addEventListener("submit", (event) => {
@@ -222,6 +274,12 @@ getElement("sign-in").addEventListener("submit", (event) => {
   event.target.reset();
   pollPeer();
 });
-getElement("search").addEventListener("input", (event) =>
-  selectTransaction(overview.transactions.find(({ transaction_id }) => transaction_id && transaction_id === event.target.value.trim())));
+getElement("sign-out").addEventListener("click", () => signOut());
+getElement("search").addEventListener("input", pollPeer);
+getElement("dashboard").addEventListener("click", ({ target }) => {
+  if (!target.matches("td button")) return;
+  getElement("search").value = target.value;
+  pollPeer();
+});
+document.addEventListener("visibilitychange", pollPeer);
 pollPeer();

@@ -5,13 +5,20 @@ import hashlib
 import time
 from functools import cache
 from importlib.resources import files
+from itertools import islice
 from string import Template
+from urllib.parse import parse_qsl
+
+from msgspec.structs import asdict
 
 from dejima.api.context import ApiContext
+from dejima.api.findings import list_notices, list_problems
 from dejima.api.http.bodies import encode_json
 from dejima.api.http.exchange import Request, Responder
 from dejima.api.http.responses import AUTHENTICATE_HEADER, describe_refusal, format_head
-from dejima.api.monitor import BUCKET_BOUNDS_SECONDS, PHASES
+from dejima.api.monitor import BUCKET_BOUNDS_SECONDS, PHASES, TransactionRecord
+
+LISTED_TRANSACTION_COUNT = 7
 
 
 def send_page(connection: Responder, request: Request) -> None:
@@ -24,26 +31,42 @@ def send_page(connection: Responder, request: Request) -> None:
     connection.send_response(head, page)
 
 
-def encode_overview(context: ApiContext) -> bytes:
-    service, monitor = context.service, context.monitor
+def redirect_to_page(connection: Responder, request: Request) -> None:
+    connection.send_response(format_head(308, "Location: ../console", content_type="text/plain"), b"")
+
+
+def encode_overview(context: ApiContext, request: Request) -> bytes:
+    """The query parameter `transaction` selects a transaction by its id. The default is the latest."""
+    service, monitor, status = context.service, context.monitor, context.service.get_status()
     monitor.count_records()
+    latest = list(islice(reversed(monitor.recent_transactions), LISTED_TRANSACTION_COUNT))
+    transaction_id = dict(parse_qsl(request.target.partition(b"?")[2].decode("latin-1"))).get("transaction")
+    transaction_id = transaction_id or next(
+        (each.transaction_id for each in latest if each.transaction_id), ""
+    )
+    selected = monitor.find_transaction(transaction_id) if transaction_id else None
     overview = {
         "time": time.monotonic(),
         "alliance": service.alliance.name,
         "peer": service.name,
         "members": {name: group.members for name, group in service.alliance.get_groups(service.name).items()},
         "witnesses": context.get_witnesses(),
-        "status": service.get_status(),
+        "status": status,
+        "problems": list(list_problems(service.name, status)),
+        "notices": list(list_notices(service.name, status)),
         "bucket_bounds": BUCKET_BOUNDS_SECONDS,
         "bucket_counts": {status: histogram.bucket_counts for status, histogram in monitor.latencies.items()},
         "phases": PHASES,
-        "transactions": list(reversed(monitor.recent_transactions)),
-        "refusals": [
-            {"time": refusal_time, "status": refusal.status, "error": describe_refusal(refusal)}
-            for refusal_time, refusal in reversed(monitor.recent_refusals)
-        ],
+        "transactions": list(map(_describe_transaction, latest)),
+        "refusals": list(map(_describe_transaction, reversed(monitor.recent_refusals))),
+        "selected_transaction": selected and _describe_transaction(selected),
+        "retained_count": len(monitor.recent_transactions),
     }
     return encode_json(overview)
+
+
+def _describe_transaction(record: TransactionRecord) -> dict[str, object]:
+    return asdict(record) | {"error": record.error and describe_refusal(record.error)}
 
 
 @cache

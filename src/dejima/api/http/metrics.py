@@ -56,6 +56,12 @@ class PeerCollector(Collector):
         oldest_age = max((age for _, _, age in status.undecided_attempts), default=0.0)
         for name, description, value in (
             ("ready", "Whether the peer answers reads.", self._context.service.is_ready()),
+            ("database_writable", "0 while the status has a database_problem.", not status.database_problem),
+            (
+                "certificate_expiry_timestamp_seconds",
+                "When the node certificate expires.",
+                status.certificate_expiry_time,
+            ),
             ("position", "Commits applied to the database.", status.position),
             ("open_requests", "Transactions of clients without an outcome.", status.open_request_count),
             ("undecided_votes", "Attempts that await a decision.", len(status.undecided_attempts)),
@@ -80,6 +86,8 @@ class PeerCollector(Collector):
         names = members.union(self._context.get_witnesses(), status.unreachable_nodes) - {service.name}
         nodes = {name: name not in status.unreachable_nodes for name in sorted(names)}
         yield _create_family(GaugeMetricFamily, "node_reachable", "0 if it stopped answering.", "node", nodes)
+        nodes = {name: name in status.slow_nodes for name in sorted(names.union(status.slow_nodes))}
+        yield _create_family(GaugeMetricFamily, "node_slow", "1 if it answers slowly.", "node", nodes)
 
 
 def _create_family(

@@ -40,6 +40,7 @@ class PeerRouter(Router):
             b"/metrics": (b"GET", READ_ACCESS, self._send_metrics),
             b"/openapi.json": (b"GET", READ_ACCESS, self._send_description),
             b"/console": (b"GET", NO_ACCESS, console.send_page),
+            b"/console/": (b"GET", NO_ACCESS, console.redirect_to_page),
             b"/console/overview": (b"GET", READ_ACCESS, self._send_overview),
         }
 
@@ -81,4 +82,4 @@ class PeerRouter(Router):
         connection.send_response(OK_HEAD, encode_description())
 
     def _send_overview(self, connection: Responder, request: Request) -> None:
-        connection.send_response(OK_HEAD, console.encode_overview(self._context))
+        connection.send_response(OK_HEAD, console.encode_overview(self._context, request))

@@ -15,7 +15,7 @@ from dejima.errors import DejimaError
 from dejima.history.faults.cluster import LocalCluster
 from dejima.tools.status import (
     Statuses,
-    describe_contention,
+    describe_notices,
     describe_problems,
     fetch_statuses,
     get_cluster_endpoints,
@@ -65,7 +65,7 @@ def describe_cluster(cluster: LocalCluster) -> Iterator[str]:
     elapsed_seconds, statuses = time.monotonic() - start_time, fetch_statuses(endpoints)
     yield from _describe_activity(earlier_statuses, statuses, elapsed_seconds)
     yield from islice(describe_problems(statuses), MAX_ITEM_COUNT)
-    yield from islice(describe_contention(statuses), MAX_ITEM_COUNT)
+    yield from islice(describe_notices(statuses), MAX_ITEM_COUNT)
     log_files = [Path(entry.log_file) for entry in cluster.manifest.nodes.values()]
     errors = Counter(event for file in log_files for event in _list_logged_errors(file))
     yield f"logged errors since the start: {_format_largest(errors)}"

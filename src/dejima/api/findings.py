@@ -1,0 +1,41 @@
+"""What the status of a peer means for its operator. `dejima status` and the console show these lines."""
+
+import time
+from collections.abc import Iterator
+from datetime import UTC, datetime
+
+from dejima.protocol.interface import PeerStatus
+from dejima.runtime.tls import EXPIRY_NOTICE_SECONDS
+
+MIN_REPORTED_VOTE_AGE_SECONDS = 1.0
+"""Younger undecided votes are ordinary commits in progress."""
+
+
+def list_problems(peer: str, status: PeerStatus) -> Iterator[str]:
+    """Yield one line per condition that stops some transactions, except for unreachable nodes."""
+    if status.state != "ready":
+        yield f"{peer} is {status.state}: {status.fence_reason}".removesuffix(": ")
+    if status.database_problem:
+        yield f"{peer}: the database takes no writes: {status.database_problem}"
+    for group, reason in status.groups.items():
+        if reason:
+            yield f"{peer}: group {group} takes no writes: {reason}"
+    for subject, progress in status.changes.items():
+        if not status.groups.get(subject):
+            yield f"{peer}: the change of {subject} is not in effect: {progress}"
+    for transaction_id, coordinator, age in status.undecided_attempts:
+        if age >= MIN_REPORTED_VOTE_AGE_SECONDS:
+            yield f"{peer}: {transaction_id} has waited {age:.1f} s for the decision of {coordinator}"
+
+
+def list_notices(peer: str, status: PeerStatus) -> Iterator[str]:
+    """Yield one line per condition that delays transactions, or will stop them later."""
+    expiry_time = status.certificate_expiry_time
+    if expiry_time is not None and expiry_time - time.time() < EXPIRY_NOTICE_SECONDS:
+        yield f"{peer}: the certificate expires on {datetime.fromtimestamp(expiry_time, UTC):%F at %R} UTC"
+    for node, seconds in status.slow_nodes.items():
+        yield f"{peer}: {node} is slow, with a round trip of {1000 * seconds:.0f} ms"
+    for transaction_id, holders in status.lock_waits:
+        yield f"{peer}: {transaction_id} waits for a lock held by {', '.join(holders)}"
+    for key, host in status.hot_keys:
+        yield f"{peer}: writes to {key} queue at {host}"
