@@ -73,3 +73,21 @@ by name, which is never the first source.
 The peer now changes to a source that answers. That alone would leave an operator to write files that are half old and half new whenever the dead member
 also shared a two-member group. So a source with another definition also names its members, and the peer adopts them if its files lack only
 evicted ones. The alternative, a source that accepts the proposed definition, fails when the peer installs the eviction before its source does.
+
+## Refusals that had effects
+
+| Fault | Cause | Fix, and what was rejected |
+|---|---|---|
+| A refused edit still evicted a member. | The transport and the tokens took the files at the signal, before the rules were compiled. | They now follow the installation. Always waiting for it could deadlock, because its lock may wait for a node whose address the files change. So a stalled installation activates them early, and a refusal then undoes that. |
+| A migration changed a shared value. | The scan was skipped for any statement that began like an addition, such as `CREATE TABLE ... AS WITH ... DELETE`, or `ADD COLUMN` with a second action or a writing default. | The statement's whole form counts, and PostgreSQL must report no written row. Always scanning would stop writes for seconds at each added column. |
+| A wrong putback stopped a PostgreSQL peer after its migration. | Only SQLite compiled the rules beforehand. | They are compiled inside a transaction that has run the script. That is one more run of the script. |
+
+## Joins and withdrawals
+
+A joiner commits its copy in chunks, so readers saw part of it. Holding table locks until the switch would stop a dispatcher's other groups, and
+one commit of all rows would stop them for its apply. Instead, SQL that names a table being filled, or a view or function over it, is refused
+if it reads. The test is textual, so it errs toward refusing. The tables are in the group's log record, so the rule survives a restart.
+
+Refusing every write to a group with a pending change would have been the simplest withdrawal, but adding a column across 60 members takes days.
+The proposed view is maintained anyway, so a write is refused only if it sends a new value that this view does not show. Neither rule costs more
+than a test of one attribute while no change is pending.

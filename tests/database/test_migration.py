@@ -47,8 +47,21 @@ def test_statement_that_begins_like_an_addition_is_checked(postgresql_url, scrip
     assert_verdict(postgresql_url, SCHEMA + function, script, "it would change shared rows")
 
 
-def assert_verdict(url, schema, script, expected_refusal):
-    config = PeerConfig("a", "peer.toml", (Share("g", "item", VIEW),), schema)
+@pytest.mark.parametrize(
+    ("script", "expected_refusal"),
+    [
+        ("ALTER TABLE item ADD COLUMN x int", None),
+        ("ALTER TABLE item DROP note", "on_update"),
+        ("CREATE UNLOGGED TABLE cache (id int)", "exempt"),
+    ],
+)
+def test_rules_are_compiled_before_a_postgresql_migration(postgresql_url, script, expected_refusal):
+    on_update = "UPDATE item SET value = new.value, note = 'changed' WHERE id = new.id"
+    assert_verdict(postgresql_url, SCHEMA, script, expected_refusal, on_update=on_update)
+
+
+def assert_verdict(url, schema, script, expected_refusal, **share_keys):
+    config = PeerConfig("a", "peer.toml", (Share("g", "item", VIEW, **share_keys),), schema)
     with closing(open_database(ALLIANCE, config, url, durable=False)) as database:
         view = MigrationView("g", "item", TABLE, database.describe_shared_table("g", "item")[0], VIEW)
         [verdict] = check_migration(url, ALLIANCE, replace(config, migration_sql=script), [view])

@@ -65,6 +65,10 @@ class _Check:
             if self._dialect == "sqlite":
                 _check_sqlite_schema(snapshot, alliance, config)
             views = self._list_affected_views(snapshot, views)
+        if self._dialect == "postgres":
+            from dejima.database.postgresql.migration_check import check_migrated_rules
+
+            check_migrated_rules(self._database_url, alliance, config)
         queries = [self._select_query(view) for view in views]
         before = self._summarize_views("", views, [view.sql for view in views])
         after = self._summarize_views(self._script, views, queries)
