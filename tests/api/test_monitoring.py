@@ -51,6 +51,12 @@ def test_metrics_report_outcomes_phases_waits_and_reachability(blocked_peer, htt
     assert all(name.startswith("dejima_") for name, *_ in samples)
 
 
+def test_health_reports_a_database_problem_without_its_text(blocked_peer, http):
+    response = http.get("/health")
+
+    assert (response.status_code, "read-only" in response.text) == (503, False)
+
+
 def test_status_command_says_who_blocks_what(blocked_peer):
     result = CliRunner().invoke(app, ["status", "--url", blocked_peer.url], env={"DEJIMA_TOKEN": READ_TOKEN})
 

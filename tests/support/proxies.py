@@ -8,7 +8,7 @@ from contextlib import contextmanager, suppress
 from functools import partial
 
 from dejima.config.document import split_address
-from dejima.runtime.tls import get_common_name
+from dejima.runtime.tls import read_certificate
 from tests.support.deployments import allocate_address
 
 
@@ -50,7 +50,7 @@ def record_traffic(cluster):
 
 
 async def _relay_connection(cluster, traffic, server_name, listen_address, client_reader, client_writer):
-    client_name = get_common_name(client_writer.get_extra_info("ssl_object"))
+    client_name = read_certificate(client_writer.get_extra_info("ssl_object")).name
     context = create_node_context(cluster, client_name)
     with suppress(OSError):
         reader, writer = await asyncio.open_connection(*split_address(listen_address), ssl=context)

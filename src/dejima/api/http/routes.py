@@ -63,9 +63,10 @@ class PeerRouter(Router):
     def _send_health(self, connection: Responder, request: Request) -> None:
         if not self._service.is_ready():
             connection.send_refusal(self._context.queries.not_ready)
-        elif (state := self._service.get_status().state) != "ready":
+        elif (status := self._service.get_status()).state != "ready" or status.database_problem:
+            code = "database_unavailable" if status.state == "ready" else status.state
             connection.send_refusal(
-                Refusal(Status.UNAVAILABLE, state, "the peer takes no writes", self._service.name)
+                Refusal(Status.UNAVAILABLE, code, "the peer takes no writes", self._service.name)
             )
         else:
             connection.send_response(OK_HEAD, b'{"status":"ready"}')
