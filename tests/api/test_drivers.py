@@ -74,6 +74,10 @@ def connection(url):
         yield connection
 
 
+def uses_sqlite(cluster):
+    return cluster.manifest.peers["app"].database_url.startswith("sqlite")
+
+
 def run_program(*command, script=""):
     process = subprocess.run(command, input=script, capture_output=True, text=True, check=False)
     assert process.returncode == 0, process.stderr
@@ -237,7 +241,9 @@ def test_every_type_round_trips_in_asyncpg_and_binary_copy(url):
         ("(FORMAT csv, DELIMITER ';')", '\ufeff1;\r\n2;""\r\n3;"a""\n;\\"'),
     ],
 )
-def test_copy_distinguishes_null_from_empty_text(connection, options, data):
+def test_copy_distinguishes_null_from_empty_text(cluster, connection, options, data):
+    if not uses_sqlite(cluster):
+        data = data.removeprefix("\ufeff")  # PostgreSQL refuses a byte-order mark.
     with connection.cursor().copy(f"COPY rider (id, name) FROM STDIN {options}") as copy:
         for character in data:
             copy.write(character)
@@ -257,7 +263,7 @@ def test_copy_is_atomic(cluster, connection):
     new_ids = list(range(100, 700))
     with pytest.raises(psycopg.errors.UniqueViolation):
         copy_vehicles([*new_ids, 1])
-    with pytest.raises(psycopg.errors.InvalidTextRepresentation, match="row 601"):
+    with pytest.raises(psycopg.errors.InvalidTextRepresentation, match=r"(row|line) 601"):
         copy_vehicles([*new_ids, "x"])
     assert get_booked_ids(cluster) == []
     copy_vehicles(new_ids)
@@ -278,7 +284,7 @@ def test_savepoint_undoes_only_later_statements(cluster, connection):
 def test_failed_transaction_cannot_commit(cluster, connection):
     connection.execute(f"BEGIN; {BOOK_SQL}1")
     with pytest.raises(psycopg.ProgrammingError):
-        connection.execute("DROP TABLE vehicle")
+        connection.execute("DELETE FROM missing_table")
     with pytest.raises(psycopg.errors.InFailedSqlTransaction):
         connection.execute(BOOK_SQL + "2")
 
@@ -305,6 +311,9 @@ def test_idempotency_key_applies_to_one_transaction(connection):
 
 def test_cancel_request_stops_a_query(cluster, connection):
     def has_queued_queries(count):
+        if not uses_sqlite(cluster):
+            sql = "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query ~ '^WITH.* n$'"
+            return cluster.query_database("app", sql) == [(count,)]
         return f"dejima_queued_queries {count}" in cluster.send_request("app", "GET", "/metrics").text
 
     connection.execute("SET statement_timeout = 0")

@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Callable
-from typing import Protocol
+from typing import TYPE_CHECKING, Protocol
 
 from dejima.changes import LockSet
 from dejima.config.model import Alliance, Group
@@ -11,6 +11,9 @@ from dejima.database.interface import Reader
 from dejima.database.timelines import TimelineHistory
 from dejima.protocol.interface import Captured, PeerStatus, ReplyCallback
 from dejima.transactions import Outcome, Refusal, Statement, TransactionRequest
+
+if TYPE_CHECKING:
+    from dejima.database.postgresql.sessions.database import SessionDatabase
 
 
 class DataService(Protocol):
@@ -41,6 +44,9 @@ class PeerService(DataService, Protocol):
         """Check, log and apply `script` like a migration.sql. It waits for the locks of all sessions."""
 
     async def get_outcome(self, idempotency_key: str) -> Outcome | None: ...
+
+    def get_session_database(self) -> "SessionDatabase":
+        """Return what the SQL port's sessions need. The member's database must be PostgreSQL."""
 
     def get_position(self) -> int:
         """Return a position up to which a database snapshot that is taken from now on has every commit."""

@@ -5,7 +5,7 @@ import re
 import uuid
 from collections.abc import Callable
 from time import monotonic, time
-from typing import TypeVar, TypeVarTuple
+from typing import TYPE_CHECKING, TypeVar, TypeVarTuple, cast
 
 from msgspec.structs import replace
 
@@ -26,6 +26,10 @@ from dejima.runtime.driver import Driver
 from dejima.server.partial_copies import READ_PATTERN, compile_name_pattern
 from dejima.server.verification.verifier import Verifier
 from dejima.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
+
+if TYPE_CHECKING:
+    from dejima.database.postgresql.database import PostgresqlDatabase
+    from dejima.database.postgresql.sessions.database import SessionDatabase
 
 DATABASE_CHECK_SECONDS = 1.0
 PROBE_INTERVAL_SECONDS = 1.0
@@ -117,6 +121,9 @@ class RunningPeer:
         outcome: asyncio.Future[Outcome | None] = asyncio.get_running_loop().create_future()
         self._call_peer(self._peer.find_outcome, idempotency_key, outcome.set_result)
         return await asyncio.shield(outcome)
+
+    def get_session_database(self) -> "SessionDatabase":
+        return cast("PostgresqlDatabase", self._database.adapter).sessions
 
     def get_position(self) -> int:
         return self._peer.position

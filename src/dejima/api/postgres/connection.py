@@ -8,16 +8,18 @@ from collections.abc import Awaitable, Callable
 from pygwire.messages import PGMessage
 
 from dejima.api import limits
-from dejima.api.buffers import create_memory_refusal
+from dejima.api.buffers import UNCOUNTED_BYTES, create_memory_refusal
 from dejima.api.listener import ClientConnection, Listener, TooManyConnectionsError
 from dejima.api.postgres import errors
 from dejima.api.postgres.errors import FatalError, SqlError
-from dejima.api.postgres.messages import LENGTH, QUERY_DECODERS, STARTUP_DECODERS, Decoders, decode_message
+from dejima.api.postgres.messages import QUERY_DECODERS, STARTUP_DECODERS, Decoders, decode_message
 from dejima.api.postgres.tasks import InlineTask
+from dejima.sql.wire import LENGTH
 
 MAX_STARTUP_MESSAGE_BYTES = 10_000
 READ_AHEAD_BYTES = 256 * 1024
 REVOCATION_MESSAGE = "the token was revoked"
+_COPY_DATA = ord("d")
 
 logger = logging.getLogger(__name__)
 
@@ -29,12 +31,13 @@ class SqlConnection(ClientConnection):
         """Bytes of the messages read since the last write, COPY data excepted."""
         self._serve = serve
         self._buffer = bytearray()
-        self._max_message_bytes = MAX_STARTUP_MESSAGE_BYTES
+        self.max_message_bytes = MAX_STARTUP_MESSAGE_BYTES
+        self.on_writable: Callable[[], None] = lambda: None
         self._is_authenticated = False
         self._is_reading_paused = False
         self._data_waiter: asyncio.Future[None] | None = None
-        self._is_writable = asyncio.Event()
-        self._is_writable.set()
+        self.is_writable = asyncio.Event()
+        self.is_writable.set()
 
     def authenticate(self, token: bytes) -> None:
         try:
@@ -44,40 +47,47 @@ class SqlConnection(ClientConnection):
         if not self.access:
             raise FatalError(errors.INVALID_AUTHORIZATION, REVOCATION_MESSAGE)
         self._is_authenticated = True
-        self._max_message_bytes = limits.MAX_REQUEST_BYTES
+        self.max_message_bytes = limits.MAX_REQUEST_BYTES
 
-    async def read_message(self, decoders: Decoders = QUERY_DECODERS) -> PGMessage:
+    def take_message(self, length_offset: int = 1) -> bytes | None:
+        """Return the next message with its header, or None if it has not arrived completely."""
         buffer = self._buffer
-        length_offset = 0 if decoders is STARTUP_DECODERS else 1
-        payload_offset = length_offset + LENGTH.size
-        while len(buffer) < payload_offset:
-            await self._wait_for_data()
+        if len(buffer) < length_offset + LENGTH.size:
+            return None
         [length] = LENGTH.unpack_from(buffer, length_offset)
-        if not LENGTH.size <= length <= self._max_message_bytes:
-            message = f"message length={length} is outside {LENGTH.size} to {self._max_message_bytes}"
-            raise FatalError(errors.PROTOCOL_VIOLATION, message)
-        if not self.reserve_request(self.unanswered_byte_count + length):
+        if not LENGTH.size <= length <= self.max_message_bytes:
+            text = f"message length={length} is outside {LENGTH.size} to {self.max_message_bytes}"
+            raise FatalError(errors.PROTOCOL_VIOLATION, text)
+        byte_count = self.unanswered_byte_count + length
+        if byte_count > UNCOUNTED_BYTES and not self.reserve_request(byte_count):
             raise FatalError(errors.OUT_OF_MEMORY, create_memory_refusal("").message)
         end = length_offset + length
-        while len(buffer) < end:
-            await self._wait_for_data()
-        type_byte, payload = bytes(buffer[:length_offset]), buffer[payload_offset:end]
+        if len(buffer) < end:
+            return None
+        message = bytes(buffer[:end])
         del buffer[:end]
-        if type_byte != b"d":
-            self.unanswered_byte_count += length
-        return decode_message(decoders, type_byte, memoryview(payload))
+        if message[0] != _COPY_DATA:
+            self.unanswered_byte_count = byte_count
+        return message
+
+    async def read_message(self, decoders: Decoders = QUERY_DECODERS) -> PGMessage:
+        length_offset = 0 if decoders is STARTUP_DECODERS else 1
+        while (message := self.take_message(length_offset)) is None:
+            await self.wait_for_data()
+        payload = memoryview(message)[length_offset + LENGTH.size :]
+        return decode_message(decoders, message[:length_offset], payload)
 
     async def wait_until_writable(self) -> None:
         """Let other work run, and wait while the client is not reading."""
         await asyncio.sleep(0)
         self.is_busy = False
-        await self._is_writable.wait()
+        await self.is_writable.wait()
         self.is_busy = True
 
     async def send_data(self, data: bytes) -> None:
         self.unanswered_byte_count = self.reserved_request_bytes = 0
         self.write_data(data)
-        if self._buffer or not self._is_writable.is_set():  # A long pipeline must not monopolize the loop.
+        if self._buffer or not self.is_writable.is_set():  # A long pipeline must not monopolize the loop.
             await self.wait_until_writable()
 
     async def start_tls(self, tls_context: ssl.SSLContext) -> None:
@@ -111,12 +121,13 @@ class SqlConnection(ClientConnection):
             self.transport.pause_reading()
 
     def pause_writing(self) -> None:
-        self._is_writable.clear()
+        self.is_writable.clear()
 
     def resume_writing(self) -> None:
-        self._is_writable.set()
+        self.is_writable.set()
+        self.on_writable()
 
-    async def _wait_for_data(self) -> None:
+    async def wait_for_data(self) -> None:
         if self._is_reading_paused and not self.transport.is_closing():
             self._is_reading_paused = False
             self.transport.resume_reading()

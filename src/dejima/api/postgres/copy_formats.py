@@ -8,9 +8,9 @@ from msgspec import Struct
 
 from dejima.api.postgres import errors
 from dejima.api.postgres.errors import SqlError
-from dejima.api.postgres.messages import unpack_values
 from dejima.api.postgres.syntax import ESCAPE_STRING, NAME, STRING, unescape_bytes, unquote_string
 from dejima.api.postgres.values import BOOLEANS
+from dejima.sql.wire import unpack_values
 
 COPY_PATTERN = re.compile(
     rf"COPY\s++(?P<table>{NAME}(?:\.{NAME})?)\s*+(?:\((?P<columns>\s*+{NAME}\s*+(?:,\s*+{NAME}\s*+)*+)\))?"

@@ -4,7 +4,7 @@ from pygwire.messages import ErrorResponse
 
 from dejima.api.context import format_refusal
 from dejima.errors import DejimaError
-from dejima.transactions import Refusal, Status
+from dejima.transactions import Outcome, Refusal, Status
 
 TRANSACTION_RESOLUTION_UNKNOWN = "08007"
 PROTOCOL_VIOLATION = "08P01"
@@ -23,6 +23,7 @@ INVALID_PASSWORD = "28P01"
 INVALID_CURSOR_NAME = "34000"
 INVALID_SAVEPOINT = "3B001"
 INVALID_CATALOG_NAME = "3D000"
+SERIALIZATION_FAILURE = "40001"
 SYNTAX_ERROR = "42601"
 UNDEFINED_OBJECT = "42704"
 DATATYPE_MISMATCH = "42804"
@@ -30,6 +31,7 @@ OUT_OF_MEMORY = "53200"
 TOO_MANY_CONNECTIONS = "53300"
 PROGRAM_LIMIT_EXCEEDED = "54000"
 QUERY_CANCELED = "57014"
+CANNOT_CONNECT_NOW = "57P03"
 
 SQLSTATES_BY_STATUS = {
     Status.REJECTED: "23000",
@@ -38,7 +40,9 @@ SQLSTATES_BY_STATUS = {
     Status.INVALID: "42000",
 }
 SQLSTATES_BY_CODE = {
-    "conflict": "40001",
+    "conflict": SERIALIZATION_FAILURE,
+    "lock_not_available": "55P03",
+    "unsupported_feature": FEATURE_NOT_SUPPORTED,
     "not_null_violation": "23502",
     "foreign_key_violation": "23503",
     "unique_violation": "23505",
@@ -61,6 +65,10 @@ class SqlError(DejimaError):
         super().__init__(message)
         self.sqlstate = sqlstate
         self.detail = detail
+
+    def is_conflict(self) -> bool:
+        """Return whether the same transaction may succeed if it runs again."""
+        return self.sqlstate == SERIALIZATION_FAILURE
 
     def encode_response(self) -> bytes:
         fields = {
@@ -85,6 +93,20 @@ def convert_refusal(refusal: Refusal) -> SqlError:
     sqlstate = SQLSTATES_BY_CODE.get(refusal.code) or SQLSTATES_BY_STATUS[refusal.status]
     detail = f"status={refusal.status} code={refusal.code} peer={refusal.peer}"
     return SqlError(sqlstate, format_refusal(refusal), detail)
+
+
+def create_pending_error(outcome: Outcome) -> SqlError:
+    message = f"the outcome of transaction {outcome.transaction_id} is unknown; it may still commit"
+    return SqlError(TRANSACTION_RESOLUTION_UNKNOWN, message, "status=pending")
+
+
+def check_outcome(outcome: Outcome) -> None:
+    """Raise `SqlError` unless the transaction has committed."""
+    if outcome.status is Status.COMMITTED:
+        return
+    if outcome.status is Status.PENDING or outcome.error is None:
+        raise create_pending_error(outcome)
+    raise convert_refusal(outcome.error)
 
 
 def check_limit(name: str, value: int, maximum: int) -> None:

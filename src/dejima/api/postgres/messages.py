@@ -8,43 +8,18 @@ from pygwire.exceptions import DecodingError
 
 from dejima.api.postgres import errors
 from dejima.api.postgres.errors import FatalError
+from dejima.sql.wire import LENGTH, unpack_formats, unpack_values
 
 Decoders = Mapping[bytes, Callable[[memoryview], messages.PGMessage]]
 """The messages that are valid in one phase of a connection, by type byte."""
-
-LENGTH = struct.Struct("!i")
-COUNT = struct.Struct("!H")
-
-
-def unpack_values(payload: memoryview, offset: int) -> tuple[list[bytes | None], int]:
-    """Return a counted list of length-prefixed values, and the offset after it."""
-    [count] = COUNT.unpack_from(payload, offset)
-    offset += COUNT.size
-    values: list[bytes | None] = []
-    for _ in range(count):
-        [length] = LENGTH.unpack_from(payload, offset)
-        offset += LENGTH.size
-        if length == -1:
-            values.append(None)
-        elif 0 <= length <= len(payload) - offset:
-            values.append(bytes(payload[offset : offset + length]))
-            offset += length
-        else:
-            raise struct.error(f"invalid value length {length}")
-    return values, offset
-
-
-def _unpack_formats(payload: memoryview, offset: int) -> tuple[list[int], int]:
-    [count] = COUNT.unpack_from(payload, offset)
-    return list(struct.unpack_from(f"!{count}H", payload, offset + 2)), offset + 2 + 2 * count
 
 
 def _decode_bind(payload: memoryview) -> messages.Bind:
     """Replaces pygwire's decoder, in which a negative value length rewinds the payload."""
     portal, statement, _ = bytes(payload).split(b"\0", 2)
-    parameter_formats, offset = _unpack_formats(payload, len(portal) + len(statement) + 2)
+    parameter_formats, offset = unpack_formats(payload, len(portal) + len(statement) + 2)
     values, offset = unpack_values(payload, offset)
-    result_formats = _unpack_formats(payload, offset)[0]
+    result_formats = unpack_formats(payload, offset)[0]
     return messages.Bind(portal.decode(), statement.decode(), parameter_formats, values, result_formats)
 
 

@@ -3,6 +3,8 @@
 import re
 import secrets
 import ssl
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
 
 from pygwire import messages
 from pygwire.constants import TransactionStatus
@@ -31,27 +33,65 @@ class SqlServer:
         self._context = context
         self._tls_context = tls_context
         self._cache = StatementCache(context.dialect)
-        self._managers_by_cancel_key: dict[tuple[int, bytes], TransactionManager] = {}
+        self._cancel_functions: dict[tuple[int, bytes], Callable[[], None]] = {}
 
     async def serve_connection(self, connection: SqlConnection) -> None:
         startup = await self._read_startup(connection)
         if isinstance(startup, messages.CancelRequest):
-            if target := self._managers_by_cancel_key.get((startup.process_id, startup.secret_key)):
-                target.cancel_statement()
+            if cancel_statement := self._cancel_functions.get((startup.process_id, startup.secret_key)):
+                cancel_statement()
             return
         await self._authenticate_client(connection, startup)
-        settings = Settings(_get_startup_settings(startup.params))
+        serve = self._emulate_session if self._context.dialect == "sqlite" else self._relay_session
+        await serve(connection, _get_startup_settings(startup.params))
+
+    async def _relay_session(self, connection: SqlConnection, settings: dict[str, str]) -> None:
+        from dejima.api.postgres.relay.session import RelaySession  # It needs the optional psycopg.
+
+        with closing(RelaySession(self._context, connection)) as session:
+            statuses, process_id = await session.start(settings)
+            with self._greet_client(connection, statuses, process_id, session.cancel_statement):
+                await session.serve_queries()
+
+    async def _emulate_session(self, connection: SqlConnection, startup_values: dict[str, str]) -> None:
+        startup_values.pop("timezone", None)  # Some drivers always send theirs. The greeting reports UTC.
+        settings = Settings(startup_values)
         transactions = TransactionManager(
             self._context, connection.task, settings, has_write_access=connection.access == WRITE_ACCESS
         )
-        cancel_key = (secrets.randbits(31), secrets.token_bytes(4))
-        self._managers_by_cancel_key[cancel_key] = transactions
+        statuses = b"".join(
+            messages.ParameterStatus(name, settings.get_value(name)).to_wire() for name in REPORTED_NAMES
+        )
         try:
-            await connection.send_data(_encode_greeting(settings, cancel_key))
-            await Backend(connection, transactions, self._cache).serve_queries()
+            with self._greet_client(
+                connection, statuses, secrets.randbits(31), transactions.cancel_statement
+            ):
+                await Backend(connection, transactions, self._cache).serve_queries()
         finally:
-            del self._managers_by_cancel_key[cancel_key]
             transactions.roll_back()
+
+    @contextmanager
+    def _greet_client(
+        self,
+        connection: SqlConnection,
+        statuses: bytes,
+        process_id: int,
+        cancel_statement: Callable[[], None],
+    ) -> Iterator[None]:
+        """End the start-up, and accept cancel requests. `statuses` has ParameterStatus messages."""
+        cancel_key = (process_id, secrets.token_bytes(4))
+        ending = messages.BackendKeyData(*cancel_key), messages.ReadyForQuery(TransactionStatus.IDLE)
+        greeting = [
+            messages.AuthenticationOk().to_wire(),
+            statuses,
+            *(message.to_wire() for message in ending),
+        ]
+        connection.write_data(b"".join(greeting))
+        self._cancel_functions[cancel_key] = cancel_statement
+        try:
+            yield
+        finally:
+            del self._cancel_functions[cancel_key]
 
     async def _read_startup(
         self, connection: SqlConnection
@@ -100,27 +140,16 @@ class SqlServer:
 
 
 def _get_startup_settings(parameters: dict[str, str]) -> dict[str, str]:
-    """Omits the time zone: some drivers always send the client's, and the greeting reports UTC to them."""
+    """Return the settings by their lower-case names."""
     options = parameters.get("options", "")
     if OPTION_PATTERN.sub("", options).strip():
         raise FatalError(errors.SYNTAX_ERROR, f"options={options!r} is not a list of -c name=value")
     settings = {
-        name.replace("-", "_"): re.sub(r"\\(.)", r"\1", value)
+        name.replace("-", "_").lower(): re.sub(r"\\(.)", r"\1", value)
         for name, value in OPTION_PATTERN.findall(options)
     }
     return settings | {
-        name: value
+        name.lower(): value
         for name, value in parameters.items()
-        if name.lower() not in ("user", "database", "options", "timezone")
-        and not name.startswith(EXTENSION_PREFIX)
+        if name.lower() not in ("user", "database", "options") and not name.startswith(EXTENSION_PREFIX)
     }
-
-
-def _encode_greeting(settings: Settings, cancel_key: tuple[int, bytes]) -> bytes:
-    greeting = [
-        messages.AuthenticationOk(),
-        *(messages.ParameterStatus(name, settings.get_value(name)) for name in REPORTED_NAMES),
-        messages.BackendKeyData(*cancel_key),
-        messages.ReadyForQuery(TransactionStatus.IDLE),
-    ]
-    return b"".join(message.to_wire() for message in greeting)

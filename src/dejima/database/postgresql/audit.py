@@ -43,7 +43,7 @@ WHERE write_count > 0 OR oid >= 16384 AND (scan_count + block_count > 0 OR relat
 GROUP BY root"""
 """The counters of this backend by table. Unlike locks, they survive the rollback of a subtransaction."""
 
-_VERSION_SQL = """SELECT count(*), sum(xmin::text::bigint) FROM (
+CODE_VERSION_SQL = """SELECT count(*), sum(xmin::text::bigint) FROM (
     SELECT xmin FROM pg_proc WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
     UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_rewrite
     WHERE oid >= 16384 AND (SELECT relpersistence FROM pg_class WHERE oid = ev_class) <> 't') AS code"""
@@ -121,15 +121,15 @@ class Auditor:
                     self._table_calls[schema.tables[key.parent_table].relation_name].add(table.relation_name)
         for name in schema.catalog.views.keys() & schema.table_functions.keys():
             self._table_calls.setdefault(name.rpartition(".")[2], set()).update(schema.table_functions[name])
-        self._version: object = None
+        self.version: object = None
         self._code = _MemberCode((), self._system_functions)
         self._initial_views: Mapping[str, set[str]] | None = None
 
     def refresh_code(self, connection: Connection) -> None:
         """Read the member's functions and views again if they have changed."""
-        if (version := connection.fetch_rows(_VERSION_SQL)) != self._version:
+        if (version := connection.fetch_rows(CODE_VERSION_SQL)) != self.version:
             self._code = _MemberCode(connection.fetch_rows(_CODE_SQL), self._system_functions)
-            self._version = version
+            self.version = version
             if self._initial_views is None:
                 self._initial_views = self._code.views
 
@@ -139,9 +139,9 @@ class Auditor:
 
     def get_scope(self, query: Query, connection: Connection) -> AuditScope | None:
         """Like `find_scope`, but cached. New SQL may call a function that was only just created."""
-        if query.audit_version is not self._version:
+        if query.audit_version is not self.version:
             self.refresh_code(connection)
-            query.audit_scope, query.audit_version = self.find_scope(query.sql), self._version
+            query.audit_scope, query.audit_version = self.find_scope(query.sql), self.version
         scope: AuditScope | None = query.audit_scope
         return scope
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from contextlib import ExitStack, closing, suppress
+from functools import partial
 from typing import Any
 
 import psycopg
@@ -12,7 +13,7 @@ from dejima.config.peer import NO_MIRROR
 from dejima.database import claims, waiting
 from dejima.database.column_copies import CopyPlan
 from dejima.database.engine import Engine
-from dejima.database.interface import Accepted, Commit, Refused, Step, Trial, TrialRequest
+from dejima.database.interface import Accepted, Commit, OpenCommit, Refused, Step, Trial, TrialRequest
 from dejima.database.postgresql import installation
 from dejima.database.postgresql.backend import PostgresqlBackend
 from dejima.database.postgresql.blockers import BlockerRemover
@@ -23,6 +24,7 @@ from dejima.database.postgresql.errors import ServerError, translate_error
 from dejima.database.postgresql.pool import RunnerPool
 from dejima.database.postgresql.scheduling import StepScheduler
 from dejima.database.postgresql.schema import MemberSchema
+from dejima.database.postgresql.sessions.database import SessionDatabase
 from dejima.database.postgresql.store import RETRY_INTERVAL_SECONDS, PostgresqlStore
 from dejima.database.refusals import StepError
 from dejima.errors import ConfigurationError, StorageError
@@ -65,6 +67,8 @@ class PostgresqlDatabase(Engine):
         self._copies = CachedCopyRunner(
             self._runner, self._executor, self._predictor, schema.tables, self._scheduler
         )
+        self.sessions = SessionDatabase(self, self.backend, self.pool, schema)
+        self.blockers.abort_session = self.sessions.abort_session
 
     @property
     def trial_connection(self) -> Connection:
@@ -96,6 +100,12 @@ class PostgresqlDatabase(Engine):
 
     def _run_requests(self, requests: Sequence[TrialRequest]) -> list[Trial]:
         """Try cached rows first, then one transaction for all remaining trials, and then one for each."""
+        if any(request.connection_id is not None for request in requests):
+            others = iter(self._run_requests([each for each in requests if each.connection_id is None]))
+            return [
+                next(others) if each.connection_id is None else self._run_in_session(each, each.connection_id)
+                for each in requests
+            ]
         plans = [list(map(self._copies.find_plan, request.steps)) for request in requests]
         trials: dict[int, Trial] = {}
         if copy_indexes := [index for index, each in enumerate(plans) if all(each)]:
@@ -126,6 +136,19 @@ class PostgresqlDatabase(Engine):
             return self._build_refused_trial(request, error, locks)
         finally:
             self._end_trial(locks)
+
+    def _run_in_session(self, request: TrialRequest, connection_id: int) -> Trial:
+        locks = self._executor.locks = {}
+        claims.current_request.set(request)
+        try:
+            with self.sessions.open_trial(connection_id):
+                return Trial([self._runner.run_step(step) for step in request.steps], locks)
+        except StepError as error:
+            return self._build_refused_trial(request, error, locks)
+        finally:
+            self._end_trial(locks)
+            for totals in self._totals:
+                totals.forget_groups()  # The session's snapshot may be older than the committed state.
 
     def _build_refused_trial(self, request: TrialRequest, error: StepError, locks: LockSet) -> Trial:
         refusal = error.build_refusal(self._config.name)
@@ -172,7 +195,12 @@ class PostgresqlDatabase(Engine):
         return self.store.problem or self.pool.monitor.problem
 
     def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
-        super().apply_commits(commits, position, now)
+        if commits and isinstance(commit := commits[0], OpenCommit):
+            self.store.apply_commits(commits, position, now, partial(self.sessions.commit_in_session, commit))
+            for totals in self._totals:
+                totals.forget_groups()
+        else:
+            super().apply_commits(commits, position, now)
         self._copies.cache.add_commits(commits)
 
     def check_server(self) -> None:
@@ -187,6 +215,7 @@ class PostgresqlDatabase(Engine):
         self._copies.remove_plans(self.pool.monitor.tables_with_new_checks)
 
     def close(self) -> None:
+        self.sessions.close()
         for runner in self.pool.runners:
             runner.connection.close()
         self.blockers.close()

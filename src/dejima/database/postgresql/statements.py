@@ -16,7 +16,7 @@ from dejima.sql.tokens import replace_parameters, split_words
 from dejima.transactions import StatementResult, Status
 
 _FIRST_WORDS = ("select", "values", "table", "with", "insert", "update", "delete", "merge", "(")
-_PRIVATE_NAMES = (
+PRIVATE_NAMES = (
     OWN_SCHEMA,
     "pg_authid",
     "pg_shadow",
@@ -57,7 +57,7 @@ def check_client_sql(sql: str, system_functions: Collection[str]) -> None:
     if words[1] not in _FIRST_WORDS:
         raise _build_forbidden_error("only SELECT, INSERT, UPDATE and DELETE are allowed")
     for previous, word, following in zip(words, words[1:], words[2:], strict=False):
-        if word in _PRIVATE_NAMES or (word == "pg_settings" and "update" in words):
+        if word in PRIVATE_NAMES or (word == "pg_settings" and "update" in words):
             raise _build_forbidden_error(f"{word} is internal")
         if word in system_functions and (following == "(" or previous == "."):
             raise _build_forbidden_error(f"function {word} depends on the session or changes the server")

@@ -1,0 +1,166 @@
+"""Moves messages between a client and its backend, with flow control in both directions."""
+
+import asyncio
+import zlib
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future
+from contextlib import closing
+from functools import partial
+from typing import Any, TypeVar
+
+from dejima.api.postgres.connection import SqlConnection
+from dejima.api.postgres.errors import SqlError
+from dejima.api.postgres.relay.commands import Request
+from dejima.database.postgresql.sessions.connection import MAX_OUTPUT_BYTES, SessionConnection
+from dejima.errors import DejimaError
+from dejima.runtime.lanes import LanePool
+from dejima.sql import wire
+
+T = TypeVar("T")
+
+
+class RelayedError(SqlError):
+    """An error of the server, which the client receives unchanged."""
+
+    def __init__(self, fields: dict[bytes, bytes]) -> None:
+        super().__init__(fields[b"C"].decode(), fields[b"M"].decode(errors="replace"))
+        self.fields = fields
+
+    def is_conflict(self) -> bool:
+        """An application's own RAISE would only recur."""
+        return self.sqlstate in ("40001", "40P01") and self.fields.get(b"R") != b"exec_stmt_raise"
+
+    def encode_response(self) -> bytes:
+        return wire.build_error(self.fields)
+
+
+class BackendLostError(DejimaError):
+    """The server has closed the connection, so the client's must end too."""
+
+
+class Channel:
+    """Its coroutines raise `RelayedError` if the server refuses a request, and `BackendLostError`."""
+
+    def __init__(self, client: SqlConnection, backend: SessionConnection) -> None:
+        self.client = client
+        self.backend = backend
+        self.is_idle = False
+        """The session waits for the client's next request."""
+        self.is_relaying = False
+        """The backend runs a command of the client."""
+        self.flush_count = 0
+        self.request = Request([], False)
+        self.copy_checksum = 0
+        """Of the data of the last COPY FROM STDIN."""
+        self._waiter: asyncio.Future[None] | None = None
+        backend.on_event = client.on_writable = self.handle_event
+
+    def handle_event(self) -> None:
+        """Continue the waiting coroutine, or pass on what the server sends to an idle session."""
+        if self._waiter is not None:
+            waiter, self._waiter = self._waiter, None
+            self.client.task.resolve_future(waiter, None)
+        elif self.is_idle and self.backend.is_closed:
+            self.close_client()
+        elif self.is_idle and self.backend.output and self.client.is_writable.is_set():
+            self.client.write_data(self.backend.take_output())
+
+    def wait_for_event(self) -> asyncio.Future[None]:
+        self._waiter = self.client.listener.loop.create_future()
+        return self._waiter
+
+    async def wait_for_reply(self, start: Callable[[Callable[[T], None]], object]) -> T:
+        """Call `start` with a callback, and return the value that it receives."""
+        replies: list[T] = []
+
+        def reply(value: T) -> None:
+            replies.append(value)
+            self.handle_event()
+
+        start(reply)
+        while not replies:
+            await self.wait_for_event()
+        return replies[0]
+
+    async def run_in_lane(self, call: Callable[[], T]) -> T:
+        """Return the result of blocking-style database code that uses the backend."""
+        result: Future[T] = Future()
+
+        def run_call(reply: Callable[[Any], None]) -> None:
+            try:
+                result.set_result(call())
+            except Exception as error:
+                result.set_exception(error)
+            self.client.listener.loop.call_soon(reply, None)
+
+        with closing(LanePool(1)) as lanes:
+            await self.wait_for_reply(lambda reply: lanes.submit_call(partial(run_call, reply)))
+        await self.wait_until_ready()
+        return result.result()
+
+    async def wait_until_ready(self) -> None:
+        """Wait until the backend can take a request."""
+        backend = self.backend
+        while backend.is_running or backend.cancellation is not None:
+            await self.wait_for_event()
+        if backend.is_closed:
+            raise BackendLostError
+
+    async def run_calls(self, *calls: bytes) -> list[wire.RawRow]:
+        """Run statements of the peer in one round trip, and return the rows of all."""
+        self.backend.send_calls(calls)
+        await self.wait_until_ready()
+        if self.backend.error is not None:
+            raise RelayedError(self.backend.error)
+        return self.backend.rows
+
+    async def relay_messages(
+        self, messages: bytes, calls: Sequence[bytes] = (), *, needs_sync: bool = False
+    ) -> None:
+        """Send a request and wait for its end. Only a long response reaches the client at once."""
+        backend = self.backend
+        backend.send_request(messages, calls, needs_sync=needs_sync)
+        self.is_relaying = True
+        while backend.is_running:
+            if backend.is_copying:
+                self.request.is_complete &= (
+                    not needs_sync
+                )  # The server ignores a Sync that precedes the data.
+                await self._relay_copy_data()
+            elif len(backend.output) > MAX_OUTPUT_BYTES:
+                await self.flush_output()
+            else:
+                await self.wait_for_event()
+        self.is_relaying = False
+        if backend.cancellation is not None or backend.is_closed:
+            await self.wait_until_ready()
+        if backend.error is not None:
+            raise RelayedError(backend.error)
+
+    async def flush_output(self) -> None:
+        self.flush_count += 1
+        await self.client.send_data(self.backend.take_output())
+
+    def close_client(self) -> None:
+        """End the client's connection as the server ended the backend's."""
+        error = self.backend.error
+        if error is not None and error.get(b"V") != b"ERROR":
+            self.client.write_data(wire.build_error(error))
+        self.client.transport.close()
+
+    async def _relay_copy_data(self) -> None:
+        backend, self.copy_checksum = self.backend, 0
+        await self.flush_output()
+        while backend.is_copying:
+            if not backend.is_writable:
+                await self.wait_for_event()
+            elif (message := self.client.take_message()) is None:
+                await self.client.wait_for_data()
+            elif message[0] in b"dcf":
+                self.client.unanswered_byte_count = 0
+                self.copy_checksum = zlib.crc32(message[wire.HEADER.size :], self.copy_checksum)
+                backend.send_copy_message(message)
+            elif message[0] not in b"HS":
+                backend.send_copy_message(
+                    wire.build_message(b"f", b"unexpected message type %d\0" % message[0])
+                )

@@ -1,0 +1,161 @@
+"""Divides a client's messages into commands, each of which concerns one statement."""
+
+import struct
+from dataclasses import dataclass
+
+from dejima.api.postgres import errors
+from dejima.api.postgres.connection import SqlConnection
+from dejima.api.postgres.errors import FatalError
+from dejima.sql import wire
+from dejima.sql.tokens import is_blank, split_tokens
+
+MAX_NAME_BYTES = 63
+"""The server ignores the rest of the name of a statement or a portal."""
+MAX_PIPELINE_BYTES = 1024 * 1024
+"""A longer pipeline starts to run before its end has arrived."""
+
+_QUERY, _PARSE, _BIND, _DESCRIBE, _EXECUTE, _CLOSE, _SYNC, _FLUSH, _TERMINATE, _FUNCTION_CALL = b"QPBDECSHXF"
+_COPY_TYPES = b"dcf"
+
+
+@dataclass(slots=True, eq=False)
+class Command:
+    """A Query of one statement, or messages with at most one each of Parse, Bind and Execute."""
+
+    messages: bytes = b""
+    """All that precede `execution`."""
+    execution: bytes = b""
+    """The Query or Execute message."""
+    sql: bytes | None = None
+    """The text of Query or Parse."""
+    parameter_types: bytes = b""
+    statement_name: bytes | None = None
+    portal_name: bytes | None = None
+    arguments: bytes | None = None
+    """The payload of Bind after its names."""
+    closed_name: bytes = b""
+    """The payload of Close, which is a command of its own."""
+    is_simple: bool = False
+    script_offset: int = 0
+    """The number of characters that precede the statement in its Query."""
+    has_parsed: bool = False
+    has_completed: bool = False
+
+
+@dataclass(slots=True)
+class Request:
+    commands: list[Command]
+    is_complete: bool
+    """It ends with Sync or is a Query, so it ends an implicit transaction and gets ReadyForQuery."""
+    script: bytes = b""
+    """The whole text of its Query."""
+
+
+async def read_request(connection: SqlConnection, *, is_skipping: bool) -> Request | None:
+    """Return the commands up to the point where the client may wait, or None at Terminate.
+
+    With `is_skipping`, which follows an error, discard all messages up to Sync.
+    """
+    commands: list[Command] = []
+    has_flush, byte_count = False, 0
+    while True:
+        while (message := connection.take_message()) is None:
+            if has_flush:
+                return Request(commands, False)
+            await connection.wait_for_data()
+        message_type = message[0]
+        if message_type == _SYNC:
+            return Request(commands, True)
+        if message_type == _TERMINATE:
+            return None
+        if is_skipping or message_type in _COPY_TYPES:  # The latter are the rest of a COPY that failed.
+            connection.unanswered_byte_count = byte_count
+        elif message_type == _FLUSH:
+            has_flush = True
+        else:
+            try:
+                _add_message(commands, message)
+            except ValueError:
+                text = f"a message of type {message[:1]!r} is malformed or unexpected"
+                raise FatalError(errors.PROTOCOL_VIOLATION, text) from None
+            byte_count += len(message)
+            if commands[-1].is_simple:
+                return Request(commands, True)
+            if byte_count > MAX_PIPELINE_BYTES and message_type not in (_PARSE, _BIND, _DESCRIBE):
+                has_flush = True
+            if byte_count > 2 * connection.max_message_bytes:
+                return Request(commands, False)
+
+
+def _add_message(commands: list[Command], message: bytes) -> None:
+    message_type, payload = message[0], message[wire.HEADER.size :]
+    if message_type == _QUERY:
+        sql, _ = payload.split(b"\0")
+        return commands.append(Command(execution=message, sql=sql, is_simple=True))
+    last = commands[-1] if commands and not commands[-1].execution else None
+    if message_type == _BIND:
+        portal_name, name, arguments = payload.split(b"\0", 2)
+        if last is None or last.portal_name is not None or last.statement_name != name[:MAX_NAME_BYTES]:
+            commands.append(last := Command(statement_name=name[:MAX_NAME_BYTES]))
+        last.messages += message
+        last.portal_name, last.arguments = portal_name[:MAX_NAME_BYTES], arguments
+    elif message_type == _EXECUTE:
+        portal_name = payload[: payload.index(0)][:MAX_NAME_BYTES]
+        if last is None or last.portal_name != portal_name:
+            commands.append(last := Command(portal_name=portal_name))
+        last.execution = message
+    elif message_type == _PARSE:
+        name, sql, types = payload.split(b"\0", 2)
+        commands.append(
+            Command(message, sql=sql, parameter_types=types, statement_name=name[:MAX_NAME_BYTES])
+        )
+    elif message_type == _DESCRIBE:
+        name, is_portal = payload[1:-1][:MAX_NAME_BYTES], payload.startswith(b"P")
+        if last is None or name != (last.portal_name if is_portal else last.statement_name):
+            commands.append(last := Command(portal_name=name) if is_portal else Command(statement_name=name))
+        last.messages += message
+    elif message_type == _CLOSE:
+        commands.append(Command(message, closed_name=payload[:-1][: 1 + MAX_NAME_BYTES]))
+    elif message_type == _FUNCTION_CALL:
+        commands.append(Command(is_simple=True))
+    else:
+        raise ValueError
+
+
+def split_query(command: Command, codec: str) -> list[Command]:
+    """Return one command for each statement of a Query."""
+    assert command.sql is not None
+    if b";" not in command.sql.rstrip(b"; \t\r\n"):
+        return [command]
+    script = command.sql.decode(codec, "surrogateescape")
+    commands: list[Command] = []
+    start = end = depth = 0
+    is_empty = True
+    for token in split_tokens(script, "postgres"):
+        end += len(token)
+        depth += (token == "(") - (token == ")")
+        is_empty &= token == ";" or (
+            is_blank(token) and not (end == len(script) and token.count("/*") > token.count("*/"))
+        )
+        if not is_empty and ((token == ";" and depth <= 0) or end == len(script)):
+            sql = script[start:end].encode(codec, "surrogateescape")
+            query = wire.build_message(b"Q", sql + b"\0")
+            commands.append(Command(execution=query, sql=sql, is_simple=True, script_offset=start))
+            start, depth, is_empty = end, 0, True
+    return commands or [command]
+
+
+def replace_sql(command: Command, sql: bytes) -> None:
+    """Make the Query or the Parse message of `command` send `sql`."""
+    if command.is_simple:
+        command.execution = wire.build_message(b"Q", sql + b"\0")
+    else:
+        parse = wire.build_message(
+            b"P", b"\0".join([command.statement_name or b"", sql, command.parameter_types])
+        )
+        command.messages = parse + command.messages[1 + wire.HEADER.unpack_from(command.messages)[1] :]
+
+
+def unpack_type_oids(counted_list: bytes) -> tuple[int, ...]:
+    """Decode the end of Parse or of ParameterDescription."""
+    return struct.unpack_from(f"!{max(len(counted_list) - 2, 0) // 4}I", counted_list[2:])

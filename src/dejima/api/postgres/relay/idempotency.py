@@ -1,0 +1,92 @@
+"""A connection's idempotency key, and the responses that are stored with it."""
+
+import secrets
+from hashlib import blake2b
+
+from dejima.api.context import InvalidRequestError, decode_idempotency_key
+from dejima.api.postgres import errors
+from dejima.api.postgres.errors import SqlError
+from dejima.database.refusals import StepError
+from dejima.sql import wire
+from dejima.transactions import StatementResult, Status
+
+_COLUMNS = ["request_digest", "response_digest"]
+
+
+class IdempotencyKey:
+    """The peer keeps the value, so that neither using nor clearing it takes a round trip."""
+
+    def __init__(self) -> None:
+        self.value = ""
+        self.is_assigned = False
+        """The open transaction has set `value`."""
+        self._is_local = False
+
+    def assign_value(self, value: str, *, is_local: bool) -> None:
+        try:
+            self.value = value and decode_idempotency_key(value.encode(errors="surrogateescape"))
+        except InvalidRequestError as error:
+            raise SqlError(errors.INVALID_PARAMETER_VALUE, str(error)) from None
+        self.is_assigned, self._is_local = True, is_local
+
+    def end_transaction(self, *, is_used: bool) -> None:
+        if is_used or self._is_local:
+            self.value = ""
+        self.is_assigned = self._is_local = False
+
+
+class Transcript:
+    """What a transaction's writes requested and returned. A repeated key must agree with its first use."""
+
+    def __init__(self) -> None:
+        self.responses: list[bytes] | None = []
+        """The result of each statement, for as long as the client has seen none."""
+        self._request_hash = blake2b(digest_size=16)
+        self._response_hash = blake2b(digest_size=16)
+
+    def add_request(self, sql: str, arguments: bytes) -> None:
+        self._request_hash.update(sql.encode(errors="surrogateescape") + b"\0" + arguments)
+
+    def add_response(self, output: bytes, *, is_write: bool, is_simple: bool) -> None:
+        """`output` has the complete messages that answer one command."""
+        result_types = b"TDCs" if is_simple else b"DCs"
+        messages = [message for message in wire.split_messages(output) if message[0] in result_types]
+        if is_write:
+            self._response_hash.update(
+                b"".join(message for message in messages if not message.startswith(b"T"))
+            )
+        if self.responses is not None:
+            self.responses.append(b"".join(messages))
+
+    def add_streamed_response(self) -> None:
+        """Record a write's response that was too long to keep. No repetition agrees with it."""
+        self._response_hash.update(secrets.token_bytes())
+
+    def build_results(self) -> list[StatementResult]:
+        digests = StatementResult(_COLUMNS, [(self._request_hash.digest(), self._response_hash.digest())], 0)
+        if self.responses is None:
+            return [digests]
+        return [digests, StatementResult(["response"], [(response,) for response in self.responses], 0)]
+
+
+def get_responses(results: list[StatementResult]) -> list[bytes] | None:
+    """Return the responses in stored `results`, if a one-shot transaction of the SQL port stored them."""
+    is_transcript = len(results) == 2 and results[0].columns == _COLUMNS
+    return [row[0] for row in results[1].rows] if is_transcript else None
+
+
+def check_repetition(
+    own: list[StatementResult], stored: list[StatementResult], *, compares_responses: bool
+) -> None:
+    """Raise `StepError` unless the transcript `own` agrees with that of the first use of its key."""
+    width = 1 + compares_responses
+    if (
+        not stored
+        or stored[0].columns != _COLUMNS
+        or tuple(stored[0].rows[0][:width]) != own[0].rows[0][:width]
+    ):
+        message = (
+            "the idempotency key has already committed a transaction with other statements or results; "
+            "this one was not applied"
+        )
+        raise StepError("idempotency_key_reused", message, status=Status.INVALID)

@@ -1,0 +1,176 @@
+"""Takes the peer's locks for the statements of one transaction."""
+
+import asyncio
+import math
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any
+
+from dejima.api.postgres import errors
+from dejima.api.postgres.errors import SqlError, convert_refusal
+from dejima.api.postgres.relay.channel import Channel
+from dejima.api.postgres.relay.values import OPAQUE_VALUE, ValueDecoder
+from dejima.changes import LockSet
+from dejima.database.postgresql.sessions.planning import PlannedQuery, SessionPlanner
+from dejima.runtime.service import PeerService
+from dejima.sql import wire
+from dejima.transactions import Outcome, Refusal
+
+DEADLOCK_CHECK_SECONDS = 0.5
+
+_DEADLOCK_MESSAGE = "the transaction waits for a lock of the peer, while another waits for it in the database"
+_STALE_SNAPSHOT_MESSAGE = (
+    "another transaction may have changed the rows while this one waited for their locks"
+)
+_FIND_WAITER = wire.build_call(
+    b"SELECT FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid)) LIMIT 1"
+)
+_Lookup = tuple[str, tuple[Any, ...]]
+
+
+class _MissingLookupError(Exception):
+    """Suspends a lock plan, which is not a coroutine, until the result of its query is known."""
+
+
+class Parameters(dict[Any, Any]):
+    """The values that a lock plan may use. The server refuses a statement that lacks one."""
+
+    def __missing__(self, key: Any) -> Any:
+        return OPAQUE_VALUE
+
+
+class TransactionLocks:
+    """A session of the protocol. Its coroutines raise `error` once that is set."""
+
+    def __init__(
+        self,
+        service: PeerService,
+        channel: Channel,
+        planner: SessionPlanner,
+        on_abort: Callable[[SqlError], None],
+    ) -> None:
+        self.session_id: int | None = None
+        self.snapshot_position: int | None = None
+        """Every snapshot of the transaction includes the commits up to this position."""
+        self.held: LockSet = {}
+        self.inherited: LockSet = {}
+        """What earlier runs of the transaction held or requested. Taking it first prevents starvation."""
+        self.age_seconds = 0.0
+        self.timeout_seconds = math.inf
+        self.error: SqlError | None = None
+        self.is_waiting = False
+        self._refusal: Refusal | None = None
+        self._service = service
+        self._channel = channel
+        self._planner = planner
+        self._on_abort = on_abort
+
+    def get_position(self) -> int:
+        """Return the applied position. Call this before anything that may take a snapshot."""
+        position = self._service.get_position()
+        if self.snapshot_position is None:
+            self.snapshot_position = position
+        return position
+
+    def open_session(self) -> int:
+        if self.session_id is None:
+            self.session_id = self._service.begin_session(self._handle_reply, self.age_seconds)
+        return self.session_id
+
+    async def acquire_locks(self, locks: LockSet, read_position: int | None) -> None:
+        """Wait for `locks`. With `read_position`, fail if a later commit has changed what they cover."""
+        self._planner.add_intention_locks(locks)
+        held = self.held
+        locks = {key: missing for key, mode in locks.items() if (missing := mode & ~held.get(key, 0))}
+        if locks and self.error is None:
+            self.is_waiting = not self._service.acquire_statement_locks(
+                self.open_session(), locks, read_position, self._handle_reply, self.timeout_seconds
+            )
+            if self.is_waiting:
+                self.inherited = locks
+                await self._wait_for_grant()
+                self.inherited = {}
+            merge_locks(held, locks)
+        if self.error is not None:
+            raise self.error
+
+    async def _wait_for_grant(self) -> None:
+        """Neither the peer nor the server sees a deadlock that has a wait in each, so look for one here."""
+        loop = asyncio.get_running_loop()
+        check_time = loop.time() + DEADLOCK_CHECK_SECONDS
+        while self.is_waiting:
+            timer = loop.call_at(check_time, self._channel.handle_event)
+            await self._channel.wait_for_event()
+            timer.cancel()
+            if self.is_waiting and loop.time() >= check_time:
+                check_time = loop.time() + DEADLOCK_CHECK_SECONDS
+                self.get_position()
+                if await self._channel.run_calls(_FIND_WAITER) and self.is_waiting:
+                    self._on_abort(SqlError(errors.SERIALIZATION_FAILURE, _DEADLOCK_MESSAGE))
+        if self._refusal is not None and self.error is None:
+            self.inherited = {}
+            raise convert_refusal(self._refusal)
+        if self.error is not None:
+            raise self.error
+
+    async def lock_query(
+        self, query: PlannedQuery, parameters: Parameters, *, has_one_snapshot: bool
+    ) -> None:
+        """Take the locks of `query` before it runs."""
+        locks, lookup_position = await self.compute_locks(query, parameters)
+        if self.inherited:
+            merge_locks(locks, self.inherited)
+            self.inherited = {}
+        earlier_position = self.snapshot_position
+        await self.acquire_locks(locks, earlier_position if has_one_snapshot else None)
+        if has_one_snapshot and earlier_position != self.snapshot_position:  # By the search for a deadlock.
+            self._on_abort(error := SqlError(errors.SERIALIZATION_FAILURE, _STALE_SNAPSHOT_MESSAGE))
+            raise error
+        if lookup_position is not None and not has_one_snapshot and lookup_position != self.get_position():
+            await self.acquire_locks(*await self.compute_locks(query, parameters))
+
+    async def compute_locks(self, query: PlannedQuery, parameters: Parameters) -> tuple[LockSet, int | None]:
+        """Return the locks of `query`, and the position before the lookups that they depend on, if any."""
+        results: dict[_Lookup, list[list[Any]]] = {}
+        position = None
+        while True:
+            locks: LockSet = {}
+            try:
+                query.plan.add_locks(parameters, locks, partial(_get_lookup_result, results))
+                return locks, position
+            except _MissingLookupError as error:
+                position = self.get_position() if position is None else position
+                results[error.args[0]] = await self._run_lookup(*error.args[0])
+
+    def release_locks(self) -> None:
+        if self.session_id is not None:
+            session_id, self.session_id, self.is_waiting = self.session_id, None, False
+            self._service.close_session(session_id)
+
+    async def _run_lookup(self, sql: str, key: tuple[Any, ...]) -> list[list[Any]]:
+        rows = await self._channel.run_calls(self._channel.backend.build_call(sql, *map(str, key)))
+        decoder = ValueDecoder(frozenset(), self._channel.backend.codec)
+        return [decoder.decode_values(row, (), []) for row in rows]
+
+    def _handle_reply(self, outcome: Outcome) -> None:
+        """Receive a grant, a lock timeout or an abort."""
+        self.is_waiting, self._refusal = False, outcome.error
+        if self.session_id is None:
+            return
+        if outcome.error is not None and outcome.error.code == "conflict":
+            self._on_abort(convert_refusal(outcome.error))
+        else:
+            self._channel.handle_event()
+
+
+def merge_locks(locks: LockSet, other: LockSet) -> None:
+    for key, mode in other.items():
+        locks[key] = mode | locks.get(key, 0)
+
+
+def _get_lookup_result(
+    results: dict[_Lookup, list[list[Any]]], sql: str, key: tuple[Any, ...]
+) -> Sequence[Sequence[Any]]:
+    if (sql, key) not in results:
+        raise _MissingLookupError((sql, key))
+    return results[sql, key]

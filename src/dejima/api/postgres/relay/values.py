@@ -1,0 +1,76 @@
+"""Decodes the parameters and result columns that can be part of a lock key."""
+
+import struct
+from collections.abc import Sequence
+from datetime import date, timedelta
+from typing import Any
+from uuid import UUID
+
+from psycopg.postgres import types
+
+from dejima.sql import wire
+
+OPAQUE_VALUE = object()
+"""Stands for a value that names no rows. A comparison with it locks the table."""
+
+UNKNOWN_FORMAT = -1
+
+_INTEGER_OIDS = {types[name].oid for name in ("int2", "int4", "int8")}
+_TEXT_OIDS = {types[name].oid for name in ("text", "varchar", "bpchar")}
+_UUID_OID, _DATE_OID = types["uuid"].oid, types["date"].oid
+_UNKNOWN_OIDS = {0, 705}
+_LITERAL_OIDS = _INTEGER_OIDS | _TEXT_OIDS | _UNKNOWN_OIDS | {_UUID_OID, _DATE_OID, types["numeric"].oid}
+_ARRAY_OIDS = {types[oid].array_oid for oid in _LITERAL_OIDS - _UNKNOWN_OIDS}
+_ARRAY_HEADER = struct.Struct("!iiIii")
+_EPOCH = date(2000, 1, 1)
+
+
+class ValueDecoder:
+    def __init__(self, enum_oids: frozenset[int], codec: str) -> None:
+        self._enum_oids = enum_oids
+        self._codec = codec
+
+    def decode_arguments(self, arguments: bytes, type_oids: Sequence[int]) -> list[Any]:
+        """Return the parameter values of a Bind payload, or none if it is malformed."""
+        try:
+            formats, offset = wire.unpack_formats(arguments, 0)
+            return self.decode_values(wire.unpack_values(arguments, offset)[0], type_oids, formats)
+        except struct.error:
+            return []
+
+    def decode_values(self, values: wire.RawRow, type_oids: Sequence[int], formats: list[int]) -> list[Any]:
+        """No format code means text, and one applies to all values."""
+        if len(formats) != len(values):
+            formats = (formats[:1] or [0]) * len(values)
+        if len(type_oids) < len(values):
+            type_oids = [*type_oids, *[0] * len(values)]
+        return list(map(self._decode_value, values, type_oids, formats))
+
+    def _decode_value(self, data: bytes | None, type_oid: int, is_binary: int) -> Any:
+        if data is None:
+            return None
+        if is_binary == UNKNOWN_FORMAT:
+            return OPAQUE_VALUE
+        if is_binary and type_oid in _INTEGER_OIDS:
+            return int.from_bytes(data, signed=True)
+        try:
+            if type_oid in (_TEXT_OIDS if is_binary else _LITERAL_OIDS) or type_oid in self._enum_oids:
+                return data.decode(self._codec)
+            if type_oid in _ARRAY_OIDS:
+                return self._decode_array(data) if is_binary else data.decode(self._codec)
+            if type_oid == _UUID_OID:
+                return str(UUID(bytes=data))
+            if type_oid == _DATE_OID:
+                return str(_EPOCH + timedelta(int.from_bytes(data, signed=True)))
+        except (ValueError, OverflowError, struct.error):
+            pass
+        return OPAQUE_VALUE
+
+    def _decode_array(self, data: bytes) -> Any:
+        dimension_count, _, element_oid, length, _ = _ARRAY_HEADER.unpack_from(
+            data.ljust(_ARRAY_HEADER.size, b"\0")
+        )
+        if dimension_count > 1 or element_oid in _ARRAY_OIDS:
+            return OPAQUE_VALUE
+        elements, _ = wire.unpack_values(wire.COUNT.pack(length) + data[_ARRAY_HEADER.size :], 0)
+        return [self._decode_value(element, element_oid, 1) for element in elements]

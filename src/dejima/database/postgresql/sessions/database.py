@@ -1,0 +1,243 @@
+"""What the SQL port needs of a member's PostgreSQL database. An instance lasts as long as its adapter."""
+
+import asyncio
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import lru_cache
+
+from dejima.changes import LockSet
+from dejima.database.backend import Operation, ViewWrite
+from dejima.database.chunks import iterate_operations
+from dejima.database.engine import Engine
+from dejima.database.interface import OpenCommit
+from dejima.database.postgresql.backend import PostgresqlBackend
+from dejima.database.postgresql.errors import translate_error
+from dejima.database.postgresql.pool import RunnerPool
+from dejima.database.postgresql.schema import MemberSchema
+from dejima.database.postgresql.sessions.connection import SessionConnection
+from dejima.database.postgresql.sessions.guard import (
+    IDEMPOTENCY_KEY,
+    LAST_TRANSACTION_ID,
+    build_unsupported_error,
+)
+from dejima.database.postgresql.sessions.login import Endpoint
+from dejima.database.postgresql.sessions.names import MemberNames
+from dejima.database.postgresql.sessions.planning import SessionPlanner
+from dejima.database.postgresql.sessions.runner import ROLLBACK, SessionRunner, commit_statements
+from dejima.database.postgresql.sessions.statements import SessionStatement, StatementClassifier
+from dejima.database.postgresql.sessions.views import SharedTables
+from dejima.database.postgresql.store import Statement
+from dejima.database.postgresql.triggers import CAPTURE_SETTINGS
+from dejima.database.putbacks import write_shared_table
+from dejima.database.refusals import StepError
+from dejima.errors import StorageError
+from dejima.sql import wire
+from dejima.sql.templates import CACHE_SIZE, LONG_SQL_LENGTH, MAX_SQL_LENGTH
+from dejima.transactions import Status
+
+_SETTINGS_SQL = """SELECT name, current_setting(name) FROM pg_settings
+WHERE context = 'user' AND category ~ '^(Client Connection Defaults|Version and Platform)'
+AND name !~ 'transaction_|^(client_encoding|idle_|local_preload|temp_)'"""
+"""The settings on which the result of a rule can depend."""
+_KEEPALIVE_SETTINGS = {
+    "tcp_keepalives_idle": "5",
+    "tcp_keepalives_interval": "1",
+    "tcp_keepalives_count": "5",
+}
+
+
+@dataclass(slots=True)
+class _Loan:
+    """A transaction that waits in its backend for the vote."""
+
+    connection: SessionConnection
+    operation_count: int
+    is_open: bool = True
+    is_in_use: bool = False
+    has_committed: bool | None = None
+    on_return: Callable[[bool | None], None] | None = None
+
+
+class SessionDatabase:
+    def __init__(
+        self, engine: Engine, backend: PostgresqlBackend, pool: RunnerPool, schema: MemberSchema
+    ) -> None:
+        self._engine = engine
+        self._backend = backend
+        self._pool = pool
+        self._schema = schema
+        self._store = store = backend.store
+        with pool.use_connection() as connection:
+            self._settings: dict[str, str] = dict(connection.fetch_rows(_SETTINGS_SQL))
+        self._settings["search_path"] += (
+            ", pg_temp"  # Otherwise a client's temporary tables would come first.
+        )
+        [(self._settings["synchronous_commit"],)] = store.connection.fetch_rows("SHOW synchronous_commit")
+        self.shared_tables = SharedTables(pool.shared_views, self._settings["search_path"])
+        self.planner = SessionPlanner(
+            store.connection, schema, engine.executor, pool.auditor, store.sequences
+        )
+        self.deferred_sql = schema.deferred_sql
+        self.server_check_call = wire.build_call(
+            b"SELECT WHERE pg_try_advisory_xact_lock_shared(%d)" % store.session_key
+        )
+        """Returns a row unless the backend is on the writer's server, which is known to have all commits."""
+        self.is_closed = False
+        self._endpoint = Endpoint(store.connection.libpq)
+        self._endpoint_connection = store.connection
+        self._connections: set[SessionConnection] = set()
+        self._loans: dict[int, _Loan] = {}
+        self._code_version: object = None
+        self.refresh_definitions()
+
+    def refresh_definitions(self) -> None:
+        """Follow the writer to another server, and classify statements again if code has changed."""
+        if (connection := self._store.connection) is not self._endpoint_connection:
+            self._endpoint, self._endpoint_connection = Endpoint(connection.libpq), connection
+        if self._code_version is not (version := self._pool.auditor.version):
+            self._names = MemberNames(connection)
+            self._classifier = StatementClassifier(
+                self._names, self._schema.system_functions, self.shared_tables.names
+            )
+            self._get_cached_statement = lru_cache(CACHE_SIZE)(self._classifier.classify_statement)
+            self.planner.clear_cache()
+            self._code_version = version
+
+    def is_code_current(self, rows: Sequence[wire.RawRow]) -> bool:
+        """`rows` are those of `CODE_VERSION_SQL`."""
+        return self._code_version == [tuple(value and int(value) for value in row) for row in rows]
+
+    def build_settings(self, client_settings: Mapping[str, str], *, is_read_only: bool) -> dict[str, str]:
+        """Return the start-up settings of a backend. RESET ALL restores these."""
+        access = {"default_transaction_read_only": "on"} if is_read_only else {}
+        own_settings = {**CAPTURE_SETTINGS, IDEMPOTENCY_KEY: "", LAST_TRANSACTION_ID: "", **access}
+        return {**_KEEPALIVE_SETTINGS, **client_settings, **own_settings}
+
+    def create_connection(self) -> SessionConnection:
+        connection = SessionConnection(self._endpoint, self._pool.create_capture(needs_confirmation=True))
+        self._connections.add(connection)
+        return connection
+
+    def adopt_connection(self, connection: SessionConnection) -> None:
+        """Take over a connection of the previous adapter."""
+        connection.capture = self._pool.create_capture(needs_confirmation=True)
+        self._connections.add(connection)
+
+    def close_connection(self, connection: SessionConnection) -> None:
+        self._connections.discard(connection)
+        self._loans.pop(connection.process_id, None)
+        connection.close()
+
+    def classify_statement(self, sql: str) -> SessionStatement:
+        """Describe one statement, or raise `StepError` if a client may not run it."""
+        if len(sql) < LONG_SQL_LENGTH:
+            return self._get_cached_statement(sql)
+        if len(sql) > MAX_SQL_LENGTH:
+            message = f"sql_length={len(sql)} exceeds max_sql_length={MAX_SQL_LENGTH}"
+            raise StepError("statement_too_large", message, status=Status.INVALID)
+        return self._classifier.classify_statement(sql)
+
+    def has_effect(self, operations: Sequence[Operation]) -> bool:
+        """Return whether a trigger or a default of the changed tables may have done more than change rows."""
+        names, tables = self._names.effect_names, self._schema.tables
+        return bool(names) and any(tables[operation[0]].relation_name in names for operation in operations)
+
+    def write_shared_table(
+        self,
+        connection: SessionConnection,
+        statement: SessionStatement,
+        writes: Sequence[ViewWrite],
+        locks: LockSet,
+    ) -> list[Operation]:
+        """In a lane, run the putback of `writes`. Add its locks, and return its operations."""
+        if len(statement.targets) != 1 or (view := self._engine.views.get(min(statement.targets))) is None:
+            raise build_unsupported_error(
+                "only a statement's own INSERT, UPDATE or DELETE can write a shared table"
+            )
+        self._engine.executor.locks = locks
+        with self._use_runner(connection, keeps_changes=True) as runner:
+            write_shared_table(view, writes, self._engine.executor, {})
+            self._engine.executor.lock_operations(0)
+        return runner.operations
+
+    def lend_connection(self, connection: SessionConnection, operations: Sequence[Operation]) -> None:
+        """Let trials and the apply use the transaction of `connection`, which has executed `operations`."""
+        self._loans[connection.process_id] = _Loan(connection, len(operations))
+
+    def reclaim_connection(self, connection: SessionConnection, reply: Callable[[bool | None], None]) -> None:
+        """Reply, once `connection` is free, whether the apply committed in it, or None if it did not try."""
+        loan = self._loans.pop(connection.process_id)
+        if loan.is_in_use:
+            loan.on_return = reply
+        else:
+            reply(loan.has_committed)
+
+    @contextmanager
+    def open_trial(self, connection_id: int) -> Iterator[None]:
+        """Make the backend run a trial in a lent transaction, or raise `StepError` if that has ended."""
+        loan = self._loans.get(connection_id)
+        if loan is None or not loan.is_open or loan.connection.is_closed:
+            raise StepError("conflict", "the session's transaction has ended", status=Status.OVERLOADED)
+        if loan.is_in_use:
+            raise StepError("database_busy", "an earlier trial uses the session", status=Status.UNAVAILABLE)
+        with _use_loan(loan), self._use_runner(loan.connection, keeps_changes=False):
+            yield
+
+    def commit_in_session(self, commit: OpenCommit, statements: Sequence[Statement]) -> bool:
+        """Add `statements` and the putbacks' operations to the lent transaction, and commit it."""
+        if (loan := self._loans.get(commit.connection_id)) is None:
+            return False
+        loan.has_committed = False
+        if loan.is_open and not loan.is_in_use:
+            operations = [each for chunk in iterate_operations(commit) for each in chunk][
+                loan.operation_count :
+            ]
+            replay = [(sql, [rows]) for sql, rows in self._store.replayer.list_statements(operations)]
+            with _use_loan(loan):
+                settings = self._settings | {"lock_timeout": "0"}
+                loan.has_committed = commit_statements(loan.connection, [*statements, *replay], settings)
+        loan.is_open = False
+        return loan.has_committed
+
+    def abort_session(self, process_id: int) -> bool:
+        """Roll back the session whose backend blocks an apply. Return False if that is impossible."""
+        if (loan := self._loans.get(process_id)) is not None:
+            if loan.is_open and not loan.is_in_use:
+                loan.is_open = False
+                loan.connection.send_calls([ROLLBACK])
+            return True
+        message = "the transaction held a lock that a decided commit needed"
+        return any(
+            each.abort_transaction(message)
+            for each in list(self._connections)
+            if each.process_id == process_id
+        )
+
+    def close(self) -> None:
+        self.is_closed = True
+        for connection in list(self._connections):
+            connection.expire_rules()
+
+    @contextmanager
+    def _use_runner(self, connection: SessionConnection, *, keeps_changes: bool) -> Iterator[SessionRunner]:
+        runner = SessionRunner(connection, self._pool.auditor, self.shared_tables)
+        self._backend.current_state.set(runner)
+        try:
+            with runner.use_settings(self._settings, keeps_changes=keeps_changes):
+                yield runner
+        except StorageError as error:
+            raise translate_error(error, is_client_sql=False) from None
+        finally:
+            self._backend.current_state.set(None)
+
+
+@contextmanager
+def _use_loan(loan: _Loan) -> Iterator[None]:
+    loan.is_in_use = True
+    try:
+        yield
+    finally:
+        loan.is_in_use = False
+        if loan.on_return is not None:
+            asyncio.get_running_loop().call_soon(loan.on_return, loan.has_committed)

@@ -1,0 +1,184 @@
+"""Connects and authenticates to the server that the peer's own libpq connection reached.
+
+libpq cannot hand over an encrypted socket, so a session logs in itself, with the options that libpq resolved.
+"""
+
+import asyncio
+import hashlib
+import hmac
+import secrets
+import socket
+import ssl
+from base64 import b64decode, b64encode
+from collections.abc import Generator, Mapping
+from pathlib import Path
+
+from psycopg import pq
+
+from dejima.sql.wire import LENGTH, build_message
+
+_PROTOCOL_VERSION = LENGTH.pack(3 << 16)
+_TLS_REQUEST = build_message(b"", LENGTH.pack(80877103))
+_CANCEL_REQUEST_CODE = LENGTH.pack(80877102)
+_OK, _CLEARTEXT, _MD5, _SASL, _SASL_FINAL = (LENGTH.pack(code) for code in (0, 3, 5, 10, 12))
+_SCRAM, _SCRAM_PLUS = b"SCRAM-SHA-256", b"SCRAM-SHA-256-PLUS"
+
+
+def derive_scram_keys(password: bytes, salt: bytes, iteration_count: int) -> tuple[bytes, bytes]:
+    """Return the client key and the server key of RFC 5802."""
+    salted = hashlib.pbkdf2_hmac("sha256", password, salt, iteration_count)
+    return hmac.digest(salted, b"Client Key", "sha256"), hmac.digest(salted, b"Server Key", "sha256")
+
+
+def compute_scram_proof(client_key: bytes, transcript: bytes) -> bytes:
+    signature = hmac.digest(hashlib.sha256(client_key).digest(), transcript, "sha256")
+    return bytes(left ^ right for left, right in zip(client_key, signature, strict=True))
+
+
+class _FirstReply(asyncio.Protocol):
+    """Resolves `data` with the first bytes received, or with none if the server closes the connection."""
+
+    def __init__(self) -> None:
+        self.data: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()
+
+    def data_received(self, data: bytes) -> None:
+        if not self.data.done():
+            self.data.set_result(data)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self.data_received(b"")
+
+
+class Endpoint:
+    """Its methods raise `OSError` if the server cannot be reached or trusted."""
+
+    def __init__(self, libpq: pq.abc.PGconn) -> None:
+        self._options = {option.keyword.decode(): (option.val or b"").decode() for option in libpq.info}
+        self._host, self._address = libpq.host.decode(), libpq.hostaddr.decode()
+        self._port = int(libpq.port or 5432)
+        self._user, self._password = libpq.user, libpq.password
+        self._identity = {b"user": libpq.user, b"database": libpq.db, b"options": libpq.options}
+        self._uses_tls = libpq.ssl_in_use
+        self._tls_context: ssl.SSLContext | None = None
+        self._scram_keys: dict[tuple[bytes, int], tuple[bytes, bytes]] = {}
+
+    async def open_transport(self, protocol: asyncio.Protocol) -> asyncio.Transport:
+        loop = asyncio.get_running_loop()
+        if not self._address:
+            directory = "\0" + self._host[1:] if self._host.startswith("@") else self._host
+            with socket.socket(socket.AF_UNIX) as unix_socket:  # uvloop cannot connect to an abstract name.
+                unix_socket.setblocking(False)
+                unix_socket.connect(f"{directory}/.s.PGSQL.{self._port}")
+                return (await loop.create_unix_connection(lambda: protocol, sock=unix_socket.dup()))[0]
+        if not self._uses_tls:
+            return (await loop.create_connection(lambda: protocol, self._address, self._port))[0]
+        self._tls_context = self._tls_context or self._create_tls_context()
+        transport, reply = await loop.create_connection(_FirstReply, self._address, self._port)
+        try:
+            transport.write(_TLS_REQUEST)
+            if await reply.data != b"S":
+                raise ConnectionError("the server no longer accepts TLS")
+            tls_transport = await loop.start_tls(
+                transport, protocol, self._tls_context, server_hostname=self._host
+            )
+            if tls_transport is None:
+                raise ConnectionResetError("the server closed the connection")
+        except BaseException:
+            transport.abort()
+            raise
+        return tls_transport
+
+    def _create_tls_context(self) -> ssl.SSLContext:
+        """Verify what libpq does: the chain if a root certificate exists, and the name with verify-full."""
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname = self._options["sslmode"] == "verify-full"
+        if self._options["sslrootcert"] == "system":
+            context.load_default_certs()
+        elif root_file := self._find_file("sslrootcert", "root.crt"):
+            context.load_verify_locations(root_file)
+            if revocation_file := self._find_file("sslcrl", "root.crl"):
+                context.load_verify_locations(revocation_file)
+                context.verify_flags |= ssl.VERIFY_CRL_CHECK_CHAIN
+        elif not self._options["sslmode"].startswith("verify"):
+            context.verify_mode = ssl.CERT_NONE
+        if certificate_file := self._find_file("sslcert", "postgresql.crt"):
+            key_file = self._find_file("sslkey", "postgresql.key")
+            context.load_cert_chain(certificate_file, key_file, self._options["sslpassword"])
+        return context
+
+    def _find_file(self, option: str, default_name: str) -> Path | None:
+        path = Path(self._options[option] or Path.home() / ".postgresql" / default_name)
+        return path if path.exists() else None
+
+    def build_startup(self, settings: Mapping[str, str]) -> bytes:
+        parameters = {name.encode(): value.encode() for name, value in settings.items()} | self._identity
+        pairs = b"".join(b"%b\0%b\0" % pair for pair in parameters.items())
+        return build_message(b"", _PROTOCOL_VERSION + pairs + b"\0")
+
+    def answer_authentication(self, transport: asyncio.Transport) -> Generator[None, bytes, None]:
+        """Receive the payload of each Authentication message, and end at AuthenticationOk."""
+        request = yield
+        method, data = request[: LENGTH.size], request[LENGTH.size :]
+        is_bound = self._uses_tls and method == _SASL and _SCRAM_PLUS in data.split(b"\0")
+        if self._options["channel_binding"] == "require" and not is_bound:
+            raise ConnectionError("channel_binding=require, but the server does not offer channel binding")
+        if method == _OK:
+            return
+        if method == _SASL:
+            yield from self._answer_scram(
+                transport, is_bound and self._options["channel_binding"] != "disable"
+            )
+        elif method == _MD5:
+            secret = hashlib.md5(self._password + self._user).hexdigest().encode()
+            transport.write(build_message(b"p", b"md5%b\0" % hashlib.md5(secret + data).hexdigest().encode()))
+        elif method == _CLEARTEXT:
+            transport.write(build_message(b"p", self._password + b"\0"))
+        else:
+            raise ConnectionError(
+                "the SQL port does not support GSSAPI, SSPI or OAuth logins to the database"
+            )
+        if (yield) != _OK:
+            raise ConnectionError("the server requested a second authentication")
+
+    def _answer_scram(self, transport: asyncio.Transport, is_bound: bool) -> Generator[None, bytes, None]:
+        mechanism, header = (_SCRAM_PLUS, b"p=tls-server-end-point,,") if is_bound else (_SCRAM, b"n,,")
+        nonce = b64encode(secrets.token_bytes(18))
+        first = b"n=,r=" + nonce
+        transport.write(
+            build_message(b"p", mechanism + b"\0" + LENGTH.pack(len(header + first)) + header + first)
+        )
+        server_first = (yield)[LENGTH.size :]
+        attributes = {item[:1]: item[2:] for item in server_first.split(b",")}
+        derivation = b64decode(attributes[b"s"]), int(attributes[b"i"])
+        if derivation not in self._scram_keys:
+            self._scram_keys[derivation] = derive_scram_keys(self._password, *derivation)
+        client_key, server_key = self._scram_keys[derivation]
+        binding = b64encode(header + (_hash_certificate(transport) if is_bound else b""))
+        final = b"c=%b,r=%b" % (binding, attributes[b"r"])
+        transcript = b",".join([first, server_first, final])
+        transport.write(
+            build_message(b"p", final + b",p=" + b64encode(compute_scram_proof(client_key, transcript)))
+        )
+        expected = _SASL_FINAL + b"v=" + b64encode(hmac.digest(server_key, transcript, "sha256"))
+        if not hmac.compare_digest((yield), expected) or not attributes[b"r"].startswith(nonce):
+            raise ConnectionError("the server's SCRAM signature is wrong")
+
+    async def send_cancel_request(self, backend_key: bytes) -> None:
+        """Return once the server has signalled the backend."""
+        reply = _FirstReply()
+        transport = await self.open_transport(reply)
+        try:
+            transport.write(build_message(b"", _CANCEL_REQUEST_CODE + backend_key))
+            await reply.data
+        finally:
+            transport.abort()
+
+
+def _hash_certificate(transport: asyncio.Transport) -> bytes:
+    """Return the tls-server-end-point binding of RFC 5929."""
+    from cryptography import x509  # Few peers need this large module.
+
+    certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
+    algorithm = x509.load_der_x509_certificate(certificate).signature_hash_algorithm
+    name = algorithm.name if algorithm and algorithm.name not in ("md5", "sha1") else "sha256"
+    return hashlib.new(name, certificate).digest()

@@ -1,0 +1,68 @@
+"""The names whose mention tells that a statement may write, or may do more than change rows."""
+
+from collections.abc import Iterable, Mapping
+from itertools import pairwise
+
+from dejima.database.postgresql.connection import Connection
+from dejima.database.postgresql.queries import OWN_SCHEMA
+from dejima.sql.functions import split_names
+from dejima.sql.tokens import split_words
+
+_EFFECT_WORDS = split_names(
+    "alter create drop execute hold listen lock notify pg_notify set_config truncate unlisten"
+)
+_STATEMENT_PREFIXES = split_names("; begin else loop then")
+_DEFINITIONS_SQL = f"""
+SELECT 'function', proname, coalesce(pg_get_function_sqlbody(p.oid), prosrc), provolatile = 'v',
+    lanname IN ('sql', 'plpgsql')
+FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+WHERE p.oid >= 16384 AND pronamespace::regnamespace::text <> '{OWN_SCHEMA}'
+    AND (prorettype = 'trigger'::regtype
+        OR NOT EXISTS (SELECT FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND deptype = 'e'))
+UNION ALL SELECT 'view', relname, pg_get_viewdef(oid), false, true
+FROM pg_class WHERE oid >= 16384 AND relkind = 'v' AND relpersistence <> 't'
+UNION ALL SELECT 'table', relname, text, false, true FROM pg_class JOIN (
+    SELECT tgrelid, concat(tgfoid::regproc, ' ', substring(pg_get_triggerdef(oid) FROM ' WHEN (.*) EXECUTE '))
+    FROM pg_trigger WHERE NOT tgisinternal AND tgname !~ '^dejima_'
+    UNION ALL SELECT adrelid, pg_get_expr(adbin, adrelid) FROM pg_attrdef
+    UNION ALL SELECT conrelid, pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE conbin IS NOT NULL
+) AS expression (relation, text) ON oid = coalesce(pg_partition_root(relation), relation)
+WHERE relpersistence <> 't'"""
+
+
+class MemberNames:
+    """Supersets, by unqualified name, from the words of the member's definitions."""
+
+    def __init__(self, connection: Connection) -> None:
+        references: dict[str, set[str]] = {}
+        table_references: dict[str, set[str]] = {}
+        volatile_names, effect_names = set[str](), set[str]()
+        for kind, name, text, is_volatile, is_readable in connection.fetch_rows(_DEFINITIONS_SQL):
+            words = split_words(text or "")
+            (table_references if kind == "table" else references).setdefault(name, set()).update(words)
+            if is_volatile:
+                volatile_names.add(name)
+            if _has_effect(words) if is_readable else is_volatile:
+                effect_names.add(name)
+        self.writing_names = _add_referrers(volatile_names, [references])
+        """The functions and views through which a query may write."""
+        self.effect_names = _add_referrers(effect_names, [references, table_references])
+        """The tables, views and functions whose use in a write may do more than change managed rows."""
+
+
+def _has_effect(words: list[str]) -> bool:
+    return any(
+        word in _EFFECT_WORDS
+        or (word in ("set", "reset") and previous in _STATEMENT_PREFIXES)
+        or (word == "(" and previous.startswith(("lo_", "lowrite")))
+        or "advisory_xact_lock" in word
+        for previous, word in pairwise([";", *words])
+    )
+
+
+def _add_referrers(names: set[str], graphs: Iterable[Mapping[str, set[str]]]) -> frozenset[str]:
+    """Return `names` and every name whose definition mentions one of them, directly or indirectly."""
+    items = [item for graph in graphs for item in graph.items()]
+    while referrers := {name for name, words in items if name not in names and not words.isdisjoint(names)}:
+        names = names | referrers
+    return frozenset(names)

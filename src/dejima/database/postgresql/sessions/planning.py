@@ -1,0 +1,128 @@
+"""Derives the locks of a session's statements, and decides which statements the server must report on."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from functools import lru_cache, partial
+from typing import Any, NamedTuple
+
+from dejima.changes import READ, LockSet
+from dejima.database.execution import SqlExecutor
+from dejima.database.postgresql.audit import Auditor, AuditScope
+from dejima.database.postgresql.connection import Connection
+from dejima.database.postgresql.schema import MemberSchema
+from dejima.database.postgresql.sequences import SequenceTracker
+from dejima.database.postgresql.sessions.activity import compare_activity
+from dejima.database.postgresql.sessions.statements import SessionStatement
+from dejima.rules.locks.claims import Claim
+from dejima.rules.locks.sessions import SessionPlan
+from dejima.sql.errors import StatementError
+from dejima.sql.templates import CACHE_SIZE
+
+_RELATIONS_SQL = """SELECT oid::bigint, relname, pg_table_is_visible(oid) FROM pg_class
+WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f') AND relpersistence <> 't'
+AND relnamespace <> 'dejima_internal'::regnamespace"""
+_COLUMNS_SQL = (
+    "SELECT attrelid::bigint, attnum, attname FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0"
+)
+_FOREIGN_NAMES_SQL = """SELECT relname, relpersistence = 't' FROM pg_catalog.pg_class
+WHERE relnamespace = pg_my_temp_schema() OR oid = ANY ($1) AND NOT pg_table_is_visible(oid)"""
+
+
+class PlannedQuery(NamedTuple):
+    plan: SessionPlan
+    literals: dict[str, Any]
+    audit_scope: AuditScope | None
+    """If not None, the statement can run code whose reads and writes only the server knows."""
+
+
+class SessionPlanner:
+    def __init__(
+        self,
+        connection: Connection,
+        schema: MemberSchema,
+        executor: SqlExecutor,
+        auditor: Auditor,
+        sequences: SequenceTracker,
+    ) -> None:
+        relations = connection.fetch_rows(_RELATIONS_SQL)
+        managed_oids = {relation.oid for relation in schema.guarded_relations}
+        visible_oids = ",".join(str(oid) for oid, _, is_visible in relations if is_visible)
+        self.foreign_names_query = _FOREIGN_NAMES_SQL, f"{{{visible_oids}}}"
+        """Lists the names that a session resolves differently, and whether each is temporary."""
+        self.enum_oids = frozenset(
+            oid for (oid,) in connection.fetch_rows("SELECT enumtypid::bigint FROM pg_enum")
+        )
+        self.add_operation_locks = executor.add_operation_locks
+        self.add_intention_locks = executor.add_intention_locks
+        self.compare_activity = partial(compare_activity, auditor, managed_oids)
+        self._planner = executor.planner.sessions
+        self._auditor = auditor
+        self._sequences = sequences
+        self._tables = schema.tables
+        self._managed_names = {name for _, name, _ in relations}
+        self._managed_names -= {name for oid, name, _ in relations if oid not in managed_oids}
+        self._column_names = {
+            (oid, number): name for oid, number, name in connection.fetch_rows(_COLUMNS_SQL)
+        }
+        self._full_scope = AuditScope(frozenset(), frozenset(schema.tables))
+        self._get_trial_plan = lru_cache(CACHE_SIZE // 8)(executor.planner.compile_statement)
+        self._scopes: dict[frozenset[str], AuditScope | None] = {}
+
+    def clear_cache(self) -> None:
+        self._scopes.clear()
+
+    def is_known(self, statement: SessionStatement) -> bool:
+        """Return False if `statement` might name code that is newer than what the peer has analyzed."""
+        return statement.names in self._scopes or statement.runs_unknown_code
+
+    def plan_statement(self, statement: SessionStatement, foreign_names: frozenset[str]) -> PlannedQuery:
+        """`foreign_names` stand for other relations in the session than in lock plans."""
+        if not statement.names.isdisjoint(("nextval", "default")):
+            self._sequences.observe_sql(statement.query)
+        if foreign_names and not foreign_names.isdisjoint(statement.names):
+            return PlannedQuery(self._planner.plan_opaque_text(""), {}, self._full_scope)
+        plan, literals = self._planner.plan_statement(statement.query)
+        if (
+            statement.runs_unknown_code
+            or not statement.targets - statement.shared_tables <= self._managed_names
+        ):
+            return PlannedQuery(plan, literals, self._full_scope)
+        if statement.names not in self._scopes:
+            if len(self._scopes) >= CACHE_SIZE:
+                self._scopes.clear()
+            self._scopes[statement.names] = self._auditor.find_scope(statement.query)
+        scope = self._scopes[statement.names]
+        if (
+            foreign_names
+            and statement.may_write
+            and any(self._tables[name].definition.triggers for name in plan.tables)
+        ):
+            scope = scope or AuditScope(plan.tables, frozenset())  # A trigger's names follow the session too.
+        return PlannedQuery(plan, literals, scope)
+
+    def add_table_locks(self, names: Iterable[str], locks: LockSet) -> None:
+        for name in names:
+            locks[name,] = locks.get((name,), 0) | READ
+
+    def add_failure_locks(
+        self, statement: SessionStatement, query: PlannedQuery, parameters: Mapping[Any, Any], locks: LockSet
+    ) -> None:
+        """Lock whatever can have made `statement` fail."""
+        if query.audit_scope is not None:
+            self.add_table_locks(query.audit_scope.reachable_tables, locks)
+        if statement.may_write and query.plan.tables:
+            try:
+                self._get_trial_plan(statement.query).add_failure_locks(parameters, locks)
+            except StatementError:
+                self.add_table_locks(self._tables, locks)
+
+    def add_row_lock(
+        self, claim: Claim, columns: Sequence[tuple[int, int, int]], values: Sequence[Any], locks: LockSet
+    ) -> None:
+        """Lock a row that `claim` returned, or its table if the described `columns` hold no unique key."""
+        table_oid = self._tables[claim.table.name].oid
+        row = {
+            self._column_names[oid, number]: value
+            for (oid, number, _), value in zip(columns, values, strict=True)
+            if oid == table_oid and (oid, number) in self._column_names
+        }
+        self._planner.add_claimed_row_locks(claim, row, locks)

@@ -1,0 +1,152 @@
+"""Runs the peer's own work in the open transaction of a session: putbacks, view queries and the commit.
+
+The calls wait through `dejima.database.waiting`, so they must run in a lane. The session is idle meanwhile.
+"""
+
+import asyncio
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from typing import Any
+
+from msgspec import json
+
+from dejima.database import waiting
+from dejima.database.postgresql.audit import Auditor
+from dejima.database.postgresql.connection import Command, RowCollector
+from dejima.database.postgresql.errors import ServerError
+from dejima.database.postgresql.sessions.connection import SessionConnection
+from dejima.database.postgresql.sessions.views import SharedTables
+from dejima.database.postgresql.statements import Query
+from dejima.database.postgresql.store import Statement
+from dejima.database.postgresql.trials import QueryResult, TrialState
+from dejima.database.postgresql.triggers import REPLAY_FLAG, REPLAY_SETTINGS
+from dejima.database.postgresql.values import encode_parameters, get_decoder
+from dejima.errors import DatabaseUnavailableError, StorageError
+from dejima.sql import wire
+
+COMMIT_TIMEOUT_SECONDS = 1.0
+"""COMMIT fills held cursors, and all later commits of the peer wait for it."""
+
+_SET_SQL = b"""SELECT key, previous, pg_catalog.set_config(key, value, true)
+FROM pg_catalog.json_each_text($1), pg_catalog.current_setting(key, true) AS previous
+WHERE previous IS DISTINCT FROM value"""
+SAVEPOINT, RELEASE, ROLLBACK_TO = (
+    wire.build_call(b"%b dejima_internal" % command) for command in (b"SAVEPOINT", b"RELEASE", b"ROLLBACK TO")
+)
+_COMMIT, ROLLBACK = wire.build_call(b"COMMIT"), wire.build_call(b"ROLLBACK")
+_USE_UTF8 = wire.build_call(b"SET LOCAL client_encoding = UTF8")
+
+
+def run_calls(connection: SessionConnection, calls: Sequence[bytes]) -> list[wire.RawRow]:
+    """Return the rows of `calls`, or raise `ServerError` or `DatabaseUnavailableError`."""
+    on_event = connection.on_event
+
+    def register(resume: Callable[[None], object]) -> None:
+        connection.on_event = lambda: resume(None)
+
+    connection.send_calls(calls)
+    while connection.is_running or connection.cancellation is not None:
+        waiting.wait_for_callback(register)
+    connection.on_event = on_event
+    if connection.is_closed:
+        raise DatabaseUnavailableError("the session's backend has ended")
+    if connection.error is not None:
+        raise ServerError(_ErrorFields(connection.error), was_queued=False)
+    return connection.rows
+
+
+class _ErrorFields(dict[bytes, bytes]):
+    def error_field(self, code: int) -> bytes | None:
+        return self.get(bytes([code]))
+
+
+def _build_settings_call(settings: dict[str, str]) -> bytes:
+    """The call returns the name and the previous value of each setting that it changes."""
+    return wire.build_call(_SET_SQL, [json.encode(settings)])
+
+
+def _use_settings(
+    connection: SessionConnection, settings: dict[str, str], first_calls: Sequence[bytes]
+) -> bytes:
+    """Run `first_calls`, switch to `settings` and UTF-8, and return the call that switches back."""
+    encoding = connection.parameters[b"client_encoding"].decode()
+    rows = run_calls(connection, [*first_calls, _USE_UTF8, _build_settings_call(settings)])
+    previous = {(name or b"").decode(): (value or b"").decode() for name, value, _ in rows}
+    return _build_settings_call(previous | {"client_encoding": encoding})
+
+
+def commit_statements(
+    connection: SessionConnection, statements: Sequence[Statement], settings: dict[str, str]
+) -> bool:
+    """Run `statements` as the apply would, and commit. If this returns False, they may not have committed."""
+    timer = asyncio.get_running_loop().call_later(COMMIT_TIMEOUT_SECONDS, connection.cancel_request)
+    durability = {"synchronous_commit": settings["synchronous_commit"], REPLAY_FLAG: "off"}
+    try:
+        restore_call = _use_settings(connection, settings | REPLAY_SETTINGS, [])
+        calls = [wire.build_call(sql.encode(), arguments) for sql, arguments in statements]
+        run_calls(connection, [*calls, restore_call, _build_settings_call(durability), _COMMIT])
+    except StorageError:
+        timer.cancel()
+        with suppress(StorageError):
+            run_calls(connection, [ROLLBACK])
+        return False
+    timer.cancel()
+    return True
+
+
+class SessionRunner(TrialState):
+    """The server's transaction must already have the effect of all `operations` that no query here made."""
+
+    def __init__(self, connection: SessionConnection, auditor: Auditor, shared_tables: SharedTables) -> None:
+        super().__init__([], [], connection.capture.max_changed_rows)
+        self._connection = connection
+        self._auditor = auditor
+        self._shared_tables = shared_tables
+        self._saved_counts: list[int] = []
+        """The length of `operations` at each of the server's savepoints that queries made."""
+
+    @contextmanager
+    def use_settings(self, settings: dict[str, str], *, keeps_changes: bool) -> Iterator[None]:
+        """Run queries under the peer's `settings`. Unless `keeps_changes`, undo their writes afterwards."""
+        restore_call = _use_settings(self._connection, settings, [SAVEPOINT])
+        try:
+            yield
+        except BaseException:
+            keeps_changes = False
+            raise
+        finally:
+            run_calls(self._connection, [RELEASE, restore_call] if keeps_changes else [ROLLBACK_TO, RELEASE])
+
+    def execute_query(
+        self, query: Query, parameters: Any, collect_rows: RowCollector | None = None
+    ) -> QueryResult:
+        connection, start = self._connection, len(self.operations)
+        type_oids, arguments = encode_parameters(query.keys, parameters)
+        calls = []
+        if not self._saved_counts or self._saved_counts[-1] < max(self.savepoints, default=0):
+            self._saved_counts.append(start)
+            calls.append(wire.build_call(b"SAVEPOINT dejima_internal_%d" % start))
+        if names := self._shared_tables.find_names(query.sql):
+            calls.append(connection.build_call(self._shared_tables.build_view_sql(names, ())))
+        calls.append(wire.build_call(query.sql.encode(), arguments, type_oids, describes=True))
+        if scope := self._auditor.find_scope(query.sql):
+            self._auditor.lock_tables(scope.reachable_tables)
+        try:
+            raw_rows = run_calls(connection, calls)
+        finally:
+            view_writes = connection.capture.move_operations(self.operations)
+        columns = wire.parse_description(connection.descriptions[0]) if connection.descriptions else []
+        decoders = [get_decoder(type_oid) for _, _, type_oid in columns]
+        rows = [
+            tuple(None if text is None else decode(text) for decode, text in zip(decoders, row, strict=True))
+            for row in raw_rows
+        ]
+        return Command(b"", [], [], []), rows, len(rows), view_writes
+
+    def truncate_operations(self, operation_count: int) -> None:
+        del self.operations[operation_count:]
+        if later_counts := [count for count in self._saved_counts if count >= operation_count]:
+            del self._saved_counts[self._saved_counts.index(later_counts[0]) + 1 :]
+            run_calls(
+                self._connection, [wire.build_call(b"ROLLBACK TO dejima_internal_%d" % later_counts[0])]
+            )

@@ -1,0 +1,403 @@
+"""Classifies a client's statement by its tokens. The server runs the original text."""
+
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from itertools import pairwise
+
+from dejima.database.postgresql.sessions import guard
+from dejima.database.postgresql.sessions.guard import build_forbidden_error, build_unsupported_error
+from dejima.database.postgresql.sessions.names import MemberNames
+from dejima.sql.functions import split_names
+from dejima.sql.tokens import Tokens, fold_name
+
+OUTCOME_SETTING = "dejima.outcome"
+
+
+class Kind(Enum):
+    DATA = auto()
+    """May read or write tables."""
+    BEGIN = auto()
+    COMMIT = auto()
+    ROLLBACK = auto()
+    SAVEPOINT = auto()
+    ROLLBACK_TO = auto()
+    UTILITY = auto()
+    """Reads and writes no rows."""
+
+
+@dataclass(slots=True, eq=False)
+class Assignment:
+    """SET, RESET or a call of set_config. Each field is a token, or "" for any other expression."""
+
+    name: str
+    value: str
+    is_local: bool
+    value_tokens: Sequence[str] = ()
+    """The value may be a list, or be assigned only under a condition."""
+
+
+@dataclass(slots=True, eq=False)
+class SessionStatement:
+    kind: Kind = Kind.DATA
+    keyword: str = ""
+    query: str = ""
+    """The query or write that the statement executes, if any."""
+    targets: frozenset[str] = frozenset()
+    """The unqualified names of the tables that its text writes."""
+    names: frozenset[str] = frozenset()
+    """Every word."""
+    shared_tables: frozenset[str] = frozenset()
+    may_write: bool = False
+    """It may change or lock rows."""
+    runs_unknown_code: bool = False
+    has_effect: bool = False
+    """It may do something that a rollback undoes and that captured rows do not reproduce."""
+    holds_locks: bool = False
+    """It takes server locks that must last until the transaction's changes are visible."""
+    forbids_block: bool = False
+    block_command: str = ""
+    """The name of the command, if it requires a transaction block."""
+    is_repeatable: bool = True
+    """A rollback undoes all that it does, apart from advancing sequences."""
+    needs_write_token: bool = False
+    assignments: list[Assignment] = field(default_factory=list)
+    transaction_modes: str = ""
+    """The text of the isolation level and the access mode that it sets."""
+    reads_peer_settings: bool = False
+    is_chained: bool = False
+    is_copy_in: bool = False
+    waits_for_locks: bool = True
+    """It has neither NOWAIT nor SKIP LOCKED."""
+    changes_objects: bool = False
+    """It may create, change or drop temporary objects."""
+    temporary_targets: list[str] = field(default_factory=list)
+    """The SQL names of the existing relations that it changes, which must be temporary."""
+    prepared_name: str | None = None
+    """The statement that PREPARE, EXECUTE or DEALLOCATE names, or "" for all."""
+    execute_arguments: list[str] | None = None
+    """The token of each argument of EXECUTE, or "" for any other expression."""
+    outcome_key: str = ""
+    """The argument of dejima_outcome."""
+
+
+DEFERRED_WORK = SessionStatement(
+    keyword="set", names=frozenset(["set", "constraints"]), query="SET CONSTRAINTS ALL IMMEDIATE"
+)
+UNKNOWN_STATEMENT = SessionStatement(may_write=True, runs_unknown_code=True, has_effect=True)
+
+_KINDS = {
+    **dict.fromkeys(("begin", "start"), Kind.BEGIN),
+    **dict.fromkeys(("commit", "end"), Kind.COMMIT),
+    **dict.fromkeys(("rollback", "abort"), Kind.ROLLBACK),
+    "savepoint": Kind.SAVEPOINT,
+    **dict.fromkeys(
+        split_names(
+            "; analyse analyze close deallocate discard listen notify prepare release "
+            "reset set show unlisten vacuum"
+        ),
+        Kind.UTILITY,
+    ),
+}
+_WRITE_KEYWORDS = split_names("delete insert merge update")
+_QUERY_KEYWORDS = _WRITE_KEYWORDS | split_names("( select table values with")
+_DDL_KEYWORDS = split_names(
+    "alter checkpoint cluster comment create drop grant import load reassign refresh reindex repack revoke "
+    "security truncate"
+)
+_EFFECT_KEYWORDS = split_names("analyse analyze discard listen notify unlisten")
+_WRITE_TOKEN_KEYWORDS = split_names("analyse analyze do lock notify vacuum")
+_UNREPEATABLE_KEYWORDS = split_names("close copy deallocate discard fetch move prepare")
+_TEMPORARY_KINDS = split_names("index sequence table view")
+_SETTING_ALIASES = {"authorization": "session_authorization", "schema": "search_path"}
+DDL_MESSAGE = "the SQL port runs DDL only on temporary tables, views, sequences and indexes; use a migration"
+
+
+def get_string_value(token: str) -> str | None:
+    """Return the value of a plain or dollar-quoted string, or None for any other token."""
+    if token.startswith("'"):
+        return token[1:-1].replace("''", "'")
+    if token.startswith("$") and (tag_length := token.find("$", 1) + 1):
+        return token[tag_length:-tag_length]
+    return None
+
+
+def build_outcome_query(key_token: str) -> str:
+    """Return the statement that the server runs in place of a call of dejima_outcome."""
+    value = f"nullif(pg_catalog.current_setting('{OUTCOME_SETTING}'), '')"
+    return f"SELECT {value} AS dejima_outcome FROM (SELECT {key_token}::text) AS argument"
+
+
+class StatementClassifier:
+    def __init__(
+        self, names: MemberNames, system_functions: Collection[str], shared_tables: Collection[str]
+    ) -> None:
+        self._names = names
+        self._shared_tables = frozenset(shared_tables)
+        self._forbidden_functions = frozenset(
+            name for name in system_functions if not guard.SESSION_FUNCTION_PATTERN.fullmatch(name)
+        )
+
+    def classify_statement(self, sql: str) -> SessionStatement:
+        """Describe the single statement `sql`, or raise `StepError` if a client may not run it."""
+        tokens = Tokens(sql, "postgres")
+        start = next((index for index, token in enumerate(tokens.items) if token.text != ";"), 0)
+        tokens.items = (
+            tokens.items[start:] + tokens.items[-1:] * 8
+        )  # Looking ahead then needs no bounds check.
+        keyword = tokens[0]
+        statement = SessionStatement(
+            _KINDS.get(keyword, Kind.DATA),
+            keyword,
+            has_effect=keyword in _EFFECT_KEYWORDS,
+            is_repeatable=keyword not in _UNREPEATABLE_KEYWORDS,
+            needs_write_token=keyword in _WRITE_TOKEN_KEYWORDS,
+            forbids_block=keyword == "vacuum" or (keyword, tokens[1]) == ("discard", "all"),
+        )
+        self._add_words(statement, tokens)
+        if statement.kind is Kind.DATA:
+            self._add_command(statement, tokens, 0)
+        else:
+            _add_control_command(statement, tokens)
+        if statement.may_write and not statement.names.isdisjoint(self._names.effect_names):
+            statement.has_effect = True
+        statement.reads_peer_settings = keyword == "show" or "current_setting" in statement.names
+        statement.reads_peer_settings &= "dejima" in fold_name(sql)
+        return statement
+
+    def _add_words(self, statement: SessionStatement, tokens: Tokens) -> None:
+        """Check and record what a word means wherever it occurs."""
+        texts = [token.text for token in tokens.items]
+        words = [tokens.get_name(index) if text[0] == '"' else text for index, text in enumerate(texts)]
+        guard.check_words(words, self._forbidden_functions)
+        if "&" in texts and any(
+            pair == ("u", "&") and texts[index + 2][0] == '"' for index, pair in enumerate(pairwise(texts))
+        ):
+            raise build_unsupported_error("identifiers with Unicode escapes are not supported")
+        names = statement.names = statement.names.union(
+            word for word in words if word[:1] not in "'$0123456789"
+        )
+        statement.shared_tables = names & self._shared_tables
+        for name in (name for name in names if name.startswith("pg_")):
+            statement.has_effect |= name == "pg_notify"
+            statement.holds_locks |= "advisory_xact_lock" in name
+            statement.needs_write_token |= name == "pg_notify"
+            statement.is_repeatable &= "advisory" not in name or "xact" in name
+        if "set_config" in names:
+            statement.assignments += [
+                _parse_set_config(tokens, index) for index, word in enumerate(words) if word == "set_config"
+            ]
+
+    def _add_command(self, statement: SessionStatement, tokens: Tokens, start: int) -> None:
+        keyword = tokens[start]
+        if (keyword, tokens[start + 1], tokens[start + 2]) == ("select", "dejima_outcome", "(") and not start:
+            closing = tokens.find_token(3)
+            statement.outcome_key = _get_argument(tokens, 3, closing)
+            if not statement.outcome_key or tokens[closing + 1] != ";":
+                raise build_unsupported_error(
+                    "expected SELECT dejima_outcome(KEY), with a string or a parameter"
+                )
+        elif keyword in _QUERY_KEYWORDS:
+            self._add_query(statement, tokens, start, tokens.find_token(start))
+        elif keyword == "explain":
+            has_options = tokens[start + 1] == "(" and tokens[start + 2] not in _QUERY_KEYWORDS
+            start = tokens.find_token(start + 2) + 1 if has_options else start + 1
+            while tokens[start] in ("analyze", "analyse", "verbose", "explain"):
+                start += 1
+            self._add_command(statement, tokens, start)
+        elif keyword == "declare":
+            query_start = tokens.find_token(start + 2, "for") + 1
+            statement.has_effect |= (tokens[query_start - 3], tokens[query_start - 2]) == ("with", "hold")
+            self._add_query(statement, tokens, query_start, tokens.find_token(query_start))
+        elif keyword == "copy":
+            self._add_copy(statement, tokens, start + 1)
+        elif keyword == "execute":
+            statement.prepared_name = tokens.get_name(start + 1)
+            items = tokens.split_list(start + 2) if tokens[start + 2] == "(" else []
+            statement.execute_arguments = [_get_argument(tokens, *item) for item in items]
+            statement.may_write = statement.runs_unknown_code = "" in statement.execute_arguments
+        elif keyword in _DDL_KEYWORDS:
+            statement.temporary_targets = _list_ddl_targets(tokens, start)
+            self._mark_ddl(statement)
+        elif keyword == "lock":
+            statement.holds_locks = True
+        elif keyword not in ("fetch", "move"):
+            statement.may_write = statement.runs_unknown_code = True
+            if keyword == "do":
+                self._add_code_block(statement, tokens)
+
+    def _add_query(self, statement: SessionStatement, tokens: Tokens, start: int, stop: int) -> None:
+        statement.query = tokens.get_text(start, stop)
+        statement.may_write = not statement.names.isdisjoint(self._names.writing_names)
+        statement.targets = frozenset(
+            tokens.get_name(_find_name_end(tokens, index + 1))
+            for index in range(start, stop)
+            if tokens[index] in _WRITE_KEYWORDS and (index == start or tokens[index - 1] in "()")
+        )
+        for index in range(start, stop):
+            word, previous = tokens[index], tokens[index - 1]
+            if word in _WRITE_KEYWORDS or (word == "share" and previous in ("for", "key")):
+                statement.may_write = True
+            elif word == "nowait":
+                statement.waits_for_locks = False
+            elif (previous, word) == ("skip", "locked"):
+                statement.waits_for_locks, statement.holds_locks = False, True
+            elif word == "into" and previous not in ("as", "."):
+                is_write = previous in ("insert", "merge") and (
+                    index - 1 == start or tokens[index - 2] in "()"
+                )
+                if not is_write and not _is_temporary(tokens, index + 1):
+                    raise build_unsupported_error(DDL_MESSAGE)
+                if not is_write:
+                    self._mark_ddl(statement)
+
+    def _mark_ddl(self, statement: SessionStatement) -> None:
+        if not statement.names.isdisjoint(("inherit", "inherits")):
+            raise build_unsupported_error("a temporary table cannot use inheritance")
+        statement.may_write = statement.runs_unknown_code = statement.changes_objects = True
+
+    def _add_copy(self, statement: SessionStatement, tokens: Tokens, start: int) -> None:
+        start += tokens[start] == "binary"
+        direction = tokens.find_token(start, "from", "to")
+        if tokens[direction] not in ("from", "to"):
+            return
+        if tokens[direction + 1] not in ("stdin", "stdout"):
+            raise build_forbidden_error(
+                "COPY cannot use a file or a program of the server; use STDIN or STDOUT"
+            )
+        if tokens[start] == "(":
+            return self._add_query(statement, tokens, start + 1, direction - 1)
+        table = tokens.get_text(start, tokens.find_token(start, "(", "from", "to"))
+        if tokens[direction] == "from":
+            statement.is_copy_in = statement.may_write = True
+            statement.targets = frozenset([tokens.get_name(_find_name_end(tokens, start))])
+        statement.query = (
+            f"INSERT INTO {table} DEFAULT VALUES" if statement.is_copy_in else f"SELECT * FROM {table}"
+        )
+
+    def _add_code_block(self, statement: SessionStatement, tokens: Tokens) -> None:
+        """Apply the same checks to the body of DO."""
+        arguments = [index for index in range(1, tokens.find_token(0)) if tokens[index] != "language"]
+        bodies = [index for index in arguments if tokens.get_name(index) != "plpgsql"]
+        code = get_string_value(tokens.get_text(bodies[0], bodies[0] + 1)) if len(bodies) == 1 else None
+        if code is None:
+            raise build_unsupported_error("DO requires PL/pgSQL in one plain or dollar-quoted string")
+        body = Tokens(code, "postgres")
+        body.items += body.items[-1:] * 8
+        self._add_words(statement, body)
+        for index in range(len(body.items) - 8):
+            word, is_first = body[index], body[index - 1] in (";", "begin", "else", "loop", "then")
+            is_command = is_first and body[index + 1] not in (":", "=", ".", "[")
+            if word == "execute" or (is_command and word in _DDL_KEYWORDS | {"copy", "do", "prepare"}):
+                raise build_unsupported_error(f"a DO block cannot contain {word.upper()}")
+            if is_command and word in ("set", "reset"):
+                statement.assignments.append(_parse_set(body, index))
+
+
+def _add_control_command(statement: SessionStatement, tokens: Tokens) -> None:
+    keyword, second, end = tokens[0], tokens[1], tokens.find_token(0)
+    is_two_phase = (keyword, second) == ("prepare", "transaction") and tokens[2] not in ("as", "(")
+    if is_two_phase or (keyword in ("commit", "rollback") and second == "prepared"):
+        raise build_unsupported_error("the SQL port does not support two-phase commit")
+    if statement.kind is Kind.BEGIN or (keyword, second) == ("set", "transaction"):
+        statement.transaction_modes = " ".join(tokens[index] for index in range(1, end))
+    elif statement.kind in (Kind.COMMIT, Kind.ROLLBACK):
+        options = [tokens[index] for index in range(1 + (second in ("work", "transaction")), end)]
+        if options == ["and", "chain"] and tokens[end] == ";":
+            statement.is_chained, statement.block_command = True, f"{statement.kind.name} AND CHAIN"
+        elif keyword == "rollback" and options[:1] == ["to"]:
+            statement.kind, statement.block_command = Kind.ROLLBACK_TO, "ROLLBACK TO SAVEPOINT"
+        elif tokens[end] != ";" or options not in ([], ["and", "no", "chain"]):
+            statement.kind = Kind.UTILITY  # The server reports the syntax error.
+    elif keyword in ("savepoint", "release"):
+        statement.block_command = "SAVEPOINT" if keyword == "savepoint" else "RELEASE SAVEPOINT"
+    elif (keyword, second) == ("set", "constraints"):
+        statement.kind, statement.query = Kind.DATA, DEFERRED_WORK.query
+    elif keyword in ("set", "reset"):
+        statement.assignments.append(_parse_set(tokens, 0))
+    elif keyword == "prepare":
+        statement.prepared_name = tokens.get_name(1)
+        statement.query = tokens.get_text(min(tokens.find_token(2, "as") + 1, end), end)
+    elif keyword == "deallocate":
+        statement.prepared_name = "" if tokens[end - 1] == "all" else tokens.get_name(end - 1)
+    elif keyword == "discard":
+        statement.changes_objects = True
+        if second == "all":
+            statement.prepared_name = ""
+            statement.assignments.append(Assignment("'all'", "default", False))
+
+
+def _parse_set(tokens: Tokens, start: int) -> Assignment:
+    end, is_local = tokens.find_token(start), tokens[start + 1] == "local" and tokens[start + 2] != "."
+    index = start + 1
+    while tokens[index] in ("session", "local") and tokens[index + 1] != ".":
+        index += 1
+    name = tokens.get_name(index)
+    while tokens[index + 1] == ".":
+        index += 2
+        name += f".{tokens.get_name(index)}"
+    value_start = index + 1 + (tokens[index + 1] in ("=", "to"))
+    is_default = tokens[start] == "reset" or tokens[value_start] == "default"
+    value = "default" if is_default else _get_argument(tokens, value_start, end)
+    value_tokens = [tokens.get_text(each, each + 1) for each in range(value_start, end)]
+    return Assignment(f"'{_SETTING_ALIASES.get(name, name)}'", value, is_local, value_tokens)
+
+
+def _parse_set_config(tokens: Tokens, index: int) -> Assignment:
+    items = tokens.split_list(index + 1) if tokens[index + 1] == "(" else []
+    arguments = [_get_argument(tokens, *item) for item in items]
+    if len(arguments) != 3 or not arguments[0].startswith(("'", "$")):
+        raise build_unsupported_error(
+            "the first argument of set_config must be a plain string or a parameter"
+        )
+    is_unconditional = index <= 3 and tokens[0] == "select" and tokens[items[-1][1] + 1] == ";"
+    name, value, scope = arguments
+    return Assignment(
+        name,
+        value if is_unconditional else "",
+        fold_name(scope) == "true",
+        [value if value[:1] in "'$" else ""],
+    )
+
+
+def _get_argument(tokens: Tokens, start: int, stop: int) -> str:
+    """Return the only token from `start` to `stop`, apart from a cast to text, or else ""."""
+    has_cast = stop == start + 3 and tokens[start + 1] == "::" and tokens[start + 2] in ("text", "varchar")
+    return tokens.get_text(start, start + 1) if stop == start + 1 or has_cast else ""
+
+
+def _find_name_end(tokens: Tokens, index: int) -> int:
+    """Return the index of the last part of the qualified table name that starts at or just after `index`."""
+    while tokens[index] in ("from", "into", "only"):
+        index += 1
+    while tokens[index + 1] == ".":
+        index += 2
+    return index
+
+
+def _is_temporary(tokens: Tokens, index: int) -> bool:
+    while tokens[index] in ("or", "replace", "global", "local"):
+        index += 1
+    return tokens[index] in ("temp", "temporary") and tokens[index + 1] not in ("from", ".", ";")
+
+
+def _list_ddl_targets(tokens: Tokens, start: int) -> list[str]:
+    """Return the existing relations that the DDL at `start` changes, or raise `StepError`."""
+    keyword, kind = tokens[start], tokens[start + 1]
+    if keyword == "create" and _is_temporary(tokens, start + 1):
+        return []
+    if keyword == "create" and kind in ("index", "unique"):
+        index = tokens.find_token(start, "on") + 1
+    elif keyword == "truncate" or (keyword in ("alter", "drop") and kind in _TEMPORARY_KINDS):
+        index = start + 1 + (keyword != "truncate" or kind == "table")
+    else:
+        raise build_unsupported_error(DDL_MESSAGE)
+    if (tokens[index], tokens[index + 1]) == ("if", "exists"):
+        index += 2
+    targets = []
+    while tokens[index] not in ("all", "concurrently", ";"):
+        targets.append(tokens.get_text(index + (tokens[index] == "only"), _find_name_end(tokens, index) + 1))
+        index = tokens.find_token(index, ",") + 1
+        if keyword in ("alter", "create") or tokens[index - 1] != ",":
+            return targets
+    raise build_unsupported_error(DDL_MESSAGE)

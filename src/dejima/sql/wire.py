@@ -1,0 +1,98 @@
+"""Encodes and decodes parts of PostgreSQL protocol messages, without building an object for each."""
+
+import struct
+from collections.abc import Sequence
+
+RawRow = list[bytes | None]
+
+IDLE, IN_TRANSACTION, FAILED = b"ITE"
+"""The transaction statuses of ReadyForQuery."""
+CLOSE_COUNT_PER_CALL = 4
+LENGTH = struct.Struct("!i")
+COUNT = struct.Struct("!H")
+HEADER = struct.Struct("!Bi")
+_COLUMN = struct.Struct("!IhI8x")
+
+
+def build_message(type_byte: bytes, payload: bytes = b"") -> bytes:
+    return type_byte + LENGTH.pack(len(payload) + LENGTH.size) + payload
+
+
+SYNC, FLUSH = build_message(b"S"), build_message(b"H")
+_CALL_NAME = b"dejima_internal\0"
+_CLOSE_STATEMENT = build_message(b"C", b"S" + _CALL_NAME)
+_CLOSE_PORTAL = build_message(b"C", b"P" + _CALL_NAME)
+_START_CALL = _CLOSE_STATEMENT + _CLOSE_PORTAL
+"""A call that failed may have left either."""
+_END_CALL = _CLOSE_STATEMENT + build_message(b"E", _CALL_NAME + bytes(4)) + _CLOSE_PORTAL
+
+
+def build_call(
+    sql: bytes,
+    arguments: Sequence[bytes | None] = (),
+    type_oids: Sequence[int] = (),
+    *,
+    describes: bool = False,
+) -> bytes:
+    """Return the messages that run one statement of the peer, with text arguments and results.
+
+    They leave the client's statements and portals as they were, also the unnamed ones.
+    """
+    types = struct.pack(f"!H{len(type_oids)}I", len(type_oids), *type_oids)
+    values = [LENGTH.pack(-1) if value is None else LENGTH.pack(len(value)) + value for value in arguments]
+    bind = b"".join([_CALL_NAME, _CALL_NAME, COUNT.pack(0), COUNT.pack(len(values)), *values, COUNT.pack(0)])
+    parse = _CALL_NAME + sql + b"\0" + types
+    describe = build_message(b"D", b"P" + _CALL_NAME) if describes else b""
+    return _START_CALL + build_message(b"P", parse) + build_message(b"B", bind) + describe + _END_CALL
+
+
+def split_messages(data: bytes) -> list[bytes]:
+    """Divide `data`, which consists of complete messages."""
+    messages, end = [], 0
+    while end < len(data):
+        start, end = end, end + 1 + LENGTH.unpack_from(data, end + 1)[0]
+        messages.append(data[start:end])
+    return messages
+
+
+def parse_fields(message: bytes) -> dict[bytes, bytes]:
+    """Return the fields of an ErrorResponse or a NoticeResponse by their type byte."""
+    return {field[:1]: field[1:] for field in message[HEADER.size : -2].split(b"\0")}
+
+
+def parse_description(message: bytes) -> list[tuple[int, int, int]]:
+    """Return the table OID, the column number and the type OID of each column of a RowDescription."""
+    columns, offset = [], HEADER.size + COUNT.size
+    while offset < len(message):
+        offset = message.index(0, offset) + 1
+        columns.append(_COLUMN.unpack_from(message, offset))
+        offset += _COLUMN.size
+    return columns
+
+
+def build_error(fields: dict[bytes, bytes]) -> bytes:
+    return build_message(b"E", b"".join(name + value + b"\0" for name, value in fields.items()) + b"\0")
+
+
+def unpack_values(payload: bytes | memoryview, offset: int) -> tuple[RawRow, int]:
+    """Return a counted list of length-prefixed values, and the offset after it."""
+    [count] = COUNT.unpack_from(payload, offset)
+    offset += COUNT.size
+    values: RawRow = []
+    for _ in range(count):
+        [length] = LENGTH.unpack_from(payload, offset)
+        offset += LENGTH.size
+        if length == -1:
+            values.append(None)
+        elif 0 <= length <= len(payload) - offset:
+            values.append(bytes(payload[offset : offset + length]))
+            offset += length
+        else:
+            raise struct.error(f"invalid value length {length}")
+    return values, offset
+
+
+def unpack_formats(payload: bytes | memoryview, offset: int) -> tuple[list[int], int]:
+    """Return a counted list of format codes, and the offset after it."""
+    [count] = COUNT.unpack_from(payload, offset)
+    return list(struct.unpack_from(f"!{count}H", payload, offset + 2)), offset + 2 + 2 * count

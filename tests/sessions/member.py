@@ -1,0 +1,57 @@
+"""Member a on PostgreSQL and b on SQLite. A change of item.value returns to a as a change of item.echo."""
+
+import psycopg
+
+from tests.support.alliances import ITEM_VIEW, AllianceBuilder, create_item_schema
+
+REJECTED_VALUE = 13
+SCHEMA = """
+CREATE TABLE item (id int PRIMARY KEY, value bigint, echo bigint);
+INSERT INTO item SELECT generate_series(1, 10), 0, 0;
+CREATE TABLE note (id int PRIMARY KEY, body text, written_at timestamptz,
+    parent_id int REFERENCES note INITIALLY DEFERRED);
+CREATE TABLE job (id int PRIMARY KEY, worker int);
+CREATE TABLE event (id int PRIMARY KEY);
+CREATE TABLE cache (id int PRIMARY KEY);
+CREATE FUNCTION announce_event() RETURNS trigger LANGUAGE plpgsql
+    AS $$ BEGIN PERFORM pg_notify('events', NEW.id::text); RETURN NULL; END $$;
+CREATE TRIGGER announce_event AFTER INSERT ON event FOR EACH ROW EXECUTE FUNCTION announce_event();
+CREATE FUNCTION add_note(int) RETURNS int LANGUAGE sql AS 'INSERT INTO note VALUES ($1) RETURNING id';
+CREATE FUNCTION get_value(int) RETURNS bigint STABLE LANGUAGE plpgsql
+    AS 'BEGIN RETURN (SELECT value FROM item WHERE id = $1); END';
+CREATE PROCEDURE commit_note() LANGUAGE plpgsql AS 'BEGIN INSERT INTO note VALUES (99); COMMIT; END';
+CREATE SCHEMA archive;
+CREATE TABLE archive.item (id int PRIMARY KEY, value bigint);
+INSERT INTO archive.item VALUES (1, 0), (2, 0);
+"""
+RESET_STATEMENTS = [
+    *(f"UPDATE {table} SET value = 0" for table in ("item", "archive.item")),
+    *(f"DELETE FROM {table}" for table in ("note", "job", "event")),
+]
+
+
+def create_session_alliance():
+    alliance = AllianceBuilder()
+    alliance.add_peer("a", SCHEMA, database="postgresql", exempt_tables=["cache"])
+    alliance.add_peer("b", create_item_schema())
+    alliance.add_group("forward", dict.fromkeys("ab", ITEM_VIEW))
+    alliance.add_group("back", {"a": "SELECT id, echo AS value FROM item", "b": ITEM_VIEW})
+    alliance.get_share("b", "forward")["reject"] = [
+        {"when": f"new.value = {REJECTED_VALUE}", "message": "refused"}
+    ]
+    return alliance
+
+
+def get_result(connection, sql, parameters=None):
+    """Return the rows of `sql`, or its command tag if it has none, or its SQLSTATE if it fails."""
+    try:
+        cursor = connection.execute(sql, parameters)
+    except psycopg.Error as error:
+        return error.sqlstate
+    return cursor.statusmessage if cursor.description is None else cursor.fetchall()
+
+
+def get_values(cluster, item_id=1):
+    """Return an item's value at a and at b, and its echo at a."""
+    [(value, echo)] = cluster.query_rows("a", f"SELECT value, echo FROM item WHERE id = {item_id}")
+    return value, cluster.query_rows("b", f"SELECT value FROM item WHERE id = {item_id}")[0][0], echo
