@@ -10,6 +10,8 @@ from dejima.errors import DejimaError
 LAST_ROWID_PARAMETER = "dejima_last_insert_rowid"
 CHANGES_PARAMETER = "dejima_changes"
 """The parameters with which a connection to the SQL port continues these two SQLite functions."""
+SHORT_LIMIT_PARAMETER = "dejima_short_time_limit"
+"""On SQLite, a statement with this parameter gets `statement_timeout` before it delays other writes much."""
 
 
 class Status(StrEnum):

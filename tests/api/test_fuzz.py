@@ -12,22 +12,20 @@ from pygwire import messages
 
 from dejima.api.context import InvalidRequestError
 from dejima.api.http.bodies import decode_transaction
-from dejima.api.postgres import copy_formats, scram, syntax, values
+from dejima.api.postgres import scram
+from dejima.api.postgres.emulation import copy_formats, syntax, values
+from dejima.api.postgres.emulation.numeric import decode_numeric, encode_numeric
+from dejima.api.postgres.emulation.statements import PreparedStatement
 from dejima.api.postgres.errors import SqlError
-from dejima.api.postgres.numeric import decode_numeric, encode_numeric
-from dejima.api.postgres.statements import PreparedStatement
 from tests.api.stub_peer import READ_TOKEN, WRITE_TOKEN
 from tests.support.mutations import generate_mutations
 
 BODY = b'{"statements": [{"sql": "x", "parameters": {"a": {"$bytes": "AP8="}, "b": [1e3, "\\u00e9"]}}]}'
-SCRIPT = rb"SET a = E'\'\x41'; /* ; */ UPDATE t SET a = $1::int, b = '\x00'::bytea, c = $q$;$q$ -- ;"
+SCRIPT = rb"SET a = E'''\x41'; /* ; */ UPDATE t SET a = $1::int, b = '\x00'::bytea, c = $q$;$q$ -- ;"
 
 
-def prepare_script(data, dialect):
-    return [
-        PreparedStatement(sql, (), dialect)
-        for sql in syntax.split_statements(data.decode("latin-1"), dialect)
-    ]
+def prepare_script(data):
+    return [PreparedStatement(sql, ()) for sql in syntax.split_statements(data.decode("latin-1"))]
 
 
 def parse_copy(options, data):
@@ -38,8 +36,7 @@ def parse_copy(options, data):
 
 DECODERS = {
     "json": (BODY, lambda data: decode_transaction(data, None, "sqlite")),
-    "sqlite": (SCRIPT, lambda data: prepare_script(data, "sqlite")),
-    "postgres": (SCRIPT, lambda data: prepare_script(data, "postgres")),
+    "script": (SCRIPT, prepare_script),
     "copy_options": (
         b"(FORMAT csv, DELIMITER '|', QUOTE '^', HEADER)",
         lambda data: parse_copy(data.decode("latin-1"), b"a\nb"),

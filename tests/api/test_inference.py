@@ -2,7 +2,7 @@ from contextlib import closing
 
 import pytest
 
-from dejima.api.postgres.inference import describe_statement
+from dejima.api.postgres.emulation.inference import describe_statement
 from dejima.config.model import Alliance, PeerConfig
 from dejima.database.connect import open_database
 
@@ -25,7 +25,7 @@ def reader(tmp_path_factory):
 @pytest.mark.parametrize(
     ("sql", "expected_parameter_types", "expected_column_types"),
     [
-        ("INSERT INTO cab (speed, id) VALUES (:a, :b) RETURNING id + 1", "float integer", "integer"),
+        ("INSERT INTO cab (speed, id) VALUES (:a, :b) RETURNING id + 1", "float integer", "bigint"),
         ("INSERT INTO ride SELECT :a, :b, :c", "uuid integer date", ""),
         ("INSERT INTO cab (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET speed = :a", "float", ""),
         ("UPDATE cab SET speed = CASE WHEN id = :a THEN :b ELSE :c END", "integer float float", ""),
@@ -42,23 +42,23 @@ def reader(tmp_path_factory):
         ("SELECT r.id FROM cab c, ride r WHERE r.id IN (:a, :b) AND c.id > :c", "uuid uuid integer", "uuid"),
         (
             "SELECT avg(id), sum(id), sum(speed) FROM cab HAVING count(*) > :a",
-            "integer",
-            "float integer float",
+            "bigint",
+            "float bigint float",
         ),
         (
             "WITH t AS (SELECT id * 2 AS n FROM cab) SELECT n, n > 1 FROM t WHERE n < :a",
-            "integer",
-            "integer boolean",
+            "bigint",
+            "bigint boolean",
         ),
         (
             "SELECT id / 2, length(plate) FROM cab WHERE plate LIKE :a LIMIT :b",
-            "text integer",
-            "integer integer",
+            "text bigint",
+            "bigint bigint",
         ),
     ],
 )
 def test_types_follow_from_context(reader, sql, expected_parameter_types, expected_column_types):
-    description = describe_statement(reader, sql, "sqlite")
+    description = describe_statement(reader, sql)
 
     assert (
         " ".join(value for _, value in sorted(description.parameter_types.items()))

@@ -1,7 +1,7 @@
 import psycopg
 import pytest
 
-from dejima.api.postgres.syntax import split_statements, translate_statement
+from dejima.api.postgres.emulation.syntax import split_statements, translate_statement
 from dejima.transactions import Outcome, StatementResult, Status
 from tests.api.stub_peer import create_refusal
 
@@ -60,24 +60,16 @@ def test_newer_protocol_version_is_negotiated_down(peer):
         assert connection.pgconn.full_protocol_version == 30000
 
 
-@pytest.mark.parametrize(
-    ("dialect", "quoted"),
-    [
-        ("sqlite", "'a'';$1--', \";$1\", [;$1], `;$1`"),
-        ("postgres", r"E'\';$1', $$;$1$$, $a$ $A$ ;$1 $a$, a$1"),
-    ],
-)
-def test_quoted_text_is_neither_split_nor_rewritten(dialect, quoted):
-    first, second = split_statements(f"SELECT {quoted}, $2; /* ; */ SELECT 2 -- ;", dialect)
+def test_quoted_text_is_neither_split_nor_rewritten():
+    quoted = "'a'';$1--', \";$1\", [;$1], `;$1`"
+    first, second = split_statements(f"SELECT {quoted}, $2; /* ; */ SELECT 2 -- ;")
 
-    assert translate_statement(first, (), dialect).sql == f"SELECT {quoted}, :p2"
+    assert translate_statement(first).sql == f"SELECT {quoted}, :p2"
     assert second == "SELECT 2"
 
 
 def test_casts_become_conversions_on_sqlite():
-    translation = translate_statement(
-        r"SELECT '\x00ff'::bytea, E'a\n''', NULL::int, $1::NUMERIC(9, 2)", (), "sqlite"
-    )
+    translation = translate_statement(r"SELECT '\x00ff'::bytea, E'a\n''', NULL::int, $1::NUMERIC(9, 2)")
 
     assert translation.sql == "SELECT :c0, :c1, NULL, :p1"
     assert translation.constants == {"c0": b"\0\xff", "c1": "a\n'"}

@@ -11,14 +11,14 @@ from pygwire.constants import TransactionStatus
 
 from dejima.api.context import ApiContext
 from dejima.api.postgres import errors, scram
-from dejima.api.postgres.backend import Backend
-from dejima.api.postgres.commands import USER_NAME
 from dejima.api.postgres.connection import SqlConnection
+from dejima.api.postgres.emulation.backend import Backend
+from dejima.api.postgres.emulation.commands import USER_NAME
+from dejima.api.postgres.emulation.settings import Settings
+from dejima.api.postgres.emulation.statements import StatementCache
+from dejima.api.postgres.emulation.transaction import TransactionManager
 from dejima.api.postgres.errors import FatalError
 from dejima.api.postgres.messages import STARTUP_DECODERS
-from dejima.api.postgres.settings import REPORTED_NAMES, Settings
-from dejima.api.postgres.statements import StatementCache
-from dejima.api.postgres.transaction import TransactionManager
 from dejima.api.tokens import WRITE_ACCESS
 
 PROTOCOL_VERSION = 3 << 16
@@ -32,7 +32,7 @@ class SqlServer:
         """With `tls_context`, every client must use TLS."""
         self._context = context
         self._tls_context = tls_context
-        self._cache = StatementCache(context.dialect)
+        self._cache = StatementCache()
         self._cancel_functions: dict[tuple[int, bytes], Callable[[], None]] = {}
 
     async def serve_connection(self, connection: SqlConnection) -> None:
@@ -59,9 +59,7 @@ class SqlServer:
         transactions = TransactionManager(
             self._context, connection.task, settings, has_write_access=connection.access == WRITE_ACCESS
         )
-        statuses = b"".join(
-            messages.ParameterStatus(name, settings.get_value(name)).to_wire() for name in REPORTED_NAMES
-        )
+        statuses = settings.encode_new_statuses()
         try:
             with self._greet_client(
                 connection, statuses, secrets.randbits(31), transactions.cancel_statement

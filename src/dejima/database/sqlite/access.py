@@ -8,7 +8,6 @@ from typing import Any
 import apsw
 from msgspec import Struct
 
-from dejima.config.model import ColumnType
 from dejima.database.refusals import StepError
 from dejima.database.sqlite.collations import remove_collations
 from dejima.database.sqlite.schema import PROTOCOL_TABLES, list_virtual_tables
@@ -26,16 +25,22 @@ _UNBOUNDED_FUNCTION_PATTERN = re.compile(
 )
 """One call takes quadratic time, or makes a value of any size."""
 _TYPE_PATTERNS = {
-    ColumnType.BOOLEAN: "bool",
-    ColumnType.INTEGER: "int",
-    ColumnType.TIMESTAMP: "timestamp|datetime",
-    ColumnType.DATE: "date",
-    ColumnType.UUID: "uuid",
-    ColumnType.JSON: "json",
-    ColumnType.TEXT: "char|clob|text",
-    ColumnType.BYTES: "blob|bytea",
-    ColumnType.FLOAT: "real|floa|doub",
-    ColumnType.DECIMAL: "dec|numeric",
+    "boolean": "bool",
+    "smallint": "smallint|tinyint|int2",
+    "bigint": "big ?int|int8",
+    "integer": "int",
+    "timestamptz": "timestamptz|timestamp.*with time zone",
+    "timestamp": "timestamp|datetime",
+    "date": "date",
+    "time": r"^time\b(?!.*with time zone)",
+    "uuid": "uuid",
+    "jsonb": "jsonb",
+    "json": "json",
+    "varchar": "char",
+    "text": "clob|text",
+    "bytes": "blob|bytea",
+    "float": "real|floa|doub",
+    "decimal": "dec|numeric",
 }
 
 
@@ -58,7 +63,7 @@ def build_forbidden_error(message: str) -> StepError:
 
 def _get_column_type(declared_type: str | None) -> str | None:
     name = (declared_type or "").lower()
-    return next((kind.value for kind, pattern in _TYPE_PATTERNS.items() if re.search(pattern, name)), None)
+    return next((kind for kind, pattern in _TYPE_PATTERNS.items() if re.search(pattern, name)), None)
 
 
 class Inspector:

@@ -36,9 +36,10 @@ from dejima.database.sqlite.rowids import rewrite_inserts
 from dejima.database.sqlite.schema import PROTOCOL_TABLES, read_catalog
 from dejima.database.sqlite.schema_changes import SchemaWatcher
 from dejima.database.sqlite.store import SqliteStore
-from dejima.transactions import StatementResult, Status
+from dejima.transactions import SHORT_LIMIT_PARAMETER, StatementResult, Status
 
 _PROGRESS_INTERVAL_INSTRUCTIONS = 2000
+_SHORT_TIME_LIMIT_SECONDS = 0.02
 _CAPTURE_ALLOWANCE_SECONDS = 20e-6
 
 
@@ -260,7 +261,8 @@ class SqliteBackend:
     def fetch_rows(
         self, statement: str, parameters: Any, is_client_sql: bool = False, is_batch: bool = False
     ) -> list[Row]:
-        self._deadline = 0.0
+        has_short_limit = is_client_sql and SHORT_LIMIT_PARAMETER in parameters
+        self._deadline = time.monotonic() + _SHORT_TIME_LIMIT_SECONDS if has_short_limit else 0.0
         try:
             cursor = (self._cursor.executemany if is_batch else self._cursor.execute)(statement, parameters)
             return collect_result_rows(cursor) if is_client_sql else self._budget.collect_rows(cursor)

@@ -5,23 +5,27 @@ import math
 import re
 import struct
 from collections.abc import Callable, Iterable
-from datetime import UTC, date, datetime, timedelta
+from contextlib import suppress
+from datetime import UTC, date, datetime, time, timedelta
+from decimal import ROUND_HALF_UP, Context, Decimal
 from functools import partial
 from typing import Any, NamedTuple
 from uuid import UUID
 
 from dejima.api.postgres import errors
+from dejima.api.postgres.emulation.numeric import decode_numeric, encode_numeric
 from dejima.api.postgres.errors import SqlError
-from dejima.api.postgres.numeric import decode_numeric, encode_numeric
 from dejima.config.model import ColumnType
 from dejima.values import InvalidValueError, canonicalize_value
 
 UNSPECIFIED_OID = 0
+NUMERIC_OID = 1700
 EPOCH = datetime(2000, 1, 1, tzinfo=UTC)
 MICROSECOND = timedelta(microseconds=1)
 BOOLEANS = dict.fromkeys(("t", "true", "y", "yes", "on", "1"), True) | dict.fromkeys(
     ("f", "false", "n", "no", "off", "0"), False
 )
+FULL_PRECISIONS = {"time": (6,), "timestamp": (6,), "timestamptz": (6,), "double precision": (53,)}
 CONVERSION_ERRORS = (ValueError, TypeError, KeyError, ArithmeticError, struct.error, InvalidValueError)
 
 
@@ -61,6 +65,11 @@ def _parse_instant(text: str) -> Any:
         return canonicalize_value(text, ColumnType.TIMESTAMP) if datetime.fromisoformat(text).tzinfo else text
     except CONVERSION_ERRORS:
         return text
+
+
+def _parse_local_time(text: str) -> str:
+    """Ignore an offset, as PostgreSQL does. Drivers append their own to a time that they read without one."""
+    return re.sub(r"(:\d\d(?:\.\d++)?) ?(?:Z|[+-]\d\d(?::?\d\d){0,2})\Z", r"\1", text)
 
 
 def _unpack_number(layout: str, data: bytes) -> Any:
@@ -104,7 +113,7 @@ WIRE_TYPES = {
     ),
     1114: WireType(
         ("timestamp", "timestamp without time zone"),
-        str,
+        _parse_local_time,
         lambda data: _decode_instant(data).replace(tzinfo=None).isoformat(),
     ),
     1184: WireType(
@@ -137,6 +146,45 @@ def decode_value(data: bytes | None, oid: int, is_binary: bool) -> Any:
         raise SqlError(sqlstate, f"invalid input for type {wire_type.names[0]}: {excerpt!r}") from None
 
 
+class Cast(NamedTuple):
+    oid: int
+    modifiers: tuple[int, ...] = ()
+    """A length, or a precision and a scale."""
+
+    def convert_value(self, value: Any) -> Any:
+        if value is None:
+            return None
+        value, name = (
+            decode_value(format_value(value).encode(), self.oid, False),
+            WIRE_TYPES[self.oid].names[0],
+        )
+        if not self.modifiers or self.modifiers == FULL_PRECISIONS.get(name):
+            return value
+        if name.startswith("character"):
+            return value[: self.modifiers[0]]
+        if self.oid != NUMERIC_OID:
+            raise SqlError(
+                errors.FEATURE_NOT_SUPPORTED, f"a cast to {name} with a precision is not supported"
+            )
+        precision, scale = (*self.modifiers, 0)[:2]
+        try:
+            return str(Context(precision, ROUND_HALF_UP).quantize(Decimal(value), Decimal(f"1e-{scale}")))
+        except CONVERSION_ERRORS:
+            message = f"{value:.100} does not fit numeric({precision}, {scale})"
+            raise SqlError(errors.INVALID_PARAMETER_VALUE, message) from None
+
+
+def convert_numeric(text: str) -> int | float | str:
+    """Return the number that `text` denotes, if SQLite can hold it. SQLite orders all text after numbers."""
+    with suppress(ArithmeticError):
+        number = Decimal(text)
+        if text.lstrip("+-").isdigit() and abs(number) < 2**63:
+            return int(number)
+        if Decimal(repr(float(text))) == number:
+            return float(text)
+    return text
+
+
 def format_value(value: Any) -> str:
     """Return the text format of `value`'s own type."""
     if type(value) is bool:
@@ -154,47 +202,64 @@ def _encode_instant(text: str) -> bytes:
     return struct.pack("!q", (datetime.fromisoformat(text) - EPOCH) // MICROSECOND)
 
 
+def _encode_time(text: str) -> bytes:
+    return _encode_instant(f"{EPOCH.date()}T{text}+00:00")
+
+
 class ResultType(NamedTuple):
     name: str
+    column_type: ColumnType
     encode_binary: Callable[[Any], bytes]
     format_text: Callable[[Any], str] = format_value
 
 
 RESULT_TYPES = {
-    ColumnType.INTEGER: ResultType("bigint", struct.Struct("!q").pack, str),
-    ColumnType.FLOAT: ResultType("float8", struct.Struct("!d").pack),
-    ColumnType.DECIMAL: ResultType("numeric", encode_numeric, str),
-    ColumnType.TEXT: ResultType("text", str.encode, str),
-    ColumnType.BOOLEAN: ResultType("boolean", struct.Struct("?").pack),
-    ColumnType.BYTES: ResultType("bytea", bytes),
-    ColumnType.DATE: ResultType("date", _encode_date),
-    ColumnType.TIMESTAMP: ResultType(
-        "timestamptz", _encode_instant, lambda text: text.replace("T", " ").removesuffix(":00")
+    "smallint": ResultType("smallint", ColumnType.INTEGER, struct.Struct("!h").pack, str),
+    "integer": ResultType("integer", ColumnType.INTEGER, struct.Struct("!i").pack, str),
+    "bigint": ResultType("bigint", ColumnType.INTEGER, struct.Struct("!q").pack, str),
+    "float": ResultType("float8", ColumnType.FLOAT, struct.Struct("!d").pack),
+    "decimal": ResultType("numeric", ColumnType.DECIMAL, encode_numeric, str),
+    "text": ResultType("text", ColumnType.TEXT, str.encode, str),
+    "varchar": ResultType("varchar", ColumnType.TEXT, str.encode, str),
+    "boolean": ResultType("boolean", ColumnType.BOOLEAN, struct.Struct("?").pack),
+    "bytes": ResultType("bytea", ColumnType.BYTES, bytes),
+    "date": ResultType("date", ColumnType.DATE, _encode_date),
+    "time": ResultType(
+        "time", ColumnType.TEXT, _encode_time, lambda text: time.fromisoformat(text).isoformat()
     ),
-    ColumnType.UUID: ResultType("uuid", lambda text: UUID(text).bytes),
-    ColumnType.JSON: ResultType("json", str.encode, str),
+    "timestamp": ResultType(
+        "timestamp",
+        ColumnType.TIMESTAMP,
+        _encode_instant,
+        lambda text: text.replace("T", " ").removesuffix("+00:00"),
+    ),
+    "timestamptz": ResultType(
+        "timestamptz",
+        ColumnType.TIMESTAMP,
+        _encode_instant,
+        lambda text: text.replace("T", " ").removesuffix(":00"),
+    ),
+    "uuid": ResultType("uuid", ColumnType.UUID, lambda text: UUID(text).bytes),
+    "json": ResultType("json", ColumnType.JSON, str.encode, str),
+    "jsonb": ResultType("jsonb", ColumnType.JSON, lambda text: b"\x01" + text.encode(), str),
 }
+"""By the names in `StatementResult.column_types`."""
 VERBATIM_TYPES = {ColumnType.TEXT, ColumnType.DECIMAL, ColumnType.JSON}
 """Sent as stored: the canonical form would drop a decimal's scale and reorder JSON keys."""
-VALUE_TYPES: dict[type, ColumnType] = {
-    bool: ColumnType.BOOLEAN,
-    int: ColumnType.INTEGER,
-    float: ColumnType.FLOAT,
-    str: ColumnType.TEXT,
-    bytes: ColumnType.BYTES,
-}
+VALUE_TYPES: dict[type, str] = {bool: "boolean", int: "bigint", float: "float", str: "text", bytes: "bytes"}
 
 
-def get_type_oid(column_type: ColumnType) -> int:
-    return OIDS_BY_NAME[RESULT_TYPES[column_type].name]
+def get_type_oid(type_name: str) -> int:
+    return OIDS_BY_NAME[RESULT_TYPES[type_name].name]
 
 
-def encode_value(value: Any, column_type: ColumnType, is_binary: bool) -> bytes | None:
+def encode_value(value: Any, type_name: str, is_binary: bool) -> bytes | None:
     if value is None:
         return None
-    result_type = RESULT_TYPES[column_type]
+    result_type = RESULT_TYPES[type_name]
+    column_type = result_type.column_type
     try:
-        if VALUE_TYPES[type(value)] is not column_type:
+        if RESULT_TYPES[VALUE_TYPES[type(value)]].column_type is not column_type:
             value = (
                 format_value(value)
                 if column_type in VERBATIM_TYPES
@@ -202,13 +267,20 @@ def encode_value(value: Any, column_type: ColumnType, is_binary: bool) -> bytes 
             )
         return result_type.encode_binary(value) if is_binary else result_type.format_text(value).encode()
     except CONVERSION_ERRORS:
-        message = f"a result column of type {column_type} holds {value!r:.100}; cast the column to TEXT"
+        remedy = "BIGINT" if type(value) is int else "TEXT"
+        message = f"a result column of type {type_name} holds {value!r:.100}; cast the column to {remedy}"
         raise SqlError(errors.DATATYPE_MISMATCH, message) from None
 
 
-def infer_value_type(values: Iterable[Any]) -> ColumnType:
-    """Return a type that represents all of `values` exactly."""
+def select_result_type(declared_type: str | None, values: Iterable[Any], is_binary: bool) -> str:
+    """Return `declared_type`, unless there is none or a driver could not read one of its integers exactly."""
+    if declared_type in ("smallint", "integer"):
+        limit = 2**53 if not is_binary else 2**15 if declared_type == "smallint" else 2**31
+        is_wide = any(type(value) is int and not -limit <= value < limit for value in values)
+        return "bigint" if is_wide else declared_type
+    if declared_type:
+        return declared_type
     value_types = set(map(type, values)) - {type(None)}
     if value_types == {int, float}:
-        return ColumnType.DECIMAL
-    return VALUE_TYPES[value_types.pop()] if len(value_types) == 1 else ColumnType.TEXT
+        return "decimal"
+    return VALUE_TYPES[value_types.pop()] if len(value_types) == 1 else "text"

@@ -7,9 +7,13 @@ from typing import Any, NamedTuple
 from pygwire.constants import TransactionStatus
 
 from dejima.api.postgres import errors
-from dejima.api.postgres.errors import SqlError, convert_refusal
-from dejima.api.postgres.settings import SERVER_VERSION
-from dejima.api.postgres.syntax import (
+from dejima.api.postgres.emulation.settings import (
+    ISOLATION_LEVEL,
+    PARAMETERS,
+    SERVER_VERSION,
+    TRANSACTION_MODES,
+)
+from dejima.api.postgres.emulation.syntax import (
     ESCAPE_STRING,
     NAME,
     STRING,
@@ -17,7 +21,8 @@ from dejima.api.postgres.syntax import (
     unquote_name,
     unquote_string,
 )
-from dejima.api.postgres.transaction import TransactionManager
+from dejima.api.postgres.emulation.transaction import TransactionManager
+from dejima.api.postgres.errors import SqlError, convert_refusal
 
 MAX_COMMAND_LENGTH = 8192
 USER_NAME = "dejima"
@@ -30,6 +35,12 @@ MODES = (
     r"((?:[\s,]++(?:ISOLATION LEVEL (?:SERIALIZABLE|REPEATABLE READ|READ (?:UN)?COMMITTED)"
     "|READ ONLY|READ WRITE|(?:NOT )?DEFERRABLE))*+)"
 )
+PARAMETER_ALIASES = {
+    "names": "client_encoding",
+    "schema": "search_path",
+    "time zone": "timezone",
+    "transaction isolation level": "transaction_isolation",
+}
 
 Handler = Callable[..., Awaitable[str | None]]
 """Takes the transaction manager and the groups of the pattern. Returns the value of the result column."""
@@ -59,27 +70,23 @@ class Command(NamedTuple):
 
 
 COMMAND_TYPES: list[CommandType] = []
-SQLITE_COMMAND_TYPES: list[CommandType] = []
-"""Queries that a PostgreSQL database answers itself."""
 
 
-def parse_command(sql: str, dialect: str) -> Command | None:
+def parse_command(sql: str) -> Command | None:
     if len(sql) <= MAX_COMMAND_LENGTH:
-        for command_type in COMMAND_TYPES + SQLITE_COMMAND_TYPES if dialect == "sqlite" else COMMAND_TYPES:
+        for command_type in COMMAND_TYPES:
             if match := command_type.pattern.fullmatch(sql):
                 columns = [match.expand(command_type.column).lower()] if command_type.column else []
                 return Command(command_type.tag, command_type.handler, columns, match.groups(""))
     return None
 
 
-def _register_command(
-    pattern: str, tag: str, column: str = "", registry: list[CommandType] = COMMAND_TYPES
-) -> Callable[[Handler], Handler]:
+def _register_command(pattern: str, tag: str, column: str = "") -> Callable[[Handler], Handler]:
     """A space in `pattern` matches any white space."""
 
     def register_handler(handler: Handler) -> Handler:
         compiled_pattern = re.compile(pattern.replace(" ", r"\s++"), re.IGNORECASE | re.DOTALL)
-        registry.append(CommandType(compiled_pattern, tag, handler, column))
+        COMMAND_TYPES.append(CommandType(compiled_pattern, tag, handler, column))
         return handler
 
     return register_handler
@@ -93,14 +100,30 @@ def _bind_argument(argument: str, parameters: dict[str, Any]) -> str:
     return "''" if value is None else "'" + str(value).replace("'", "''") + "'"
 
 
+def _parse_modes(modes: str) -> dict[str, str]:
+    """Return the values of transaction_isolation and transaction_read_only that `modes` states."""
+    text = " ".join(modes.lower().split())
+    level = re.search(ISOLATION_LEVEL, text)
+    values = {"transaction_isolation": level[0]} if level else {}
+    for access in re.findall("read (only|write)", text):
+        values["transaction_read_only"] = "on" if access == "only" else "off"
+    return values
+
+
 @_register_command(f"SET TRANSACTION{MODES}", "SET")
 async def _set_modes(transactions: TransactionManager, modes: str) -> None:
-    if words := set(re.findall(r"\w+", modes.upper())):
-        is_read_only = "ONLY" in words if words & {"ONLY", "WRITE"} else None
-        transactions.set_modes(is_read_only, bool(words & {"SERIALIZABLE", "REPEATABLE"}))
+    for name, value in _parse_modes(modes).items():
+        transactions.set_parameter(name, value, is_local=True)
 
 
-@_register_command(f"(?:BEGIN{NOISE_WORD}|START TRANSACTION){MODES}", "BEGIN")
+@_register_command(f"SET SESSION CHARACTERISTICS AS TRANSACTION{MODES}", "SET")
+async def _set_default_modes(transactions: TransactionManager, modes: str) -> None:
+    for name, value in _parse_modes(modes).items():
+        transactions.set_parameter(f"default_{name}", value, is_local=False)
+
+
+@_register_command(f"BEGIN{NOISE_WORD}{MODES}", "BEGIN")
+@_register_command(f"START TRANSACTION{MODES}", "START TRANSACTION")
 async def _begin_transaction(transactions: TransactionManager, modes: str) -> None:
     await _set_modes(transactions, modes)
     transactions.begin()
@@ -137,11 +160,17 @@ async def _roll_back_to_savepoint(transactions: TransactionManager, name: str) -
 
 def _normalize_parameter_name(name: str) -> str:
     name = " ".join(name.lower().split())
-    return {"time zone": "timezone", "transaction isolation level": "transaction_isolation"}.get(name, name)
+    return PARAMETER_ALIASES.get(name, name)
 
 
-@_register_command(rf"SET (?:SESSION |(LOCAL) )?([\w.]++)(?:\s*+=\s*+| TO )({LITERAL}|[\w.,\s-]++)", "SET")
-@_register_command(rf"SET (?:SESSION |(LOCAL) )?(TIME ZONE) ({LITERAL}|\w++)", "SET")
+@_register_command(
+    rf"SET (?:SESSION |(LOCAL) )?([\w.]++)(?:\s*+=\s*+| TO )({LITERAL}|[\w.,\s\x22$-]++)", "SET"
+)
+@_register_command(
+    rf"SET (?:SESSION |(LOCAL) )?(TIME ZONE|NAMES|SCHEMA) (?:INTERVAL )?"
+    rf"({LITERAL}|\w++)(?: HOUR TO MINUTE)?",
+    "SET",
+)
 async def _set_parameter(transactions: TransactionManager, scope: str, name: str, text: str) -> None:
     value = None if text.upper() == "DEFAULT" else unquote_string(text) if "'" in text else text
     transactions.set_parameter(_normalize_parameter_name(name), value, is_local=bool(scope))
@@ -158,7 +187,8 @@ async def _call_set_config(transactions: TransactionManager, name: str, value: s
 @_register_command("RESET ALL", "RESET")
 @_register_command("DISCARD ALL", "DISCARD ALL")
 async def _reset_parameters(transactions: TransactionManager) -> None:
-    transactions.settings.reset_values()
+    for name in PARAMETERS.keys() - TRANSACTION_MODES:
+        transactions.set_parameter(name, None, is_local=False)
 
 
 @_register_command(r"RESET ([\w.]++)", "RESET")
@@ -168,7 +198,7 @@ async def _reset_parameter(transactions: TransactionManager, name: str) -> None:
 
 @_register_command(r"SHOW ([\w.\s]++)", "SHOW", r"\1")
 async def _show_parameter(transactions: TransactionManager, name: str) -> str:
-    return transactions.settings.get_value(_normalize_parameter_name(name))
+    return transactions.get_parameter(_normalize_parameter_name(name))
 
 
 @_register_command(rf"SELECT dejima_outcome\({ARGUMENT}\)", "SELECT", "dejima_outcome")
@@ -197,7 +227,6 @@ async def _refuse_command(transactions: TransactionManager, keyword: str) -> Non
     rf"{CALL}(version|current_schema|current_database|current_user)(?:\(\))?",
     "SELECT",
     r"\1",
-    SQLITE_COMMAND_TYPES,
 )
 async def _get_server_information(transactions: TransactionManager, function: str) -> str | None:
     return {
@@ -208,8 +237,6 @@ async def _get_server_information(transactions: TransactionManager, function: st
     }.get(function.lower())
 
 
-@_register_command(
-    r"SELECT (?>.*?\bFROM pg_type\b).*(?:to_regtype|'hstore').*", "SELECT", "oid", SQLITE_COMMAND_TYPES
-)
+@_register_command(r"SELECT (?>.*?\bFROM pg_type\b).*(?:to_regtype|'hstore').*", "SELECT", "oid")
 async def _find_extension_type(transactions: TransactionManager) -> None:
     """Drivers look up extension types when they connect. SQLite has none, so the result has no row."""

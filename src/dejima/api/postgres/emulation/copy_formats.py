@@ -7,9 +7,9 @@ from collections.abc import Iterator
 from msgspec import Struct
 
 from dejima.api.postgres import errors
+from dejima.api.postgres.emulation.syntax import ESCAPE_STRING, NAME, STRING, unescape_bytes, unquote_string
+from dejima.api.postgres.emulation.values import BOOLEANS
 from dejima.api.postgres.errors import SqlError
-from dejima.api.postgres.syntax import ESCAPE_STRING, NAME, STRING, unescape_bytes, unquote_string
-from dejima.api.postgres.values import BOOLEANS
 from dejima.sql.wire import unpack_values
 
 COPY_PATTERN = re.compile(

@@ -8,15 +8,20 @@ from pygwire.constants import TransactionStatus
 
 from dejima.api import limits
 from dejima.api.postgres import errors
-from dejima.api.postgres.commands import Command
 from dejima.api.postgres.connection import SqlConnection
-from dejima.api.postgres.copy_in import receive_copy
+from dejima.api.postgres.emulation.commands import Command
+from dejima.api.postgres.emulation.copy_in import receive_copy
+from dejima.api.postgres.emulation.output import OutputQueue
+from dejima.api.postgres.emulation.statements import (
+    Portal,
+    PreparedStatement,
+    StatementCache,
+    encode_row_description,
+)
+from dejima.api.postgres.emulation.syntax import split_statements, unquote_name
+from dejima.api.postgres.emulation.transaction import TransactionManager
+from dejima.api.postgres.emulation.values import NUMERIC_OID, UNSPECIFIED_OID
 from dejima.api.postgres.errors import FatalError, SqlError, check_limit
-from dejima.api.postgres.output import OutputQueue
-from dejima.api.postgres.statements import Portal, PreparedStatement, StatementCache, encode_row_description
-from dejima.api.postgres.syntax import split_statements, unquote_name
-from dejima.api.postgres.transaction import TransactionManager
-from dejima.api.postgres.values import UNSPECIFIED_OID
 from dejima.transactions import StatementResult
 
 PARSE_COMPLETE = messages.ParseComplete().to_wire()
@@ -35,7 +40,6 @@ class Backend:
         self._connection = connection
         self._transactions = transactions
         self._cache = cache
-        self._dialect = transactions.context.dialect
         self._output = OutputQueue(connection, transactions)
         self._statements: dict[str, PreparedStatement] = {}
         self._portals: dict[str, Portal] = {}
@@ -88,7 +92,7 @@ class Backend:
         status = self._transactions.status
         if status is TransactionStatus.IDLE:
             self._portals.clear()
-        self._output.add_message(READY_FOR_QUERY[status])
+        self._output.add_message(self._transactions.settings.encode_new_statuses() + READY_FOR_QUERY[status])
         await self._output.send_messages()
 
     async def _handle_sync(self, _: messages.PGMessage) -> None:
@@ -103,16 +107,16 @@ class Backend:
         await self._output.send_messages()
 
     async def _handle_query(self, message: messages.Query) -> None:
-        statements = split_statements(message.query_string, self._dialect) or [""]
+        statements = split_statements(message.query_string) or [""]
         check_limit("statement_count", len(statements), limits.MAX_STATEMENT_COUNT)
         for sql in statements:
-            prepared = PreparedStatement(sql, (), self._dialect)  # Inlined literals would flush the cache.
+            prepared = PreparedStatement(sql, ())  # Inlined literals would flush the cache.
             portal = Portal(prepared, prepared.bind_parameters((), ()))
             await self._execute_portal(portal, 0, has_description=True, is_simple=True)
         await self._handle_sync(message)
 
     async def _handle_parse(self, message: messages.Parse) -> None:
-        sql, *other_statements = split_statements(message.query, self._dialect) or [""]
+        sql, *other_statements = split_statements(message.query) or [""]
         if other_statements:
             raise SqlError(errors.SYNTAX_ERROR, "a prepared statement cannot contain multiple commands")
         if message.statement not in self._statements:
@@ -123,10 +127,7 @@ class Backend:
 
     async def _handle_bind(self, message: messages.Bind) -> None:
         prepared = self._get_statement(message.statement)
-        # PostgreSQL converts untyped text itself. SQLite would compare it as text.
-        if UNSPECIFIED_OID in prepared.parameter_oids and (
-            self._dialect == "sqlite" or any(message.param_formats)
-        ):
+        if UNSPECIFIED_OID in prepared.parameter_oids or NUMERIC_OID in prepared.parameter_oids:
             await prepared.describe(self._transactions)
         statement = prepared.bind_parameters(message.param_values, message.param_formats)
         self._portals[message.portal] = Portal(prepared, statement, message.result_formats)

@@ -2,16 +2,17 @@
 
 from collections.abc import Iterator, Sequence
 from functools import lru_cache, partial
+from itertools import zip_longest
 from typing import Any
 
 from pygwire import messages
 
-from dejima.api.postgres import errors, syntax, values
-from dejima.api.postgres.commands import parse_command
+from dejima.api.postgres import errors
+from dejima.api.postgres.emulation import syntax, values
+from dejima.api.postgres.emulation.commands import parse_command
+from dejima.api.postgres.emulation.inference import Description, describe_statement
+from dejima.api.postgres.emulation.transaction import Execution, TransactionManager
 from dejima.api.postgres.errors import SqlError
-from dejima.api.postgres.inference import Description, describe_statement, get_declared_types
-from dejima.api.postgres.transaction import Execution, TransactionManager
-from dejima.config.model import ColumnType
 from dejima.transactions import Statement, StatementResult
 
 WRITE_TAGS = {
@@ -19,7 +20,6 @@ WRITE_TAGS = {
     "REPLACE": "INSERT 0",
     "UPDATE": "UPDATE",
     "DELETE": "DELETE",
-    "MERGE": "MERGE",
     "COPY": "COPY",
 }
 NO_DATA = messages.NoData().to_wire()
@@ -30,21 +30,16 @@ MAX_CACHED_SQL_LENGTH = 8192
 class PreparedStatement:
     """Holds no state of a connection, so connections share it."""
 
-    def __init__(self, sql: str, declared_oids: Sequence[int], dialect: str) -> None:
+    def __init__(self, sql: str, declared_oids: Sequence[int]) -> None:
         self.source = sql
-        keyword = syntax.get_keyword(sql)
-        self.command = None if keyword in WRITE_TAGS else parse_command(sql, dialect)
-        write_keyword = keyword if keyword in WRITE_TAGS else syntax.find_write_keyword(sql, dialect)
-        self.is_write = write_keyword is not None
-        self.tag = self.command.tag if self.command else WRITE_TAGS.get(write_keyword or "", "SELECT")
-        self._translation = translation = syntax.translate_statement(sql, declared_oids, dialect)
+        self.translation = translation = syntax.translate_statement(sql)
+        self.is_write = translation.keyword in WRITE_TAGS or translation.locks_rows
+        self.command = None if self.is_write else parse_command(sql)
+        self.tag = self.command.tag if self.command else WRITE_TAGS.get(translation.keyword, "SELECT")
         padding = [values.UNSPECIFIED_OID] * (translation.parameter_count - len(declared_oids))
-        self.parameter_oids = [
-            oid or translation.cast_oids.get(index, oid)
-            for index, oid in enumerate([*declared_oids, *padding])
-        ]
-        self._text_oids = self.parameter_oids if dialect == "sqlite" else list(self.parameter_oids)
-        """For PostgreSQL, which converts untyped text itself, these omit the inferred types."""
+        self.parameter_oids = [*declared_oids, *padding]
+        for index, cast in translation.casts.items():
+            self.parameter_oids[index] = self.parameter_oids[index] or cast.oid
         self.description: Description | None = None
 
     async def describe(self, transactions: TransactionManager) -> Description:
@@ -53,12 +48,13 @@ class PreparedStatement:
             return self.description
         if self.command or self.tag == "COPY" or not self.source:
             columns = self.command.columns if self.command else []
-            description = Description({}, columns, [ColumnType.TEXT] * len(columns))
+            description = Description({}, columns, ["text"] * len(columns))
         else:
-            description = await fetch_description(transactions, self._translation.sql)
+            description = await fetch_description(transactions, self.translation.sql)
         for index, oid in enumerate(self.parameter_oids):
-            column_type = description.parameter_types.get(syntax.get_parameter_name(index), ColumnType.TEXT)
-            self.parameter_oids[index] = oid or values.get_type_oid(column_type)
+            type_name = description.parameter_types.get(syntax.get_parameter_name(index), "text")
+            is_integer = type_name in ("smallint", "integer")  # Every SQLite column takes 64 bits.
+            self.parameter_oids[index] = oid or values.get_type_oid("bigint" if is_integer else type_name)
         self.description = description
         return description
 
@@ -66,25 +62,28 @@ class PreparedStatement:
         if len(data) != len(self.parameter_oids):
             message = f"the statement has {len(self.parameter_oids)} parameters, but {len(data)} were given"
             raise SqlError(errors.PROTOCOL_VIOLATION, message)
-        parameters: dict[str, Any] = dict(self._translation.constants)
+        parameters: dict[str, Any] = dict(self.translation.constants)
         for index, is_binary in enumerate(_expand_formats(format_codes, len(data))):
-            oid = (self.parameter_oids if is_binary else self._text_oids)[index]
+            name, oid = syntax.get_parameter_name(index), self.parameter_oids[index]
             value = values.decode_value(data[index], oid, is_binary)
-            cast_oid = self._translation.cast_oids.get(index, oid)
-            if cast_oid != oid and value is not None:
-                value = values.decode_value(values.format_value(value).encode(), cast_oid, False)
-            parameters[syntax.get_parameter_name(index)] = value
-        return Statement(self._translation.sql, parameters)
+            if (cast := self.translation.casts.get(index)) and cast != (oid, ()):
+                value, oid = cast.convert_value(value), cast.oid
+            is_number = oid == values.NUMERIC_OID and value is not None and not self._is_used_as_text(name)
+            parameters[name] = values.convert_numeric(value) if is_number else value
+        return Statement(self.translation.sql, parameters)
+
+    def _is_used_as_text(self, parameter_name: str) -> bool:
+        assert self.description is not None
+        return self.description.parameter_types.get(parameter_name) in ("text", "varchar")
 
 
 class StatementCache:
-    def __init__(self, dialect: str) -> None:
-        self._create_statement = partial(PreparedStatement, dialect=dialect)
-        self._get_cached_statement = lru_cache(CACHED_STATEMENT_COUNT)(self._create_statement)
+    def __init__(self) -> None:
+        self._get_cached_statement = lru_cache(CACHED_STATEMENT_COUNT)(PreparedStatement)
 
     def prepare_statement(self, sql: str, declared_oids: tuple[int, ...]) -> PreparedStatement:
         is_small = len(sql) + len(declared_oids) <= MAX_CACHED_SQL_LENGTH
-        return (self._get_cached_statement if is_small else self._create_statement)(sql, declared_oids)
+        return (self._get_cached_statement if is_small else PreparedStatement)(sql, declared_oids)
 
 
 class Portal:
@@ -94,11 +93,11 @@ class Portal:
         self, prepared: PreparedStatement, statement: Statement, format_codes: Sequence[int] = ()
     ) -> None:
         self.prepared = prepared
-        self.execution = Execution(statement, prepared.is_write)
+        self.execution = Execution(statement, prepared.is_write, prepared.tag, prepared.translation)
         self.tag = prepared.tag
         self.is_started = False
         self.format_codes = list(format_codes)
-        self._column_types: list[ColumnType] = []
+        self._column_types: list[str] = []
         self._row_offset = 0
 
     def encode_response(
@@ -133,13 +132,16 @@ class Portal:
             self.tag if self.prepared.command else f"{self.tag} {result.row_count}"
         )
 
-    def _get_column_types(self, result: StatementResult, has_description: bool) -> list[ColumnType]:
+    def _get_column_types(self, result: StatementResult, has_description: bool) -> list[str]:
         """Without a description in this response, the rows conform to that of the prepared statement."""
         description = self.prepared.description
         if has_description or description is None:
+            columns = zip_longest(
+                result.column_types, _expand_formats(self.format_codes, len(result.columns))
+            )
             return [
-                declared_type or values.infer_value_type(row[index] for row in result.rows)
-                for index, declared_type in enumerate(get_declared_types(result))
+                values.select_result_type(declared_type, (row[index] for row in result.rows), bool(is_binary))
+                for index, (declared_type, is_binary) in enumerate(columns)
             ]
         if len(description.columns) != len(result.columns):
             raise SqlError(errors.FEATURE_NOT_SUPPORTED, "the result columns changed after Describe")
@@ -148,12 +150,12 @@ class Portal:
 
 async def fetch_description(transactions: TransactionManager, sql: str) -> Description:
     context = transactions.context
-    describe = partial(describe_statement, sql=sql, dialect=context.dialect)
+    describe = partial(describe_statement, sql=sql)
     return await transactions.wait_for_reply(lambda reply: context.queries.submit_read(describe, reply))
 
 
 def encode_row_description(
-    columns: list[str], column_types: list[ColumnType], format_codes: Sequence[int] = ()
+    columns: list[str], column_types: list[str], format_codes: Sequence[int] = ()
 ) -> bytes:
     if not columns:
         return NO_DATA

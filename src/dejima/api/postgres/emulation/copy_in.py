@@ -2,6 +2,8 @@
 
 import asyncio
 from collections.abc import Iterator
+from contextlib import suppress
+from functools import partial
 from itertools import chain, islice
 from typing import Any
 
@@ -10,15 +12,20 @@ from pygwire import messages
 from dejima.api import limits
 from dejima.api.postgres import errors
 from dejima.api.postgres.connection import SqlConnection
-from dejima.api.postgres.copy_formats import CopyStatement, parse_copy_statement, parse_rows
+from dejima.api.postgres.emulation.copy_formats import CopyStatement, parse_copy_statement, parse_rows
+from dejima.api.postgres.emulation.syntax import get_parameter_name
+from dejima.api.postgres.emulation.transaction import Execution, TransactionManager
+from dejima.api.postgres.emulation.values import OIDS_BY_NAME, decode_value, get_type_oid
 from dejima.api.postgres.errors import FatalError, SqlError, check_limit
-from dejima.api.postgres.statements import fetch_description
-from dejima.api.postgres.syntax import get_parameter_name
-from dejima.api.postgres.transaction import Execution, TransactionManager
-from dejima.api.postgres.values import decode_value, get_type_oid
-from dejima.transactions import Statement
+from dejima.database.interface import Reader
+from dejima.sql.text import quote_name, quote_names
+from dejima.transactions import RefusalError, Statement
 
 VALUES_PER_INSERT = 500
+NUMBER_OIDS = (
+    {length: OIDS_BY_NAME[f"int{length}"] for length in (2, 4, 8)},
+    {length: OIDS_BY_NAME[f"float{length}"] for length in (4, 8)},
+)
 
 
 async def receive_copy(
@@ -26,16 +33,17 @@ async def receive_copy(
 ) -> tuple[int, Execution | None]:
     """Queue the insertions. Return the row count, and the last execution if there is a row."""
     statement = parse_copy_statement(sql)
-    description = await fetch_description(transactions, f"SELECT {statement.columns} FROM {statement.table}")
-    columns = description.columns
+    describe = partial(_describe_columns, statement)
+    column_oids: dict[str, int] = await transactions.wait_for_reply(
+        lambda reply: transactions.context.queries.submit_read(describe, reply)
+    )
+    columns = list(column_oids)
     format_code = int(statement.format == "binary")
     await connection.send_data(messages.CopyInResponse(format_code, [format_code] * len(columns)).to_wire())
-    rows = _decode_rows(
-        statement, await _receive_data(connection), list(map(get_type_oid, description.column_types))
-    )
+    rows = _decode_rows(statement, await _receive_data(connection), list(column_oids.values()))
     row_count, execution = 0, None
     while batch := list(islice(rows, max(1, VALUES_PER_INSERT // len(columns)))):
-        execution = Execution(_create_insert(statement.table, columns, batch), is_write=True)
+        execution = Execution(_create_insert(statement.table, columns, batch), is_write=True, tag="INSERT 0")
         transactions.queue_execution(execution)
         row_count += len(batch)
         check_limit(
@@ -43,6 +51,20 @@ async def receive_copy(
         )
         await asyncio.sleep(0)
     return row_count, execution
+
+
+def _describe_columns(statement: CopyStatement, reader: Reader) -> dict[str, int]:
+    """Return the type of each column of the data. Without a column list, it omits generated columns."""
+    result = reader.describe_statement(f"SELECT {statement.columns} FROM {statement.table}")
+    column_oids = {}
+    for name, type_name in zip(result.columns, result.column_types, strict=True):
+        with suppress(RefusalError):
+            if statement.columns == "*":
+                reader.describe_statement(f"INSERT INTO {statement.table} ({quote_name(name)}) VALUES (NULL)")
+            column_oids[name] = get_type_oid(type_name or "text")
+    if not column_oids:
+        raise SqlError(errors.FEATURE_NOT_SUPPORTED, f"{statement.table} has no column that COPY can write")
+    return column_oids
 
 
 async def _receive_data(connection: SqlConnection) -> bytes:
@@ -69,7 +91,7 @@ def _decode_rows(statement: CopyStatement, data: bytes, oids: list[int]) -> Iter
             if len(fields) != len(oids):
                 raise SqlError(errors.BAD_COPY_FILE_FORMAT, f"{len(fields)} fields; expected {len(oids)}")
             yield [
-                decode_value(field, oid, statement.format == "binary")
+                _decode_field(field, oid, statement.format == "binary")
                 for field, oid in zip(fields, oids, strict=True)
             ]
             row_number += 1
@@ -77,9 +99,16 @@ def _decode_rows(statement: CopyStatement, data: bytes, oids: list[int]) -> Iter
         raise SqlError(error.sqlstate, f"COPY {statement.table}, row {row_number}: {error}") from None
 
 
+def _decode_field(field: bytes | None, oid: int, is_binary: bool) -> Any:
+    """SQLite's numeric types have no width, so the length of a binary number gives its own."""
+    for oids_by_length in NUMBER_OIDS if is_binary and field else ():
+        if oid in oids_by_length.values():
+            oid = oids_by_length.get(len(field or b""), oid)
+    return decode_value(field, oid, is_binary)
+
+
 def _create_insert(table: str, columns: list[str], rows: list[list[Any]]) -> Statement:
     parameters = {get_parameter_name(index): value for index, value in enumerate(chain.from_iterable(rows))}
     placeholders = (f":{name}" for name in parameters)
     tuples = ", ".join(f"({', '.join(islice(placeholders, len(columns)))})" for _ in rows)
-    quoted_columns = ", ".join('"' + column.replace('"', '""') + '"' for column in columns)
-    return Statement(f"INSERT INTO {table} ({quoted_columns}) VALUES {tuples}", parameters)
+    return Statement(f"INSERT INTO {table} ({quote_names(columns)}) VALUES {tuples}", parameters)

@@ -4,8 +4,8 @@ from collections.abc import Iterator
 
 from dejima.api.postgres import errors
 from dejima.api.postgres.connection import SqlConnection
+from dejima.api.postgres.emulation.transaction import Execution, TransactionManager
 from dejima.api.postgres.errors import SqlError
-from dejima.api.postgres.transaction import Execution, TransactionManager
 
 MESSAGES_PER_WRITE = 128
 """Bounds the time for which encoding a large result occupies the event loop."""

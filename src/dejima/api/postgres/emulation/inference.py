@@ -5,7 +5,6 @@ from contextlib import suppress
 
 from msgspec import Struct
 
-from dejima.config.model import ColumnType
 from dejima.database.interface import Reader
 from dejima.sql.catalog import Catalog, Column, Table
 from dejima.sql.errors import StatementError
@@ -14,19 +13,21 @@ from dejima.sql.parsing import parse_sql
 from dejima.sql.tokens import fold_name
 from dejima.sql.tree import exp, get_target
 from dejima.sql.types import infer_type_name, translate_calls
-from dejima.transactions import RefusalError, StatementResult
+from dejima.transactions import RefusalError
 
 DATA_TYPE_NAMES = {
-    ColumnType.INTEGER: ("BIGINT", "INT", "SMALLINT", "TINYINT"),
-    ColumnType.FLOAT: ("DOUBLE", "FLOAT"),
-    ColumnType.DECIMAL: ("DECIMAL",),
-    ColumnType.TEXT: ("TEXT", "VARCHAR", "CHAR"),
-    ColumnType.BOOLEAN: ("BOOLEAN",),
-    ColumnType.BYTES: ("VARBINARY", "BINARY", "BLOB"),
-    ColumnType.DATE: ("DATE",),
-    ColumnType.TIMESTAMP: ("TIMESTAMPTZ", "TIMESTAMP"),
-    ColumnType.UUID: ("UUID",),
-    ColumnType.JSON: ("JSON", "JSONB"),
+    "bigint": ("BIGINT", "INT", "SMALLINT", "TINYINT"),
+    "float": ("DOUBLE", "FLOAT"),
+    "decimal": ("DECIMAL",),
+    "text": ("TEXT", "VARCHAR", "CHAR"),
+    "boolean": ("BOOLEAN",),
+    "bytes": ("VARBINARY", "BINARY", "BLOB"),
+    "date": ("DATE",),
+    "time": ("TIME",),
+    "timestamp": ("TIMESTAMP", "DATETIME"),
+    "timestamptz": ("TIMESTAMPTZ",),
+    "uuid": ("UUID",),
+    "json": ("JSON", "JSONB"),
 }
 COLUMN_TYPES = {name: column_type for column_type, names in DATA_TYPE_NAMES.items() for name in names}
 TYPE_PRESERVING_NODES = (
@@ -37,37 +38,30 @@ TYPE_PRESERVING_NODES = (
 
 
 class Description(Struct, frozen=True):
-    parameter_types: dict[str, ColumnType]
+    parameter_types: dict[str, str]
     """By name. Omits a parameter whose context implies no type."""
     columns: list[str]
-    column_types: list[ColumnType]
+    column_types: list[str]
 
 
-def get_declared_types(result: StatementResult) -> list[ColumnType | None]:
-    names = result.column_types or [None] * len(result.columns)
-    return [ColumnType(name) if name else None for name in names]
-
-
-def describe_statement(reader: Reader, sql: str, dialect: str) -> Description:
+def describe_statement(reader: Reader, sql: str) -> Description:
     result = reader.describe_statement(sql)
-    column_types = get_declared_types(result)
-    parameter_types: dict[str, ColumnType] = {}
+    column_types = result.column_types
+    parameter_types: dict[str, str] = {}
     with suppress(StatementError, RecursionError):  # A driver can exchange any value as text.
-        statement = parse_sql(sql, dialect)
-        translate_calls(statement, dialect)
-        resolver = TypeResolver(reader, statement, dialect)
+        statement = parse_sql(sql, "sqlite")
+        translate_calls(statement, "sqlite")
+        resolver = TypeResolver(reader, statement)
         for placeholder in statement.find_all(exp.Placeholder):
             if parameter_type := resolver.get_expected_type(placeholder):
                 parameter_types.setdefault(placeholder.name, parameter_type)
         outputs = _get_outputs(statement)
-        if dialect == "sqlite" and len(outputs) == len(column_types):
+        if len(outputs) == len(column_types):
             column_types = [
                 declared_type or resolver.get_type(output)
                 for declared_type, output in zip(column_types, outputs, strict=True)
             ]
-    return Description(
-        parameter_types, result.columns, [inferred or ColumnType.TEXT for inferred in column_types]
-    )
+    return Description(parameter_types, result.columns, [inferred or "text" for inferred in column_types])
 
 
 def _get_outputs(statement: exp.Expr) -> list[exp.Expr]:
@@ -78,23 +72,22 @@ def _get_outputs(statement: exp.Expr) -> list[exp.Expr]:
 
 
 class TypeResolver:
-    def __init__(self, reader: Reader, statement: exp.Expr, dialect: str) -> None:
-        self._dialect = dialect
-        catalog = Catalog("sqlite" if dialect == "sqlite" else "postgres", {})
+    def __init__(self, reader: Reader, statement: exp.Expr) -> None:
+        catalog = Catalog("sqlite", {})
         for table in statement.find_all(exp.Table):
             with suppress(RefusalError):  # A common table expression or a table-valued function.
                 result = reader.describe_statement(
-                    f"SELECT * FROM {'.'.join(part.sql(dialect) for part in table.parts)}"
+                    f"SELECT * FROM {'.'.join(part.sql('sqlite') for part in table.parts)}"
                 )
-                names = map(fold_name, result.columns) if dialect == "sqlite" else result.columns
-                columns = map(Column, names, (each or "" for each in get_declared_types(result)))
+                names = map(fold_name, result.columns)
+                columns = map(Column, names, (each or "" for each in result.column_types))
                 name = get_table_name(table, catalog)
                 catalog.tables[name] = Table(name, tuple(columns), ())
         self._tables = catalog.tables
-        """A column's declared type is the value of its `ColumnType`."""
+        """A column's declared type is a key of `RESULT_TYPES`."""
         self._names = NameResolver(catalog)
 
-    def get_type(self, node: exp.Expr) -> ColumnType | None:
+    def get_type(self, node: exp.Expr) -> str | None:
         """Return the type of the value of `node`."""
         node = node.unalias()
         if isinstance(node, exp.Column):
@@ -105,11 +98,13 @@ class TypeResolver:
         for original, operand in list(zip(_find_operands(node), _find_operands(copy), strict=True)):
             operand_type = None if isinstance(original, exp.Placeholder) else self.get_type(original)
             operand.replace(
-                exp.cast(exp.null(), DATA_TYPE_NAMES[operand_type][0]) if operand_type else exp.null()
+                exp.cast(exp.null(), DATA_TYPE_NAMES.get(operand_type, [operand_type.upper()])[0])
+                if operand_type
+                else exp.null()
             )
-        return COLUMN_TYPES.get(infer_type_name(copy, self._dialect))
+        return COLUMN_TYPES.get(infer_type_name(copy, "sqlite"))
 
-    def get_expected_type(self, node: exp.Expr) -> ColumnType | None:
+    def get_expected_type(self, node: exp.Expr) -> str | None:
         """Return the type that the context of `node` implies."""
         parent = node.parent
         if isinstance(parent, exp.If) and node.arg_key != "this":
@@ -120,11 +115,11 @@ class TypeResolver:
         if isinstance(parent, exp.Cast):
             return self.get_type(parent)
         if isinstance(parent, exp.Limit | exp.Offset) or node.arg_key in ("start", "length", "decimals"):
-            return ColumnType.INTEGER
+            return "bigint"
         if isinstance(parent, exp.Like | exp.ILike):
-            return ColumnType.TEXT
+            return "text"
         if isinstance(parent, exp.Connector | exp.Not | exp.Where):
-            return ColumnType.BOOLEAN
+            return "boolean"
         if isinstance(parent, exp.Predicate):
             siblings = (sibling for sibling in parent.iter_expressions() if sibling is not node)
             return self.get_type(next(siblings, node))
@@ -132,7 +127,7 @@ class TypeResolver:
             return self._get_element_type(parent, node.index)
         return None
 
-    def _get_element_type(self, row: exp.Expr, index: int) -> ColumnType | None:
+    def _get_element_type(self, row: exp.Expr, index: int) -> str | None:
         """Return the type of element `index` of a row that is inserted, or compared with another row."""
         owner = row.parent.parent if isinstance(row.parent, exp.Values) else row.parent
         if isinstance(owner, exp.Predicate) and isinstance(owner.this, exp.Tuple):
@@ -144,16 +139,16 @@ class TypeResolver:
             return self._get_stored_type(get_target(owner), names[index]) if index < len(names) else None
         return None
 
-    def _get_stored_type(self, source: exp.Table, name: str | None) -> ColumnType | None:
+    def _get_stored_type(self, source: exp.Table, name: str | None) -> str | None:
         table = self._tables.get(str(self._names.resolve_table(source)))
         types = (column.declared_type for column in (table.columns if table else ()) if column.name == name)
-        return next(map(ColumnType, filter(None, types)), None)
+        return next(filter(None, types), None)
 
-    def _get_referenced_type(self, reference: Reference | None) -> ColumnType | None:
+    def _get_referenced_type(self, reference: Reference | None) -> str | None:
         if reference is None or (source := reference.source) is None:
             return None
         if reference.column_index is None:
-            return ColumnType.INTEGER
+            return "bigint"
         if isinstance(source, exp.OnConflict) and source.parent:
             source = get_target(source.parent)
         if isinstance(source, exp.Table):

@@ -1,0 +1,1 @@
+"""Emulates a PostgreSQL session for a member whose database is SQLite."""

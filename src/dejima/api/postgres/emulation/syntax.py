@@ -1,0 +1,166 @@
+"""Splits scripts, and rewrites what PostgreSQL drivers add to a statement. This is lexical work only.
+
+`$1` becomes `:p1`. A `::` cast of a parameter or a string becomes a conversion of the bound
+value, since SQLite's own CAST gives an unknown type name numeric affinity and would turn a UUID into 0.
+"""
+
+import re
+
+from msgspec import Struct
+
+from dejima.api.postgres import errors
+from dejima.api.postgres.emulation.values import (
+    NUMERIC_OID,
+    OIDS_BY_NAME,
+    Cast,
+    convert_numeric,
+    decode_value,
+)
+from dejima.api.postgres.errors import SqlError
+from dejima.sql.locking import list_locking_clauses
+from dejima.sql.tokens import Tokens, split_tokens
+
+MAX_PARAMETER_COUNT = 65_535
+
+# Every quoted form also ends at the end of the input, so that matching takes linear time.
+STRING = r"'(?:[^']++|'')*+'?"
+ESCAPE_STRING = r"(?<![\w$])[Ee]'(?:[^'\\]++|''|\\.?)*+'?"
+QUOTED_NAME = r'"(?:[^"]++|"")*+"?'
+NAME = rf"(?:{QUOTED_NAME}|[\w$]++)"
+TYPE_NAME = "|".join(sorted(OIDS_BY_NAME.keys() - {"interval"}, key=len, reverse=True))
+CAST_PATTERN = re.compile(
+    rf"::({TYPE_NAME})\b(?:\((\d{{1,8}})(?:, ?(\d{{1,3}}))?\))?", re.IGNORECASE | re.ASCII
+)
+PARAMETER_PATTERN = re.compile(r"\$[0-9]{1,9}")
+ESCAPE_PATTERN = re.compile(rb"\\(?:([0-7]{1,3})|x([0-9a-fA-F]{1,2})|(.))", re.DOTALL)
+ESCAPED_BYTES = {b"b": b"\b", b"f": b"\f", b"n": b"\n", b"r": b"\r", b"t": b"\t", b"v": b"\v"}
+SORTED_INSERT_PATTERN = re.compile(
+    r"(?P<target>INSERT INTO [^()']++\([^()']++\)) SELECT p0(?>[^']*? FROM \(VALUES )(?P<rows>.+)"
+    r"\) AS imp_sen\((?P<aliases>(?:p\d++, )++)sen_counter\) ORDER BY sen_counter"
+)
+"""SQLAlchemy's multi-row INSERT, whose column aliases on VALUES SQLite lacks."""
+
+
+class Translation(Struct):
+    sql: str
+    keyword: str
+    """The first keyword after any WITH clause, in upper case."""
+    locks_rows: bool
+    has_nowait: bool
+    reads_client_state: bool
+    """The statement may call `last_insert_rowid()` or `changes()`."""
+    parameter_count: int = 0
+    casts: dict[int, Cast] = {}
+    """The removed casts, by parameter index."""
+    constants: dict[str, object] = {}
+    """The parameters that replace literals."""
+
+
+def split_statements(script: str) -> list[str]:
+    """Return the non-empty statements of `script`, without comments."""
+    statements: list[list[str]] = [[]]
+    for token in split_tokens(script, "sqlite"):
+        if token.startswith("/*") and not token[2:].endswith("*/"):
+            raise SqlError(errors.SYNTAX_ERROR, "unterminated comment")
+        if token == ";":
+            statements.append([])
+        else:
+            statements[-1].append(" " if token.startswith(("--", "/*")) else token)
+    return [sql for tokens in statements if (sql := "".join(tokens).strip())]
+
+
+def get_parameter_name(index: int) -> str:
+    return f"p{index + 1}"
+
+
+def translate_statement(sql: str) -> Translation:
+    tokens = Tokens(sql := _rewrite_sorted_insert(sql))
+    keyword_index = (
+        tokens.find_token(0, "select", "values", "into", "update", "delete") if tokens[0] == "with" else 0
+    )
+    clauses = list_locking_clauses(tokens)
+    translation = Translation(
+        sql,
+        keyword="INSERT" if tokens[keyword_index] == "into" else tokens[keyword_index].upper(),
+        locks_rows=bool(clauses),
+        has_nowait=any(tokens[clause.stop - 1] == "nowait" for clause in clauses),
+        reads_client_state=any(
+            token.text.strip('"`[]') in ("last_insert_rowid", "changes") for token in tokens.items
+        ),
+    )
+    pieces, offset = [], 0
+    for index, (text, start, end) in enumerate(tokens.items):
+        if text[0] == "'" and tokens.items[index - 1] == ("e", start - 1, start):
+            start -= 1
+        if text[0] in "'$" or text == "null":
+            cast, cast_end = _parse_cast(sql, end)
+            pieces += [sql[offset:start], _translate_value(sql[start:end], cast, translation)]
+            offset = cast_end
+    translation.sql = "".join(pieces) + sql[offset:]
+    return translation
+
+
+def unquote_string(literal: str) -> str:
+    """Return the value of a STRING or an ESCAPE_STRING."""
+    prefix, _, body = literal.partition("'")
+    parts = re.findall(r"''|'|\\.?|[^'\\]+" if prefix else r"''|'|[^']+", body, re.DOTALL)
+    if parts[-1:] != ["'"]:
+        raise SqlError(errors.SYNTAX_ERROR, "unterminated string; write a quote in a string as two quotes")
+    text = "".join("'" if part == "''" else part for part in parts[:-1])
+    if not prefix:
+        return text
+    if {"\\u", "\\U", "\\v"}.intersection(parts):
+        raise SqlError(errors.FEATURE_NOT_SUPPORTED, r"\u, \U and \v are not supported in this string")
+    return str(decode_value(unescape_bytes(text.encode()), OIDS_BY_NAME["text"], False))
+
+
+def unquote_name(name: str) -> str:
+    return name[1:-1].replace('""', '"') if name.startswith('"') else name.lower()
+
+
+def unescape_bytes(data: bytes) -> bytes:
+    """Resolve the backslash escapes of an escape string or of COPY's text format."""
+
+    def resolve_escape(match: re.Match[bytes]) -> bytes:
+        octal, hexadecimal, character = match.groups()
+        if character:
+            return ESCAPED_BYTES.get(character, character)
+        return bytes([int(octal, 8) & 0xFF if octal else int(hexadecimal, 16)])
+
+    return ESCAPE_PATTERN.sub(resolve_escape, data)
+
+
+def _rewrite_sorted_insert(sql: str) -> str:
+    match = SORTED_INSERT_PATTERN.match(sql)
+    if match is None:
+        return sql
+    *columns, counter = (f"column{index + 1}" for index in range(match["aliases"].count(",") + 1))
+    query = f"SELECT {', '.join(columns)} FROM (VALUES {match['rows']}) ORDER BY {counter}"
+    return f"{match['target']} {query}{sql[match.end() :]}"
+
+
+def _parse_cast(sql: str, offset: int) -> tuple[Cast | None, int]:
+    """Return the `::` cast at `offset`, if there is one, and the offset after it."""
+    if (match := CAST_PATTERN.match(sql, offset)) is None:
+        return None, offset
+    name, *modifiers = filter(None, match.groups())
+    if sql.startswith("[", match.end()):  # SQLite would read the brackets as an alias.
+        raise SqlError(errors.FEATURE_NOT_SUPPORTED, "a cast to an array is not supported")
+    return Cast(OIDS_BY_NAME[name.lower()], tuple(map(int, modifiers))), match.end()
+
+
+def _translate_value(text: str, cast: Cast | None, translation: Translation) -> str:
+    """Return the SQL that replaces a parameter, a string or NULL, together with its `cast`."""
+    if PARAMETER_PATTERN.fullmatch(text):
+        if not 0 < (number := int(text[1:])) <= MAX_PARAMETER_COUNT:
+            raise SqlError(errors.SYNTAX_ERROR, f"parameter {text} is outside $1 to ${MAX_PARAMETER_COUNT}")
+        translation.parameter_count = max(translation.parameter_count, number)
+        if cast and translation.casts.setdefault(number - 1, cast) != cast:
+            raise SqlError(errors.FEATURE_NOT_SUPPORTED, f"parameter {text} is cast to two types")
+        return f":{get_parameter_name(number - 1)}"
+    if "'" not in text or (text[0] == "'" and not cast):
+        return text
+    name, value = f"c{len(translation.constants)}", unquote_string(text)
+    value = cast.convert_value(value) if cast else value
+    translation.constants[name] = convert_numeric(value) if cast and cast.oid == NUMERIC_OID else value
+    return f":{name}"

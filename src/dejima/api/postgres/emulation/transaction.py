@@ -1,0 +1,326 @@
+"""Maps a connection's transactions to the peer's queries, one-shot transactions and sessions.
+
+Statements are queued until the client needs their results. If that happens only at commit, they are
+submitted together as a one-shot transaction, whose conflicts the peer retries. Otherwise they run in a
+session, which holds its locks between round trips.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable
+from functools import partial
+from hashlib import blake2b
+from typing import Any, NamedTuple, TypeVar
+
+from msgspec import Struct, msgpack
+from pygwire.constants import TransactionStatus
+
+from dejima.api import limits
+from dejima.api.context import ApiContext
+from dejima.api.postgres import errors
+from dejima.api.postgres.emulation.settings import TRANSACTION_MODES, Settings, SettingValues
+from dejima.api.postgres.emulation.syntax import Translation
+from dejima.api.postgres.errors import SqlError, check_limit, check_outcome, convert_refusal
+from dejima.api.postgres.tasks import InlineTask
+from dejima.protocol.interface import Captured
+from dejima.transactions import (
+    CHANGES_PARAMETER,
+    LAST_ROWID_PARAMETER,
+    SHORT_LIMIT_PARAMETER,
+    Outcome,
+    Refusal,
+    Statement,
+    StatementResult,
+    Status,
+    TransactionRequest,
+)
+
+SUMMARY_COLUMNS = ["dejima_result_digest"]
+
+T = TypeVar("T")
+
+
+class Execution(Struct):
+    statement: Statement
+    is_write: bool
+    tag: str
+    translation: Translation | None = None
+    result: StatementResult | None = None
+
+    def reads_client_state(self) -> bool:
+        return bool(self.translation and self.translation.reads_client_state)
+
+
+class Savepoint(NamedTuple):
+    name: str
+    statement_count: int
+    result_count: int
+    setting_values: SettingValues
+
+
+class TransactionManager:
+    def __init__(
+        self, context: ApiContext, task: InlineTask, settings: Settings, *, has_write_access: bool
+    ) -> None:
+        self.context = context
+        self.settings = settings
+        self.commit_count = 0
+        self._service = context.service
+        self._task = task
+        self._has_write_access = has_write_access
+        self._loop = asyncio.get_running_loop()
+        self._cancellable_reply: asyncio.Future[Any] | None = None
+        self._session_id: int | None = None
+        self._client_state = {LAST_ROWID_PARAMETER: 0, CHANGES_PARAMETER: 0}
+        self._reset_state(settings.values)
+        self._check_isolation()
+
+    def _reset_state(self, setting_values: SettingValues) -> None:
+        self._close_session()
+        self.settings.end_transaction(setting_values)
+        self._initial_settings = self.settings.values
+        self.status = TransactionStatus.IDLE
+        self._queue: list[Execution] = []
+        self._savepoints: list[Savepoint] = []
+        self._session_statement_count = 0
+        self._write_results: list[StatementResult] = []
+        """What the client has learned about the writes of its session."""
+        self._has_statements = False
+        self._takes_locks = False
+
+    def begin(self) -> None:
+        self.status = TransactionStatus.IN_TRANSACTION
+
+    def get_parameter(self, name: str) -> str:
+        """Transaction modes are reported as they take effect, not as they were requested."""
+        if name == "transaction_isolation":
+            is_serializable = self._takes_locks or self._repeats_reads() or not self._is_read_only()
+            return "serializable" if is_serializable else "read committed"
+        if name == "transaction_read_only":
+            return "on" if self._is_read_only() else "off"
+        return self.settings.get_value(name)
+
+    def set_parameter(self, name: str, value: str | None, *, is_local: bool) -> None:
+        if name.lower() in TRANSACTION_MODES and self._has_statements:
+            raise SqlError(errors.ACTIVE_SQL_TRANSACTION, "set transaction modes before the first statement")
+        self.settings.set_value(name, value, is_local=is_local)
+        self._check_isolation()
+
+    def queue_execution(self, execution: Execution) -> None:
+        if execution.is_write and self._is_read_only():
+            subject = "transaction" if self._has_write_access else "token"
+            raise SqlError(errors.READ_ONLY_SQL_TRANSACTION, f"cannot write: the {subject} is read-only")
+        check_limit("statement_count", len(self._queue) + 1, limits.MAX_STATEMENT_COUNT)
+        self._has_statements = True
+        is_writable_block = self.status is not TransactionStatus.IDLE and not self._is_read_only()
+        self._takes_locks |= execution.is_write or is_writable_block or self._repeats_reads()
+        self._queue.append(execution)
+
+    async def run_queue(self) -> None:
+        """Give every queued execution its result, without committing."""
+        queue, self._queue = self._queue, []
+        for execution in queue:
+            if execution is not queue[0]:
+                await asyncio.sleep(0)  # An inline query does not yield to the event loop.
+            if execution.reads_client_state():
+                execution.statement.parameters |= self._client_state
+            result = await self._execute_in_session(execution) if self._takes_locks else None
+            self._set_result(execution, result or await self._execute_query(execution.statement))
+
+    async def commit(self) -> None:
+        """End the transaction, also when this raises."""
+        try:
+            may_wait = all(self._get_lock_timeout(execution) is None for execution in self._queue)
+            if self._queue and self._session_id is None and self._takes_locks and may_wait:
+                await self._submit_queue()
+            else:
+                await self.run_queue()
+                if self._session_id is not None:
+                    await self._commit_session(self._session_id)
+        except BaseException:
+            self.roll_back()
+            raise
+        if self._takes_locks:
+            self.settings.idempotency_key = ""
+        self._reset_state(self.settings.values)
+
+    def roll_back(self) -> None:
+        self.settings.idempotency_key = ""
+        self._reset_state(self._initial_settings)
+
+    def fail(self) -> None:
+        """Handle an error: end an implicit transaction, or make an explicit one wait for ROLLBACK."""
+        if self.status is TransactionStatus.IDLE:
+            return self.roll_back()
+        self.status = TransactionStatus.ERROR_TRANSACTION
+        self._queue.clear()
+        if not self._savepoints:
+            self._close_session()
+
+    async def create_savepoint(self, name: str) -> None:
+        if self.status is TransactionStatus.IDLE:
+            raise SqlError(errors.NO_ACTIVE_SQL_TRANSACTION, "SAVEPOINT requires a transaction block")
+        check_limit("savepoint_count", len(self._savepoints) + 1, limits.MAX_STATEMENT_COUNT)
+        await self.run_queue()
+        self._savepoints.append(
+            Savepoint(name, self._session_statement_count, len(self._write_results), self.settings.values)
+        )
+
+    async def release_savepoint(self, name: str) -> None:
+        await self.run_queue()
+        del self._savepoints[self._find_savepoint(name) :]
+
+    async def roll_back_to_savepoint(self, name: str) -> None:
+        await self.run_queue()
+        del self._savepoints[self._find_savepoint(name) + 1 :]
+        _, self._session_statement_count, result_count, self.settings.values = self._savepoints[-1]
+        del self._write_results[result_count:]
+        if self._session_id is not None:
+            self._service.rollback_session(self._session_id, self._session_statement_count)
+        self.status = TransactionStatus.IN_TRANSACTION
+
+    def cancel_statement(self, cause: str = "user request") -> None:
+        """Cancel a running query or session statement. A commit cannot be cancelled."""
+        if self._cancellable_reply is not None and not self._cancellable_reply.done():
+            self._cancellable_reply.set_exception(
+                SqlError(errors.QUERY_CANCELED, f"canceling statement due to {cause}")
+            )
+            if self._session_id is not None:
+                self._savepoints.clear()  # Only closing the session withdraws its waiting statement.
+
+    async def wait_for_reply(
+        self, start: Callable[[Callable[[T | Refusal], None]], Callable[[], None] | None]
+    ) -> T:
+        """Call `start` with a reply callback. It may return a function that abandons its work."""
+        reply: asyncio.Future[T | Refusal] = self._loop.create_future()
+        self._cancellable_reply = reply
+        cancel_work = start(partial(self._task.resolve_future, reply))
+        try:
+            result = await reply
+        except (SqlError, asyncio.CancelledError):
+            if cancel_work is not None:
+                cancel_work()
+            raise
+        finally:
+            self._cancellable_reply = None
+        if isinstance(result, Refusal):
+            raise convert_refusal(result)
+        return result
+
+    def _is_read_only(self) -> bool:
+        return not self._has_write_access or self.settings.get_mode("transaction_read_only") == "on"
+
+    def _repeats_reads(self) -> bool:
+        return not self.settings.get_mode("transaction_isolation").endswith("committed")
+
+    def _check_isolation(self) -> None:
+        if self._repeats_reads() and not self._has_write_access:
+            raise SqlError(errors.FEATURE_NOT_SUPPORTED, "a read-only token supports only READ COMMITTED")
+
+    def _get_timeout_seconds(self) -> float:
+        return self.settings.get_seconds("statement_timeout") or limits.MAX_TIMEOUT_MS / 1000
+
+    def _get_lock_timeout(self, execution: Execution) -> float | None:
+        has_nowait = execution.translation and execution.translation.has_nowait
+        return 0 if has_nowait else self.settings.get_seconds("lock_timeout") or None
+
+    def _set_result(self, execution: Execution, result: StatementResult) -> None:
+        execution.result = result
+        if execution.tag != "SELECT":
+            self._client_state[CHANGES_PARAMETER] = result.row_count
+        if result.last_insert_rowid is not None:
+            self._client_state[LAST_ROWID_PARAMETER] = result.last_insert_rowid
+
+    def _find_savepoint(self, name: str) -> int:
+        for index in reversed(range(len(self._savepoints))):
+            if self._savepoints[index].name == name:
+                return index
+        raise SqlError(errors.INVALID_SAVEPOINT, f"savepoint {name!r} does not exist")
+
+    def _close_session(self) -> None:
+        if self._session_id is not None:
+            self._service.close_session(self._session_id)
+            self._session_id = None
+
+    async def _execute_query(self, statement: Statement) -> StatementResult:
+        execute_query = self.context.queries.execute_query
+        return await self.wait_for_reply(partial(execute_query, statement, self._get_timeout_seconds()))
+
+    async def _execute_in_session(self, execution: Execution) -> StatementResult | None:
+        """Return None if a slow query has its locks, and can leave the only writer for a reader."""
+        if not self._service.is_ready():
+            raise convert_refusal(self.context.queries.not_ready)
+        if self._session_id is None:
+            self._session_id = self._service.begin_session()
+        statement, may_use_reader = execution.statement, not (execution.is_write or self._write_results)
+        if may_use_reader:
+            statement = Statement(statement.sql, statement.parameters | {SHORT_LIMIT_PARAMETER: True})
+        execute = partial(
+            self._service.execute_in_session,
+            self._session_id,
+            statement,
+            lock_timeout_seconds=self._get_lock_timeout(execution),
+        )
+        timer = self._loop.call_later(self._get_timeout_seconds(), self.cancel_statement, "statement timeout")
+        try:
+            outcome: Outcome = await self.wait_for_reply(execute)
+        finally:
+            timer.cancel()
+        if outcome.error is not None:
+            if may_use_reader and outcome.error.code == "statement_timeout":
+                return None
+            raise convert_refusal(outcome.error)
+        self._session_statement_count += 1
+        if execution.tag != "SELECT" or execution.reads_client_state():
+            self._write_results.append(_summarize_result(outcome.results[0]))
+        return outcome.results[0]
+
+    async def _submit_queue(self) -> None:
+        key, client_state = self.settings.idempotency_key or None, self._client_state.copy()
+        for execution in self._queue:
+            if execution.reads_client_state():
+                execution.statement.parameters |= client_state
+            # A retry with the same key must have the same parameters.
+            if key and execution.tag != "SELECT":
+                client_state.pop(CHANGES_PARAMETER, None)
+            if key and execution.tag.startswith("INSERT"):
+                client_state.clear()
+        statements = [execution.statement for execution in self._queue]
+        request = TransactionRequest(statements, key, self._get_timeout_seconds())
+        outcome = await self._wait_for_commit(partial(self._service.submit, request))
+        if len(outcome.results) != len(statements) or outcome.results[0].columns == SUMMARY_COLUMNS:
+            raise self._create_repeated_key_error()
+        for execution, result in zip(self._queue, outcome.results, strict=True):
+            self._set_result(execution, result)
+
+    async def _commit_session(self, session_id: int) -> None:
+        key = self.settings.idempotency_key or None
+        captured = Captured([], [], self._write_results if key else [])
+        outcome = await self._wait_for_commit(
+            partial(self._service.commit_session, session_id, captured, key)
+        )
+        if outcome.results != captured.results:
+            raise self._create_repeated_key_error()
+
+    def _create_repeated_key_error(self) -> SqlError:
+        message = (
+            f"idempotency key {self.settings.idempotency_key!r} has already committed these statements "
+            "with other results; they were not applied again"
+        )
+        return convert_refusal(Refusal(Status.INVALID, "idempotency_key_reused", message, self._service.name))
+
+    async def _wait_for_commit(self, start: Callable[[Callable[[Outcome], None]], None]) -> Outcome:
+        start_time = time.monotonic()
+        reply: asyncio.Future[Outcome] = self._loop.create_future()
+        start(partial(self._task.resolve_future, reply))
+        outcome = await reply
+        self.context.monitor.record_outcome(outcome, start_time)
+        self.settings.last_transaction_id = outcome.transaction_id
+        check_outcome(outcome)
+        self.commit_count += 1
+        return outcome
+
+
+def _summarize_result(result: StatementResult) -> StatementResult:
+    digest = blake2b(msgpack.encode(result.rows), digest_size=16).digest()
+    return StatementResult(SUMMARY_COLUMNS, [(digest,)], result.row_count)
