@@ -144,3 +144,36 @@ def test_forbidden_statement_never_runs(database):
     assert connection.execute_command(connection.get_command("SELECT pg_try_advisory_lock(7)"))[0] == [
         (True,)
     ]
+
+
+@pytest.mark.parametrize(
+    ("first", "value"),
+    [
+        ("INSERT INTO invoice DEFAULT VALUES", "lastval()"),
+        ("INSERT INTO invoice DEFAULT VALUES", "DEFAULT"),
+        ("SELECT set_config('app.id', new.id::text, true)", "current_setting('app.id')::int"),
+    ],
+)
+def test_putback_keeps_session_state_between_its_statements(postgresql_url, first, value):
+    schema = """CREATE TABLE invoice (id serial);
+        CREATE TABLE ride (id int PRIMARY KEY, number int DEFAULT currval('invoice_id_seq'))"""
+    on_insert = f"{first}; INSERT INTO ride VALUES (new.id, {value})"
+    share = define_share("g.ride", "id", "SELECT id FROM ride", on_insert=on_insert)
+    steps = [Step(incoming=[("g", [("ride", (key,), None, (key,))])]) for key in (1, 2, 3)]
+    with closing(Member(postgresql_url, schema, share)) as member:
+        operations = member.database.run_trial(steps).operations
+    expected = [new[0] for table, _, new in operations if table == "invoice"] or [1, 2, 3]
+    assert [new[1] for table, _, new in operations if table == "ride"] == expected
+
+
+def test_ordered_claims_wait_only_for_those_of_their_own_range(postgresql_url):
+    schema = """CREATE TABLE cab (id int PRIMARY KEY, zone int, is_free bool); CREATE INDEX ON cab (zone);
+        INSERT INTO cab SELECT id, id % 10, true FROM generate_series(0, 99) AS id"""
+    claim = """UPDATE cab SET is_free = false
+        WHERE id = (SELECT id FROM cab WHERE zone = :zone AND is_free ORDER BY id LIMIT 1 FOR UPDATE)"""
+    steps = [build_step(Statement(claim, {"zone": index % 10}), "SELECT 1") for index in range(20)]
+    with closing(Member(postgresql_url, schema)) as member:
+        [trial], round_trip_count = run_trials(member.database, steps)
+        assert ([new[0] for _, _, new in trial.operations], round_trip_count) == (list(range(20)), 3)
+        trials, round_trip_count = run_trials(member.database, *([step] for step in steps))
+        assert ([each.operations[0][2][0] for each in trials], round_trip_count) == (list(range(10)) * 2, 4)

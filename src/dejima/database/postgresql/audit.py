@@ -168,7 +168,10 @@ class Auditor:
         for name in named & code.views.keys():
             if code.views[name] != (self._initial_views or {}).get(name):
                 reachable_tables |= self._find_tables(self._find_names([name], {}))
-        if not reachable_tables and reached.isdisjoint(code.complex_functions):
+        uses_session = not self._system_functions.isdisjoint(
+            words.union(*(self._table_calls.get(name, ()) for name in reached if is_write))
+        )
+        if not (reachable_tables or uses_session) and reached.isdisjoint(code.complex_functions):
             return None
         planned_tables = (self._linked_tables[name] for name in self._find_tables(reached))
         return AuditScope(frozenset().union(*planned_tables), reachable_tables)

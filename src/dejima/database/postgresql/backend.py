@@ -161,7 +161,6 @@ class PostgresqlBackend:
     def replay_operations(self, operations: Sequence[Operation]) -> None:
         state = _get_state()
         state.operations += _exclude_sequences(operations)
-        state.has_unchecked_replay = True
 
     def fetch_rows(self, statement: Query | str, parameters: Any) -> list[Row]:
         if (state := _current_state.get()) is None:
@@ -170,7 +169,6 @@ class PostgresqlBackend:
             self._get_lookup_query(statement, len(parameters)) if isinstance(statement, str) else statement
         )
         operation_count = len(state.operations)
-        state.has_unchecked_replay = False
         try:
             _, rows, _, view_writes = state.execute_query(
                 query, parameters, state.budget.collect_rows if state.budget else None
@@ -223,7 +221,6 @@ class PostgresqlBackend:
     ) -> tuple[StatementResult, list[ViewWrite]]:
         state = _get_state()
         state.remaining_statement_count -= 1
-        state.has_unchecked_replay = False
         try:
             command, rows, row_count, view_writes = state.execute_query(
                 statement, parameters, collect_result_rows
@@ -259,8 +256,6 @@ class PostgresqlBackend:
             for check, key in self._deferred.list_key_checks(operations):
                 if self.fetch_rows(check.query, key):
                     raise StepError(*check.refusal)
-        if _get_state().has_unchecked_replay:
-            self.fetch_rows("SELECT 1", ())
 
     def stream_rows(self, sql: str) -> Iterator[Row]:
         """Use a connection of its own, so that trials can run during the scan."""

@@ -170,6 +170,9 @@ class PostgresqlDatabase(Engine):
             if isinstance(result, Accepted) and result.operations and not step.is_partial
         ]
         try:
+            if any(step.replay and not step.incoming for request in requests for step in request.steps):
+                with self.pool.use_connection() as connection:  # Such a step may have run no statement.
+                    connection.fetch_rows(monitor.sentinel_sql)
             if monitor.notice_count != monitor.checked_notice_count:
                 with self.pool.use_connection() as connection:
                     self._check_schema(connection)

@@ -29,14 +29,20 @@ class InterleavingError(Exception):
 
 
 class StepTask(TrialState):
-    """One step. Its `operations` begin with those of the steps of its trial that ended before it began."""
+    """One step. Its `operations` omit those of the other steps of the batch."""
 
-    def __init__(self, step: Step, trial: "TaskSequence", predecessors: Sequence["StepTask"]) -> None:
+    def __init__(self, step: Step, trial: "TaskSequence", expected_locks: LockSet) -> None:
         super().__init__([], [], 0)
+        self.begin_step(step)
         self.step = step
         self.trial = trial
-        self.predecessors = predecessors
-        """The earlier steps with which it is expected to conflict."""
+        self.expected_locks = expected_locks
+        self.predecessors: list[StepTask] = []
+        """The earlier steps of its trial with which it is expected to conflict."""
+        self.is_admitted = False
+        """Its predecessors let it send statements."""
+        self.undone_operations: list[Operation] = []
+        """Other steps may have seen them."""
         self.locks: LockSet = {}
         self.result: StepResult | None = None
         """None if the step must run again."""
@@ -45,12 +51,10 @@ class StepTask(TrialState):
         self.is_request_final = False
         self.start_time = self.end_time = math.inf
         """Readings of the batch's logical clock."""
-        self.start_count = self.sent_count = 0
-        """The server holds `operations[start_count:sent_count]` for this step."""
+        self.sent_count = 0
+        """The server holds `operations[:sent_count]`."""
         self.needs_rollback = False
         """The server holds undone operations that this step must not see."""
-        self.is_pipelined = False
-        """Its first statement is yet to run, directly behind the presumably last one of a predecessor."""
         self.has_lost_transaction = False
         self.greenlet: Any = None
 
@@ -64,32 +68,34 @@ class StepTask(TrialState):
         return outcome
 
     def truncate_operations(self, operation_count: int) -> None:
+        self.undone_operations += self.operations[operation_count : self.sent_count]
         del self.operations[operation_count:]
         if operation_count < self.sent_count:
             self.sent_count, self.needs_rollback = operation_count, True
 
-    def admits_successors(self) -> bool:
-        """Return whether a later step can send its first statement in the next round."""
+    def admits_successor(self, successor: "StepTask") -> bool:
+        """Return whether `successor` can begin in the next round, whose replays precede its statements."""
         if self.request is None:
-            return self.greenlet is not None
-        return self.is_request_final and not (self.needs_rollback or self.step.is_probe)
+            return True
+        is_last_round = self.is_admitted and self.is_request_final and not self.needs_rollback
+        return is_last_round and not (self.step.is_probe or successor.step.replay)
 
 
 class TaskSequence:
     """Consecutive steps of one trial. They inherit the caller's context variables."""
 
     def __init__(self, steps: Iterable[Step], expected_locks: Iterable[LockSet]) -> None:
-        self.tasks: list[StepTask] = []
+        self.tasks = [StepTask(step, self, locks) for step, locks in zip(steps, expected_locks, strict=True)]
         self.context = copy_context()
-        self.operations: list[Operation] = []
-        """Those before the batch, and then those of the ended steps."""
         self.needs_rollback = False
+        """The server holds undone operations of an ended step."""
+
+    def order_tasks(self) -> None:
         readers: dict[LockKey, list[StepTask]] = {}
         writers: dict[LockKey, list[StepTask]] = {}
-        for step, locks in zip(steps, expected_locks, strict=True):
-            predecessors: list[StepTask] = []
-            self.tasks.append(task := StepTask(step, self, predecessors))
-            for key, mode in locks.items():
+        for task in self.tasks if len(self.tasks) > 1 else ():
+            predecessors = task.predecessors
+            for key, mode in task.expected_locks.items():
                 predecessors += writers.get(key, ()) if mode & READ else ()
                 predecessors += readers.get(key, ()) if mode & WRITE else ()
                 if mode == EXCLUSIVE:
@@ -134,21 +140,22 @@ class InterleavedBatch:
         self._trials = trials
         self._run_task = run_task
         self._base_count = len(runner.operations)
-        self._unfinished_tasks = [task for trial in trials for task in trial.tasks]
+        self._unfinished_tasks: list[StepTask] = []
         self._time = self._round_end_time = 0
-        for trial in trials:
-            trial.operations += runner.operations
 
-    def run_tasks(self) -> None:
+    def run_tasks(self) -> list[TaskSequence]:
+        """Return the trials that have run. The others were expected to conflict with one of those."""
+        all_tasks = [task for trial in self._trials for task in trial.tasks]
         try:
-            while requesters := self._start_tasks():
+            used_keys: set[LockKey] = set()
+            self._trials = [trial for trial in self._trials if self._start_trial(trial, used_keys)]
+            while requesters := self._admit_tasks():
                 if all(task.needs_rollback for task in requesters):
                     self._restart_transaction()
                 self._run_round([task for task in requesters if not task.needs_rollback])
+            return self._trials
         finally:
-            for task in self._unfinished_tasks:
-                if task.greenlet:
-                    task.greenlet.throw()
+            _stop_tasks(all_tasks)
 
     def keep_operations(self, operations: Sequence[Operation]) -> None:
         """Continue the server's transaction if it holds exactly `operations`, in any order."""
@@ -157,28 +164,33 @@ class InterleavedBatch:
             transaction.queue_rollback()
         transaction.operations[self._base_count :] = operations
 
-    def _start_tasks(self) -> list[StepTask]:
-        """Start the steps that their predecessors admit, and return all that wait for a statement."""
-        requesters = []
-        self._time = self._round_end_time
-        for task in self._unfinished_tasks:
-            if task.greenlet is None and all(map(StepTask.admits_successors, task.predecessors)):
-                task.is_pipelined = any(each.request for each in task.predecessors)
-                if not (task.is_pipelined and task.step.replay):
-                    self._start_task(task)
-            if task.request:
-                requesters.append(task)
-        self._unfinished_tasks = [task for task in self._unfinished_tasks if task.end_time == math.inf]
-        return requesters
+    def _start_trial(self, trial: TaskSequence, used_keys: set[LockKey]) -> bool:
+        """Run each step up to its first statement, whose FOR UPDATE clause may reveal further conflicts."""
+        for task in trial.tasks:
+            task.operations += self._runner.operations
+            task.sent_count = self._base_count
+            task.greenlet = greenlet(self._run_task)
+            task.greenlet.gr_context = trial.context.copy()
+            self._resume_task(task, task)
+            task.expected_locks |= {key: mode for key, mode in task.locks.items() if mode == EXCLUSIVE}
+        if not all(used_keys.isdisjoint(task.expected_locks) for task in trial.tasks):
+            _stop_tasks(trial.tasks)
+            return False
+        used_keys.update(*(task.expected_locks for task in trial.tasks))
+        trial.order_tasks()
+        self._unfinished_tasks += trial.tasks
+        return True
 
-    def _start_task(self, task: StepTask) -> None:
-        task.start_time = self._round_end_time = self._time = self._time + 1
-        task.operations += task.trial.operations
-        task.start_count = task.sent_count = len(task.operations)
-        task.needs_rollback = task.trial.needs_rollback
-        task.greenlet = greenlet(self._run_task)
-        task.greenlet.gr_context = task.trial.context.copy()
-        self._resume_task(task, task)
+    def _admit_tasks(self) -> list[StepTask]:
+        """Return the steps that can send a statement."""
+        self._time = self._round_end_time
+        self._unfinished_tasks = [task for task in self._unfinished_tasks if task.request]
+        for task in self._unfinished_tasks:
+            if not task.is_admitted and all(each.admits_successor(task) for each in task.predecessors):
+                task.is_admitted, task.needs_rollback = True, task.trial.needs_rollback
+                if len(task.operations) > self._base_count:
+                    task.start_time = self._time + 1
+        return [task for task in self._unfinished_tasks if task.is_admitted]
 
     def _resume_task(self, task: StepTask, value: object) -> None:
         task.request = None
@@ -188,7 +200,7 @@ class InterleavedBatch:
             raise InterleavingError from None
         if task.request is None:
             task.result = None if task.has_lost_transaction else result
-            task.trial.operations += task.operations[task.start_count :]
+            task.start_time = min(task.start_time, self._time)
             task.trial.needs_rollback |= task.needs_rollback
             is_server_current = task.sent_count == len(task.operations) and not task.needs_rollback
             task.end_time = self._time if is_server_current else self._round_end_time
@@ -200,7 +212,7 @@ class InterleavedBatch:
         for trial in self._trials:
             trial.needs_rollback = False
             for task in trial.tasks:
-                task.sent_count, task.needs_rollback = task.start_count, False
+                task.sent_count, task.needs_rollback = self._base_count, False
                 has_begun_statements = (
                     0 < task.remaining_statement_count + _is_client_request(task) < len(task.step.statements)
                 )
@@ -261,11 +273,16 @@ class InterleavedBatch:
     def _deliver_result(self, task: StepTask, call: Call) -> None:
         assert task.request is not None
         self._time += 1
-        if task.is_pipelined:
-            task.is_pipelined, task.start_time = False, self._time
+        task.start_time = min(task.start_time, self._time)
         result = self._runner.read_result(call[0], task.request[2], task)
         self._add_operations(task)
         self._resume_task(task, result)
+
+
+def _stop_tasks(tasks: Iterable[StepTask]) -> None:
+    for task in tasks:
+        if task.greenlet:
+            task.greenlet.throw()
 
 
 def _is_client_request(task: StepTask) -> bool:

@@ -13,7 +13,7 @@ from dejima.database.postgresql.interleaving import (
     StepTask,
     TaskSequence,
 )
-from dejima.database.postgresql.trials import TrialRunner
+from dejima.database.postgresql.trials import TrialRunner, count_inputs
 from dejima.database.steps import StepRunner
 from dejima.errors import DatabaseUnavailableError
 
@@ -26,8 +26,7 @@ _PAUSE_CALL_COUNT = 16
 
 
 def _is_small(step: Step) -> bool:
-    row_count = len(step.replay or ()) + len(step.statements)
-    return row_count + sum(len(changes) for _, changes in step.incoming) <= _MAX_ROW_COUNT
+    return count_inputs(step) <= _MAX_ROW_COUNT
 
 
 def _merge_locks(tasks: Iterable[StepTask], locks: LockSet) -> LockSet:
@@ -62,35 +61,42 @@ class StepScheduler:
 
     def run_independent_trials(self, requests: Mapping[int, TrialRequest]) -> dict[int, Trial]:
         """Run some of `requests` together, and return the valid results under the same keys."""
-        sequences: dict[int, TaskSequence] = {}
-        used_keys: set[LockKey] = set()
+        remaining = {
+            index: each
+            for index, each in requests.items()
+            if not each.base and all(map(_is_small, each.steps))
+        }
+        trials: dict[int, Trial] = {}
+        while (
+            len(remaining) > 1
+            and self._should_interleave()
+            and (finished := self._interleave_trials(remaining))
+        ):
+            conflicting = _find_conflicting_indexes([trial.locks for trial in finished.values()])
+            for number, (index, trial) in enumerate(finished.items()):
+                if len(remaining.pop(index).steps) == len(trial.steps) and number not in conflicting:
+                    self._executor.add_intention_locks(trial.locks)
+                    trials[index] = trial
+            if len(finished) == 1:  # All others conflict with it, and so probably with each other.
+                break
+        return trials
+
+    def _interleave_trials(self, requests: Mapping[int, TrialRequest]) -> dict[int, Trial]:
+        """Return the valid prefix and all locks of each trial that has run."""
+        indexes: dict[TaskSequence, int] = {}
         for index, request in requests.items():
-            if not request.base and all(map(_is_small, request.steps)):
-                expected_locks = list(map(self._estimate_locks, request.steps))
-                if all(map(used_keys.isdisjoint, expected_locks)):
-                    used_keys.update(*expected_locks)
-                    claims.current_request.set(request)
-                    sequences[index] = TaskSequence(request.steps, expected_locks)
-        if len(sequences) < 2 or not self._should_interleave():
-            return {}
+            claims.current_request.set(request)
+            indexes[TaskSequence(request.steps, map(self._estimate_locks, request.steps))] = index
         try:
             self._backend.begin_trial(())
             runner = self._backend.get_runner()
             runner.may_roll_back = True
-            if not self._run_batch(InterleavedBatch(runner, list(sequences.values()), self._run_task)):
-                return {}
+            sequences = self._run_batch(InterleavedBatch(runner, list(indexes), self._run_task))
         finally:
             self._backend.end_trial()
-        trials = [
-            Trial(each.list_valid_results(), _merge_locks(each.tasks, {})) for each in sequences.values()
-        ]
-        conflicting = _find_conflicting_indexes([trial.locks for trial in trials])
-        for trial in trials:
-            self._executor.add_intention_locks(trial.locks)
         return {
-            index: trial
-            for number, (index, trial) in enumerate(zip(sequences, trials, strict=True))
-            if number not in conflicting and len(trial.steps) == len(requests[index].steps)
+            indexes[each]: Trial(each.list_valid_results(), _merge_locks(each.tasks, {}))
+            for each in sequences
         }
 
     def run_steps(self, steps: Sequence[Step], *, ends_trial: bool) -> list[StepResult]:
@@ -103,7 +109,7 @@ class StepScheduler:
         for step in steps[len(results) :]:
             is_last = ends_trial and len(results) == len(steps) - 1
             runner.may_roll_back = is_last and self._backend.is_replay_complete
-            runner.remaining_statement_count = len(step.statements)
+            runner.begin_step(step)
             results.append(self._run_step(step))
         return results
 
@@ -114,7 +120,7 @@ class StepScheduler:
         for _ in range(_MAX_INTERLEAVED_RUN_COUNT):
             sequence = TaskSequence(steps[len(results) :], expected_locks)
             batch = InterleavedBatch(runner, [sequence], self._run_task)
-            has_finished = self._run_batch(batch)
+            has_finished = bool(self._run_batch(batch))
             valid_results = sequence.list_valid_results() if has_finished else []
             batch.keep_operations([operation for result in valid_results for operation in result.operations])
             _merge_locks(sequence.tasks[: len(valid_results)], self._executor.locks)
@@ -128,22 +134,21 @@ class StepScheduler:
         self._remaining_pause_count = max(self._remaining_pause_count - 1, 0)
         return self._can_interleave and not self._remaining_pause_count
 
-    def _run_batch(self, batch: InterleavedBatch) -> bool:
-        """Return whether all steps have ended."""
+    def _run_batch(self, batch: InterleavedBatch) -> list[TaskSequence]:
         try:
-            batch.run_tasks()
+            return batch.run_tasks()
         except (InterleavingError, DatabaseUnavailableError):
             self._remaining_pause_count = _PAUSE_CALL_COUNT
-            return False
-        return True
+            return []
 
     def _run_task(self, task: StepTask) -> StepResult:
         self._backend.current_state.set(task)
-        self._executor.locks = task.locks
-        task.remaining_statement_count = len(task.step.statements)
+        locks = self._executor.locks = task.locks
         result = self._run_step(task.step)
-        if not self._intention_keys.isdisjoint(task.locks):  # The other steps have no intention locks yet.
-            raise InterleavingError
+        if task.undone_operations:
+            self._executor.add_operation_locks(task.undone_operations, locks)
+        if any(locks[key] & WRITE for key in self._intention_keys.intersection(locks)):
+            raise InterleavingError  # It writes a whole table, and the others have no intention locks yet.
         return result
 
     def _estimate_locks(self, step: Step) -> LockSet:

@@ -31,8 +31,8 @@ class Query(Struct):
     """With `$N` placeholders."""
     keys: Sequence[Any]
     """The key of each placeholder in the parameters."""
-    final_count: int = 0
-    """The number of consecutive executions after which its step ran no further statement."""
+    final_counts: dict[tuple[int, int], int] = {}
+    """By `TrialState._context`, the consecutive executions after which its step ran no further statement."""
     has_succeeded: bool = False
     audit_scope: Any = None
     audit_version: object = None

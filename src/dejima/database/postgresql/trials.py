@@ -10,6 +10,7 @@ from psycopg import pq
 from dejima.changes import Row
 from dejima.database import refusals
 from dejima.database.backend import Operation, ViewWrite
+from dejima.database.interface import Step
 from dejima.database.memory import MemoryBudget
 from dejima.database.postgresql.audit import ACTIVITY_SQL, Auditor, AuditScope
 from dejima.database.postgresql.capture import Capture, Spill
@@ -38,7 +39,8 @@ _LARGE_TIMEOUT_CALL = build_call("SET LOCAL statement_timeout = '120s'")
 _SECONDS_PER_CHANGED_ROW = 0.001
 """In a large transaction, each row that a statement changes extends the statement's time limit by this."""
 _MIN_FINAL_COUNT = 3
-"""After this many consecutive steps that it has ended, a statement is presumed to end the next one."""
+"""After this many similar steps in a row that it has ended, a statement is presumed to end the next."""
+_MAX_CONTEXT_COUNT = 64
 _RESET_CALLS = list(map(build_call, ("CLOSE ALL", "RESET ROLE", "RESET ALL", "DISCARD SEQUENCES")))
 
 
@@ -54,6 +56,14 @@ def build_trial_settings() -> Mapping[str, str]:
     }
 
 
+def count_inputs(step: Step) -> int:
+    """Return the number of replayed operations, statements and incoming changes."""
+    input_count = len(step.replay or ()) + len(step.statements)
+    for _, changes in step.incoming:
+        input_count += len(changes)
+    return input_count
+
+
 class TrialState(ABC):
     """The transaction in which the engine's statements run."""
 
@@ -66,8 +76,9 @@ class TrialState(ABC):
         """Of the operations of the running step."""
         self.remaining_statement_count = 0
         """The client statements that the step has yet to run. They must all see the same `now()`."""
-        self.has_unchecked_replay = False
         self.last_query: Query | None = None
+        self._context = (0, 0)
+        """The number of inputs of the step, and of its statements so far."""
 
     @abstractmethod
     def execute_query(
@@ -83,17 +94,27 @@ class TrialState(ABC):
         """Like `execute_query` for each, in one round trip. Return False if they must run one by one."""
         return False
 
+    def begin_step(self, step: Step) -> None:
+        self.remaining_statement_count = len(step.statements)
+        self._context = count_inputs(step), 0
+
     def end_step(self) -> None:
         if self.last_query is not None:
-            self.last_query.final_count += 1
+            counts = self.last_query.final_counts
+            counts[self._context] = counts.get(self._context, 0) + 1
+            if len(counts) > _MAX_CONTEXT_COUNT:
+                counts.clear()
             self.last_query = None
 
     def record_query(self, query: Query) -> bool:
         """Return whether `query`, which the step runs next, is presumably its last statement."""
         if self.last_query is not None:
-            self.last_query.final_count = 0
-        self.last_query = query
-        return query.final_count >= _MIN_FINAL_COUNT and not self.remaining_statement_count
+            self.last_query.final_counts.pop(self._context, None)
+        self.last_query, self._context = query, (self._context[0], self._context[1] + 1)
+        return (
+            not self.remaining_statement_count
+            and query.final_counts.get(self._context, 0) >= _MIN_FINAL_COUNT
+        )
 
 
 class TrialRunner(TrialState):
@@ -154,7 +175,7 @@ class TrialRunner(TrialState):
         self.savepoints.clear()
         self._capture.spill = self.budget = None
         self.last_query, self.remaining_statement_count = None, 0
-        self.may_roll_back = self.is_single_statement = self.has_unchecked_replay = False
+        self.may_roll_back = self.is_single_statement = False
         self.transaction.first_calls.clear()
         self.transaction.queue_rollback()
         if self.connection.queue:
@@ -164,6 +185,7 @@ class TrialRunner(TrialState):
         self, query: Query, parameters: Any, collect_rows: RowCollector | None = None
     ) -> QueryResult:
         is_final = (self.is_single_statement or self.record_query(query)) and self.may_roll_back
+        is_final &= not self._has_run_member_code  # Replay would not restore its settings.
         transaction = self.transaction
         try:
             call = self.prepare_call(query, parameters)
@@ -185,7 +207,7 @@ class TrialRunner(TrialState):
             if any(self.auditor.get_scope(query, self.connection) for query, _ in queries):
                 return False
             calls = [self.prepare_call(*each) for each in queries]
-            self.last_query, self.has_unchecked_replay = None, False
+            self.last_query = None
             try:
                 self.transaction.queue_state()
                 self.connection.start_calls(calls)
