@@ -45,11 +45,11 @@ class ItemHistory:
         assert self.submit_transaction(origin, sql, **options) == Status.COMMITTED
 
     @contextmanager
-    def run_load(self, origins, members, *, may_refuse=True, joiners="", migrating_peers=""):
+    def run_load(self, origins, members, *, may_refuse=True, joiners=""):
         """Write at `origins` and read at `members` during the block, then check the whole history.
 
-        A change feed omits the commits that precede a join, and expires at a migration. For `joiners` and
-        `migrating_peers`, another member's feed supplies those commits, and the reads verify their effect.
+        A change feed omits the commits that precede a join. For `joiners`, another member's feed supplies
+        those commits, and the reads verify their effect.
         """
         statuses, is_finished = [], threading.Event()
 
@@ -62,7 +62,6 @@ class ItemHistory:
             start = len(statuses)
             wait_until(lambda: statuses[start:].count(Status.COMMITTED) >= 2 * len(origins))
 
-        start_cursors = self._feed_cursors.copy()
         with ThreadPoolExecutor(len(origins) + len(members)) as pool:
             writers = [pool.submit(submit_repeatedly, origin) for origin in origins]
             observers = {
@@ -80,21 +79,15 @@ class ItemHistory:
             writer.result()
         assert set(statuses) <= ({Status.COMMITTED, Status.UNAVAILABLE} if may_refuse else {Status.COMMITTED})
 
-        complete_peers = [peer for peer in observers if peer not in migrating_peers]
-        for peer in complete_peers:
-            self._commits[peer] += observers[peer].result()
-        reference = self._commits[complete_peers[0]]
-        for peer in migrating_peers:
-            commits = observers[peer].result()
-            positions = count(start_cursors[peer] + 1)
-            gap_index = sum(commit.position == next(positions) for commit in commits)
-            self._fill_gap(peer, commits[:gap_index], commits[gap_index:], reference)
+        for peer, observer in observers.items():
+            self._commits[peer] += observer.result()
+        reference = self._commits[next(iter(observers))]
         write_ids = {commit.commit_id for commit in reference if commit.commit_id}
         for peer in joiners:
             commits = dropwhile(
                 lambda commit: commit.commit_id not in write_ids, self._observe_peer(peer, [])
             )
-            self._fill_gap(peer, [], list(commits), reference)
+            self._fill_gap(peer, list(commits), reference)
         self._check_promises(tuple(members))
 
     def _submit_write(self, origin, statements, increments, idempotency_key, **options):
@@ -151,9 +144,9 @@ class ItemHistory:
         self._feed_cursors[peer] = feed.cursor
         return observations.commits[peer]
 
-    def _fill_gap(self, peer, earlier_commits, later_commits, reference):
-        """Append both lists to the commits of `peer`, with the missing shared commits between them."""
-        commits = self._commits[peer] + earlier_commits
+    def _fill_gap(self, peer, later_commits, reference):
+        """Append the missing shared commits to those of `peer`, and then `later_commits`."""
+        commits = self._commits[peer]
         missing_ids = {write.commit_id for write in self._writes.values() if write.peers != {write.origin}}
         missing_ids -= {"", *(commit.commit_id for commit in commits + later_commits)}
         missing_commits = [commit for commit in reference if commit.commit_id in missing_ids]

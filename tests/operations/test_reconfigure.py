@@ -161,12 +161,12 @@ def test_members_migrate_their_schemas_and_share_a_new_column(start_alliance, po
     alliance.document["groups"]["abc"]["tables"]["item"]["columns"]["color"] = "text"
     for name in "abc":
         write_migration(name, "ALTER TABLE item ADD COLUMN color TEXT;", "SELECT id, value, color FROM item")
-    with history.run_load("ac", "abc", may_refuse=False, migrating_peers="b"):
+    with history.run_load("ac", "abc", may_refuse=False):
         install_files(cluster, "b")
         wait_until(lambda: "abc" in cluster.get_status("b")["changes"])
         wait_until(lambda: len(cluster.query_database("b", "SELECT * FROM item")[0]) == 3)
-    with history.run_load("ac", "abc", may_refuse=False, migrating_peers="ac"):
         history.commit_transaction("b", "UPDATE item SET color = 'red' WHERE id = 2", is_local=True)
+    with history.run_load("ac", "abc", may_refuse=False):
         install_files(cluster, "a", "c")
         with pytest.raises(DejimaError, match=r"\(id=2\): color=NULL at a, c; color='red' at b"):
             wait_until_in_effect(cluster, "c")
@@ -177,7 +177,7 @@ def test_members_migrate_their_schemas_and_share_a_new_column(start_alliance, po
         wait_until(lambda: not any(cluster.get_status(name)["changes"] for name in "abc"))
     history.commit_transaction("a", "UPDATE abc_item SET color = 'blue' WHERE id = 2")
 
-    with history.run_load("ab", "abc", may_refuse=False, migrating_peers="b"):
+    with history.run_load("ab", "abc", may_refuse=False):
         write_migration(
             "b", "UPDATE item SET color = 'green' WHERE id = 2;", "SELECT id, value, color FROM item"
         )
@@ -191,7 +191,7 @@ def test_members_migrate_their_schemas_and_share_a_new_column(start_alliance, po
         alliance.get_share("b", "abc")["reject"] = [{"when": "new.color = 'pink'", "message": "no pink"}]
         install_files(cluster, "b")
         wait_until_in_effect(cluster, "b")
-    with history.run_load("ab", "abc", migrating_peers="c"):
+    with history.run_load("ab", "abc"):
         view = "SELECT id, value, tint AS color FROM item"
         write_migration("c", "ALTER TABLE item RENAME color TO tint;", view)
         install_files(cluster, "c")

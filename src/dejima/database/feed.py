@@ -1,5 +1,6 @@
 """The stored form of the change feed: one row for each applied batch."""
 
+import math
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain, islice
 from typing import Any
@@ -9,12 +10,15 @@ from msgspec import msgpack
 from dejima.database.chunks import iterate_operations
 from dejima.database.interface import Commit, CommittedChanges, Operations
 from dejima.database.refusals import StepError
-from dejima.sql.catalog import Catalog, Table
+from dejima.sql.catalog import Table
 from dejima.transactions import Status
 
 FEED_RETENTION_BYTES = 64 * 2**20
 MAX_FEED_ROW_COUNT = 100_000
 """A reader expands a whole commit in memory, so the feed does not retain a larger one."""
+MAX_PAGE_BYTES = 2**20
+"""A page ends with the batch that reaches this size."""
+_MAX_SCHEMA_COUNT = 64
 _ROW_OVERHEAD_BYTES = 32
 
 
@@ -33,24 +37,45 @@ def encode_batch(commits: Sequence[Commit]) -> tuple[bytes, int]:
     return feed if len(feed) <= FEED_RETENTION_BYTES else msgpack.encode([]), byte_count
 
 
-def decode_batches(batches: Iterable[Any], position: int, catalog: Catalog) -> Iterator[CommittedChanges]:
-    """Yield the commits after `position` from (last position, feed entry) pairs."""
-    tables = catalog.tables
+def add_feed_schema(encoded_schemas: bytes, position: int, tables: Iterable[Table]) -> bytes:
+    """Return `encoded_schemas` with the `tables` that the commits before a migration at `position` have."""
+    schemas = list_schemas(encoded_schemas, tables, position)
+    if len(schemas) > _MAX_SCHEMA_COUNT:
+        del schemas[0]
+        schemas[0][1] = None  # Earlier cursors expire.
+    return msgpack.encode(schemas)
+
+
+def decode_batches(batches: Iterable[Any], position: int, schemas: list[Any]) -> Iterator[CommittedChanges]:
+    """Yield one page of the commits after `position` from (last position, feed entry) pairs."""
+    byte_count = 0
     for last_position, encoded in batches:
+        columns = next(names for end, names in schemas if last_position < end)
         commits = msgpack.decode(encoded)
         skipped_count = len(commits) - (last_position - position)
-        if skipped_count < 0:
+        if skipped_count < 0 or columns is None:
             message = f"the changes after position={position} are no longer retained"
             raise StepError("cursor_expired", message, status=Status.INVALID)
         for transactions in commits[skipped_count:]:
             position += 1
             for transaction_id, operations in transactions.items():
                 transactions[transaction_id] = [
-                    (name, _name_values(tables[name], old), _name_values(tables[name], new))
+                    (name, _name_values(columns[name], old), _name_values(columns[name], new))
                     for name, old, new in operations
-                    if name in tables
+                    if name in columns
                 ]
             yield CommittedChanges(position, transactions)
+        byte_count += len(encoded)
+        if byte_count >= MAX_PAGE_BYTES:
+            return
+
+
+def list_schemas(
+    encoded_schemas: bytes, tables: Iterable[Table], end_position: float = math.inf
+) -> list[Any]:
+    """Return the end position and the column names by table of each stored schema, and then of `tables`."""
+    columns = {table.name: [column.name for column in table.columns] for table in tables}
+    return [*(msgpack.decode(encoded_schemas) if encoded_schemas else ()), [end_position, columns]]
 
 
 def _split_operations(commit: Commit, operations: Operations) -> dict[str, Operations]:
@@ -64,6 +89,5 @@ def _split_operations(commit: Commit, operations: Operations) -> dict[str, Opera
     }
 
 
-def _name_values(table: Table, image: list[Any] | None) -> dict[str, Any] | None:
-    names = (column.name for column in table.columns)
+def _name_values(names: list[str], image: list[Any] | None) -> dict[str, Any] | None:
     return None if image is None else dict(zip(names, image, strict=False))

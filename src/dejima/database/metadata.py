@@ -5,3 +5,6 @@ INSTALLATION_ID = "installation_id"
 
 TIMELINES = "timelines"
 """An encoded `TimelineHistory`."""
+
+FEED_SCHEMAS = "feed_schemas"
+"""The column names before each recent migration, from `dejima.database.feed.add_feed_schema`."""

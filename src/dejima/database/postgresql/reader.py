@@ -8,8 +8,9 @@ from itertools import islice, takewhile
 from typing import Any, NamedTuple
 
 from dejima.changes import Row
-from dejima.database.feed import decode_batches
+from dejima.database.feed import decode_batches, list_schemas
 from dejima.database.interface import CommittedChanges
+from dejima.database.metadata import FEED_SCHEMAS
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.errors import (
     READ_ONLY_TRANSACTION,
@@ -73,6 +74,7 @@ class PostgresqlReader:
         self.connection: Connection | None = None
         self._undefined_views: SharedViews = {}
         self._timeout_seconds = math.inf
+        self._feed_schemas: list[Any] = []
         self._is_interrupted = False
         self._cancellation: StepError | None = None
         self._lifter = LiteralLifter(schema.catalog)
@@ -154,8 +156,15 @@ class PostgresqlReader:
 
     def read_changes(self, after_position: int, limit: int) -> list[CommittedChanges]:
         with self.use_connection() as connection:
+            if not self._feed_schemas:
+                rows = connection.fetch_rows(
+                    f"SELECT value FROM {OWN_SCHEMA}.metadata WHERE name = $1", FEED_SCHEMAS
+                )
+                self._feed_schemas = list_schemas(
+                    rows[0][0] if rows else b"", self._schema.catalog.tables.values()
+                )
             batches = takewhile(self._is_reported, _read_batches(connection, after_position))
-            return list(islice(decode_batches(batches, after_position, self._schema.catalog), limit))
+            return list(islice(decode_batches(batches, after_position, self._feed_schemas), limit))
 
     def _is_reported(self, batch: Row) -> bool:
         """A cursor must not pass the peer's position, which advances only after the server's commit."""

@@ -11,8 +11,9 @@ from msgspec import json
 
 from dejima.database import waiting
 from dejima.database.chunks import iterate_operations
-from dejima.database.feed import encode_batch
+from dejima.database.feed import add_feed_schema, encode_batch
 from dejima.database.interface import Commit, Operations
+from dejima.database.metadata import FEED_SCHEMAS
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.errors import DEADLOCK_DETECTED, QUERY_CANCELED, ServerError, describe_cause
 from dejima.database.postgresql.expiry import Expiry
@@ -160,7 +161,9 @@ class PostgresqlStore:
     def apply_migration(self, commit: Commit, position: int, now: float) -> None:
         batch_statement, state = self._encode_batch([commit], position, now)
         script_sql = build_script_command(commit.migration)
-        self._store_state([(script_sql, ()), (f"DELETE FROM {COMMITS_TABLE}", ()), batch_statement], state)
+        schemas = add_feed_schema(self.get_metadata(FEED_SCHEMAS), position, self.list_tables())
+        schema_statement = _bind_values(_SET_METADATA_SQL, FEED_SCHEMAS, schemas)
+        self._store_state([(script_sql, ()), schema_statement, batch_statement], state)
 
     def _encode_batch(
         self, commits: Sequence[Commit], position: int, now: float

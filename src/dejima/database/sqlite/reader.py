@@ -2,13 +2,15 @@
 
 import math
 import time
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from itertools import islice
+from typing import Any
 
 import apsw
 
-from dejima.database.feed import decode_batches
+from dejima.database.feed import decode_batches, list_schemas
 from dejima.database.interface import CommittedChanges
+from dejima.database.metadata import FEED_SCHEMAS
 from dejima.database.refusals import MAX_RESULT_BYTES, StepError, collect_result_rows
 from dejima.database.sqlite.access import InspectedStatement, Inspector
 from dejima.database.sqlite.client_state import ClientState
@@ -108,11 +110,18 @@ class SqliteReader:
         cursor = self._connection.cursor()
         try:
             batches = cursor.execute(sql, (after_position,))
-            return list(islice(decode_batches(batches, after_position, self._catalog), limit))
+            return list(islice(decode_batches(batches, after_position, self._feed_schemas), limit))
         except (StepError, *STATEMENT_ERRORS) as error:
             raise self._build_error(error) from None
         finally:
             cursor.close(True)
+
+    @cached_property
+    def _feed_schemas(self) -> list[Any]:
+        encoded = self._connection.execute(
+            "SELECT value FROM dejima_metadata WHERE name = ?", (FEED_SCHEMAS,)
+        ).get
+        return list_schemas(encoded or b"", self._catalog.tables.values())
 
     def _build_error(self, error: Exception) -> RefusalError:
         if not isinstance(error, StepError):

@@ -10,9 +10,9 @@ from msgspec import msgpack
 
 from dejima.database import waiting
 from dejima.database.chunks import unpack_operations
-from dejima.database.feed import FEED_RETENTION_BYTES, encode_batch
+from dejima.database.feed import FEED_RETENTION_BYTES, add_feed_schema, encode_batch
 from dejima.database.interface import Commit, Operations
-from dejima.database.metadata import INSTALLATION_ID
+from dejima.database.metadata import FEED_SCHEMAS, INSTALLATION_ID
 from dejima.database.refusals import MAX_RESULT_BYTES
 from dejima.database.sqlite import triggers
 from dejima.database.sqlite.checkpoints import Checkpointer
@@ -130,7 +130,8 @@ class SqliteStore:
                 self._index_results([], now)
                 triggers.drop_copies(connection)
                 run_script(connection, commit.migration)
-                connection.execute("DELETE FROM dejima_commits")
+                schemas = add_feed_schema(self.get_metadata(FEED_SCHEMAS), position, self.list_tables())
+                connection.execute(_SET_METADATA_SQL, (FEED_SCHEMAS, schemas))
                 feed, byte_count = encode_batch([commit])
                 connection.execute(
                     _INSERT_BATCH_SQL, (position, now, self._end_offset + byte_count, position, None, feed)
