@@ -1,11 +1,11 @@
 """Spans: lock keys that stand for many keys of one name, so that a large transaction need not lock tables.
 
 A span is `(SPAN, name, low, high, codes)`. Without `codes`, it covers `(name, value)` for each integer from
-`low` to `high`, and each key of that name that is not one integer. Otherwise `codes` is a sorted array, of
+`low` to `high`, and for each value that is not an integer. Otherwise `codes` is a sorted array, of
 those integers or, if `low` is None, of the checksums of the keys.
 
-Two lock sets can conflict through spans without a common key. Only the locks of large transactions have
-spans, and whatever compares those with other locks must ask a `SpanIndex` as well.
+Two lock sets can conflict through spans without a common key. Whatever compares the lock sets of
+complete trials must therefore ask a `SpanIndex` as well.
 """
 
 from array import array
@@ -27,8 +27,9 @@ _MIN_PACKED_KEY_COUNT = 32
 _encode_key = msgpack.Encoder().encode
 
 
-def create_range_span(name: str, low: int, high: int) -> LockKey:
-    return SPAN, name, low, high, b""
+def create_range_span(name: str, low: int, high: int, leading_values: LockKey = ()) -> LockKey:
+    """With `leading_values`, the span covers `(name, *leading_values, value)` instead."""
+    return SPAN, name, low, high, b"", *leading_values
 
 
 def pack_locks(locks: LockSet) -> LockSet:
@@ -82,17 +83,19 @@ class SpanIndex:
 
 
 def _covers_key(span: LockKey, key: LockKey) -> bool:
-    _, _, low, high, codes = span
+    low, high, codes = span[2:5]
     if low is None:
         checksum = _compute_checksum(key)
         return _has_code(codes, checksum, checksum)
-    if len(key) != 2 or type(value := key[1]) is not int:
+    if len(key) < 2 or key[1:-1] != span[5:]:
+        return False
+    if type(value := key[-1]) is not int:
         return not codes
     return low <= value <= high and (not codes or _has_code(codes, value, value))
 
 
 def _overlaps_span(first: LockKey, second: LockKey) -> bool:
-    if (first[2] is None) != (second[2] is None):
+    if (first[2] is None) != (second[2] is None) or len(first) != len(second):
         return True
     if first[2] is not None:
         low, high = max(first[2], second[2]), min(first[3], second[3])

@@ -1,14 +1,19 @@
 """Concurrent statements with SKIP LOCKED claim different rows, and wait only if too few remain."""
 
+from contextlib import closing
 from itertools import combinations
+from random import Random
 
 import pytest
 
 from dejima.changes import WRITE
+from dejima.database.connect import MEMORY_URL
 from dejima.database.interface import Step, TrialRequest
+from dejima.protocol.locks import LockOwner, LockTable
 from dejima.rules.locks.claims import IS_INCLUDED_PARAMETER, KEYS_PARAMETER
 from dejima.transactions import Statement
-from tests.database.members import build_step, define_share, have_conflict
+from tests.database.members import Member, build_step, define_share, have_conflict
+from tests.rules.lock_support import has_conflict
 
 SCHEMA = """
 CREATE TABLE cab (id integer PRIMARY KEY, zone integer, ride integer UNIQUE);
@@ -22,11 +27,15 @@ PUTBACKS = {
 }
 
 
+def define_ride_share(putback):
+    view = "SELECT ride AS id, zone FROM cab WHERE ride IS NOT NULL"
+    rules = {"on_insert": putback, "on_update": "reject", "on_delete": "reject"}
+    return define_share("g.ride", "id, zone", view, **rules)
+
+
 @pytest.fixture(params=PUTBACKS)
 def database(open_member, request):
-    view = "SELECT ride AS id, zone FROM cab WHERE ride IS NOT NULL"
-    rules = {"on_insert": PUTBACKS[request.param], "on_update": "reject", "on_delete": "reject"}
-    return open_member(SCHEMA, define_share("g.ride", "id, zone", view, **rules)).database
+    return open_member(SCHEMA, define_ride_share(PUTBACKS[request.param])).database
 
 
 def request_ride(ride, *holders, **options):
@@ -82,3 +91,60 @@ def test_claim_can_leave_rows_to_the_trials_that_it_overlaps(open_member):
     query = claim.build_key_query(sql, executor.backend.catalog.dialect, offset=2)
     trial = member.run_statements(Statement(query, {KEYS_PARAMETER: "[2]", IS_INCLUDED_PARAMETER: False}))
     assert trial.steps[0].results[0].rows == [(8, 4)]
+
+
+@pytest.mark.parametrize("direction", ["ASC", "DESC"])
+def test_ordered_claim_conflicts_only_with_writes_up_to_its_row(open_member, direction):
+    times = [f"'2030-01-01 0{hour}:00:00'" for hour in sorted(range(5), reverse=direction == "DESC")]
+    schema = f"{SCHEMA} ALTER TABLE cab ADD free_since timestamp with time zone;"
+    schema += "".join(f"UPDATE cab SET free_since = {times[key]} WHERE id = {key};" for key in (1, 2, 3, 4))
+    schema += f"INSERT INTO cab VALUES (5, 7, 99, {times[0]})"
+    query = CLAIM.replace("LIMIT", f"ORDER BY free_since {direction}, id LIMIT").removesuffix("SKIP LOCKED")
+    member = open_member(schema, define_ride_share(f"UPDATE cab SET ride = new.id WHERE id = ({query})"))
+    expected_conflicts = {
+        f"INSERT INTO cab VALUES (9, 7, NULL, {times[0]})": True,
+        f"INSERT INTO cab VALUES (0, 7, NULL, {times[1]})": True,
+        f"INSERT INTO cab VALUES (9, 7, NULL, {times[2]})": False,
+        f"INSERT INTO cab VALUES (9, 8, NULL, {times[0]})": False,
+        "INSERT INTO cab VALUES (9, 7, NULL, NULL)": True,
+        f"UPDATE cab SET zone = 7, free_since = {times[0]} WHERE id = 4": True,
+        f"UPDATE cab SET free_since = {times[4]} WHERE id = 1": True,
+        f"UPDATE cab SET ride = NULL, free_since = {times[4]} WHERE id = 5": False,
+        "UPDATE cab SET ride = NULL WHERE id = 5": True,
+        "DELETE FROM cab WHERE id = 1": True,
+        "DELETE FROM cab WHERE id = 2": False,
+    }
+    for sql, expected_conflict in expected_conflicts.items():
+        write, claim = member.database.run_trials([TrialRequest([build_step(sql)]), request_ride(10)])
+        assert get_claimed_cab(claim) == 1
+        assert write.operations
+        lock_table = LockTable()
+        lock_table.grant(LockOwner((0, "a", 0)), claim.locks)
+        assert lock_table.has_conflict(write.locks) == expected_conflict, sql
+
+
+@pytest.mark.parametrize("order", ["since", "since DESC", "since NULLS LAST"])
+def test_write_without_a_conflict_leaves_an_ordered_claim_unchanged(order):
+    random = Random(order)
+    values = [None, -1.5, 2, 2.5, 7, "2030-01-01", "2030-01-01 05:00:00", "2030-01-01T01:00:00Z", "later"]
+    query = CLAIM.replace("LIMIT", f"AND state = 'on' ORDER BY {order}, id LIMIT").removesuffix("SKIP LOCKED")
+    schema = f"{SCHEMA} ALTER TABLE cab ADD since; ALTER TABLE cab ADD state TEXT COLLATE NOCASE"
+    share = define_ride_share(f"UPDATE cab SET ride = new.id WHERE id = ({query})")
+    independent_count = 0
+    with closing(Member(MEMORY_URL, schema, share)) as member:
+        for _ in range(500):
+            row = {
+                "id": random.randrange(8),
+                "since": random.choice(values),
+                "state": random.choice(["on", "ON", "off"]),
+            }
+            write = member.run_statements(
+                Statement("REPLACE INTO cab VALUES (:id, 7, NULL, :since, :state)", row)
+            )
+            [before] = member.database.run_trials([request_ride(10)])
+            member.apply_trial(write)
+            [after] = member.database.run_trials([request_ride(10)])
+            if not (has_conflict(before.locks, write.locks) and has_conflict(after.locks, write.locks)):
+                independent_count += 1
+                assert before.operations == after.operations
+    assert independent_count > 50

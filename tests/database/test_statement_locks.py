@@ -85,7 +85,10 @@ def test_locking_clauses_exclude_each_other_through_any_index(open_member):
 def test_session_plans_cover_any_text(open_member):
     planner = open_member(SCHEMA).database.executor.planner.sessions
     for sql, expected_locks in {
-        "UPDATE shift SET hours = 1 WHERE id = $1": {("shift(id)", 2): EXCLUSIVE, ("shift", None): READ},
+        "UPDATE shift SET hours = 1 WHERE id = $1": {
+            ("shift(id)", 2): EXCLUSIVE,
+            ("shift", "for update"): READ,
+        },
         "SELECT * FROM scratch /* a /* b */ */, shift WHERE shift.id = 3": {("shift(id)", 3): READ},
         "DELETE FROM public.shift WHERE CURRENT OF c": {("shift",): READ},
         "SELECT (ARRAY[1])[1 :hours] FROM shift WHERE id = 1": {("shift",): READ},

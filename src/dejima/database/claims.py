@@ -1,12 +1,12 @@
-"""Runs statements with SKIP LOCKED, so that concurrent trials claim different rows.
+"""Runs claims, whose locks depend on the rows that they find.
 
-A rolled-back trial holds no row lock in the database. A claim therefore filters out the keys that other
+A rolled-back trial holds no row lock in the database. SKIP LOCKED therefore filters out the keys that other
 transactions hold at the peer, and those that other trials have claimed but not yet locked.
 """
 
 import math
 from collections import Counter
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Set
 from contextlib import contextmanager
 from contextvars import ContextVar
 from functools import cache
@@ -14,17 +14,18 @@ from typing import Any, Generic, TypeVar
 
 from msgspec import json
 
-from dejima.changes import LockKey, LockSet, Row
+from dejima.changes import READ, LockKey, LockSet, Row
 from dejima.database.backend import Backend
 from dejima.database.interface import TrialRequest
 from dejima.rules.locks.claims import IS_INCLUDED_PARAMETER, KEYS_PARAMETER
 from dejima.rules.locks.conditions import get_parameter_key
-from dejima.rules.locks.statements import StatementPlan, format_key_parameter
+from dejima.rules.locks.statements import OrderedClaimPlan, StatementPlan, format_key_parameter
 from dejima.sql.tree import exp
 
 T = TypeVar("T")
 
 _MAX_OFFSET = 16
+_MAX_RANGE_COUNT = 10_000
 
 current_request: ContextVar[TrialRequest | None] = ContextVar("current_request", default=None)
 """The request of the trial that runs in this greenlet."""
@@ -87,11 +88,8 @@ class ClaimRunner(Generic[T]):
         self._get_key_query = cache(
             lambda offset: backend.prepare_rule(claim.build_key_query(plan.sql, dialect, offset))
         )
-        table_lock_counts = {
-            sum(access.prefix is None for access in reads.accesses)
-            for reads in (plan.claimed_plan, plan.unclaimed_plan)
-        }
-        self._needs_key_query = not claim.is_written or len(table_lock_counts) > 1
+        has_joined_rows = plan.unclaimed_plan.count_table_locks() > plan.claimed_plan.count_table_locks()
+        self._needs_key_query = has_joined_rows or not claim.is_written
         """Otherwise the statement's row operations reveal the claimed keys."""
         self._range_parameters = [get_parameter_key(node) for node in claim.select.find_all(exp.Placeholder)]
         self._running_counts: dict[Row, Counter[int]] = {}
@@ -102,17 +100,17 @@ class ClaimRunner(Generic[T]):
 
         That is so if it finds fewer rows than its LIMIT, unless `accepts_fewer`.
         """
-        request, limit = current_request.get(), self._evaluate_limit(parameters)
+        request, limit = current_request.get(), self._claim.evaluate_limit(parameters)
         if request is None or limit is None or (limit == math.inf and not accepts_fewer):
             return None
         if not isinstance(parameters, dict):  # For `?N`, a lock plan has the key N - 1 and SQLite the name N.
             parameters = {
                 key: value for index, value in enumerate(parameters) for key in (index, str(index + 1))
             }
-        name, claimants = self._claim.identity.name, self._registry.claimants
+        name = self._claim.identity.name
         # A repeated trial must claim the same rows, because their changes have already been sent.
-        if keys := [key for key in request.held_locks if key[0] == name and key not in claimants]:
-            result, _ = self._try_claim(request, parameters | _bind_filter(keys, True), locks, 0, limit)
+        if keys := [key for key in request.held_locks if key[0] == name]:
+            result, _ = self._try_claim(request, parameters | _bind_filter(keys, True), locks, None, limit)
             if result is not None:
                 return result
         scope = tuple(parameters[name] for name in self._range_parameters)
@@ -151,15 +149,13 @@ class ClaimRunner(Generic[T]):
             if not counts.total():
                 self._running_counts.pop(scope, None)
 
-    def _evaluate_limit(self, parameters: Any) -> float | None:
-        node = self._claim.limit
-        if node is None:
-            return math.inf
-        value = parameters[get_parameter_key(node)] if isinstance(node, exp.Placeholder) else node.to_py()
-        return value if type(value) is int and value >= 0 else None
-
     def _try_claim(
-        self, request: TrialRequest, parameters: dict[str, Any], locks: LockSet, offset: int, min_count: float
+        self,
+        request: TrialRequest,
+        parameters: dict[str, Any],
+        locks: LockSet,
+        offset: int | None,
+        min_count: float,
     ) -> tuple[T | None, list[LockKey]]:
         """Return the result and the claimed keys. The result is None for too few keys or an excluded one."""
         backend, table, columns = self._backend, self._claim.table, self._claim.identity.columns
@@ -176,7 +172,7 @@ class ClaimRunner(Generic[T]):
             }
             self._plan.claimed_plan.add_locks(parameters | values, locks)
             parameters |= _bind_filter([("", *row) for row in rows], True)
-            return self._run_statement(self._get_statement(0), parameters), keys
+            return self._run_statement(self._get_statement(None), parameters), keys
         start = len(backend.operations)
         self._plan.unclaimed_plan.add_locks(parameters, locks)
         backend.push_savepoint()
@@ -205,6 +201,47 @@ class ClaimRunner(Generic[T]):
             return False
         self._registry.claimants.update(dict.fromkeys(keys, request))
         return True
+
+
+class OrderedClaimRunner:
+    """Runs a rule that writes the first rows of a range (see `dejima.rules.locks.orders`)."""
+
+    def __init__(self, plan: OrderedClaimPlan, backend: Backend, prepared: Any) -> None:
+        self._plan = plan
+        self._backend = backend
+        self._prepared = prepared
+        self._ranked_ranges: set[LockKey] = set()
+        """Those without a writer from before `plan` existed. Such a writer has not locked its ranks."""
+
+    def run_claim(self, parameters: Any, locks: LockSet, *, accepts_fewer: bool) -> list[Row] | None:
+        """Like `ClaimRunner.run_claim`."""
+        request, plan, backend = current_request.get(), self._plan, self._backend
+        # The chunks of a large transaction get no view of the lock table, and are compared without spans.
+        if request is None or not isinstance(request.excluded_keys, Set):
+            return None
+        range_locks: LockSet = {}
+        plan.range_reads.add_locks(parameters, range_locks)
+        if len(range_locks) != 1 or len(range_key := next(iter(range_locks))) <= len(
+            plan.order.range_columns
+        ):
+            return None
+        if range_key not in self._ranked_ranges:
+            if range_key in request.excluded_keys:
+                return None
+            if len(self._ranked_ranges) >= _MAX_RANGE_COUNT:
+                self._ranked_ranges.pop()
+            self._ranked_ranges.add(range_key)
+        plan.other_reads.add_locks(parameters, locks)
+        start = len(backend.operations)
+        rows = backend.fetch_rows(self._prepared, parameters)
+        claimed = [
+            old for name, old, _ in backend.operations[start:] if old and name == plan.order.table.name
+        ]
+        if claimed and len(claimed) == plan.claim.evaluate_limit(parameters):
+            plan.order.add_claim_locks(range_key[1:], claimed, locks, is_descending=plan.is_descending)
+        else:
+            locks[range_key] = locks.get(range_key, 0) | READ
+        return rows
 
 
 def _bind_filter(keys: list[LockKey], is_included: bool) -> dict[str, Any]:

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple, Protocol, runtime_checkable
 from dejima.changes import EXCLUSIVE, READ, LockSet, Row
 from dejima.database.backend import Backend, SupportsBatches, ViewWrite
 from dejima.database.chunks import unpack_operations
-from dejima.database.claims import ClaimRegistry, ClaimRunner
+from dejima.database.claims import ClaimRegistry, ClaimRunner, OrderedClaimRunner
 from dejima.database.refusals import StepError
 from dejima.database.waiting import yield_if_due
 from dejima.rules.locks.constraints import Lookup
@@ -37,7 +37,7 @@ class ReportsReadTables(Protocol):
 class CompiledStatement(NamedTuple):
     prepared: Any
     lock_plan: StatementPlan
-    claim_runner: ClaimRunner[Any] | None
+    claim_runner: ClaimRunner[Any] | OrderedClaimRunner | None
 
 
 def _needs_rows_for_locks(statement: CompiledStatement) -> bool:
@@ -78,6 +78,11 @@ class SqlExecutor:
             compiled = self._compile_statement(sql, self.backend.prepare_rule, self.backend.fetch_rows)
         except StatementError as error:
             raise StepError("rule_failed", "a view or a rule cannot be analyzed", error.message) from None
+        if not compiled.claim_runner and (plan := compiled.lock_plan.plan_ordered_claim()):
+            self.planner.add_order(plan.order)
+            compiled = compiled._replace(
+                claim_runner=OrderedClaimRunner(plan, self.backend, compiled.prepared)
+            )
         if len(self._rules) >= _MAX_RULE_COUNT:
             del self._rules[next(iter(self._rules))]
         self._rules[sql] = compiled

@@ -3,8 +3,11 @@
 A claim depends only on the rows that it returns, so it needs no lock on the range that it searches.
 """
 
+import math
 from dataclasses import dataclass
+from typing import Any
 
+from dejima.rules.locks.conditions import get_parameter_key
 from dejima.rules.locks.schema import Prefix, Schema, TableSchema
 from dejima.sql.functions import may_be_aggregate
 from dejima.sql.locking import list_locking_clauses, remove_locking_clauses
@@ -32,15 +35,31 @@ class Claim:
     is_written: bool
     """The statement updates or deletes exactly the claimed rows, and no other row of their table."""
 
-    def build_statement(self, sql: str, dialect: str, offset: int = 0) -> str:
-        """Return the statement `sql` with a filter by key, and with the first `offset` rows skipped."""
+    def evaluate_limit(self, parameters: Any) -> float | None:
+        """Return the most rows that the claim returns, or None if its LIMIT is not a plain count."""
+        if self.limit is None:
+            return math.inf
+        value = (
+            parameters[get_parameter_key(self.limit)]
+            if isinstance(self.limit, exp.Placeholder)
+            else self.limit.to_py()
+        )
+        return value if type(value) is int and value >= 0 else None
+
+    def build_statement(self, sql: str, dialect: str, offset: int | None) -> str:
+        """Return the statement `sql` with a filter by key, and with the first `offset` rows skipped.
+
+        Unless `offset` is None, PostgreSQL also skips the rows of trials that are open on other connections.
+        """
         return "".join(self._split_statement(sql, dialect, offset, selects_keys=False))
 
-    def build_key_query(self, sql: str, dialect: str, offset: int = 0) -> str:
+    def build_key_query(self, sql: str, dialect: str, offset: int | None) -> str:
         """Like `build_statement` for the claim alone. Its rows end with their keys."""
         return self._split_statement(sql, dialect, offset, selects_keys=True)[1]
 
-    def _split_statement(self, sql: str, dialect: str, offset: int, *, selects_keys: bool) -> list[str]:
+    def _split_statement(
+        self, sql: str, dialect: str, offset: int | None, *, selects_keys: bool
+    ) -> list[str]:
         """Return the text before the claim, the edited claim and the text after it."""
         if dialect == "sqlite":  # It would give the filter's parameters the numbers of later `?N` ones.
             sql = "".join(f":{each[1:]}" if each[0] == "?" else each for each in split_tokens(sql, dialect))
@@ -71,11 +90,12 @@ class Claim:
             tokens.get_text(sources, where),
             f"WHERE ({tokens.get_text(where + 1, tail)}) AND" if where < tail else "WHERE",
             f"(({folded_key}) IN ({self._build_key_list(dialect)})) = :{IS_INCLUDED_PARAMETER}",
-            tokens.get_text(tail, end),
+            remove_locking_clauses(tokens.get_text(tail, end), dialect),
             f"OFFSET {offset}" if offset else "",
+            "" if offset is None else tokens.get_text(clause.start, clause.stop),
         ]
         texts = [sql[: tokens.items[start].start], " ".join(pieces), sql[tokens.items[end].start :]]
-        return [remove_locking_clauses(text, dialect) for text in texts]
+        return [remove_locking_clauses(text, dialect) for text in texts] if dialect == "sqlite" else texts
 
     def _build_key_list(self, dialect: str) -> str:
         columns = [self.table.columns[name] for name in self.identity.columns]
@@ -98,13 +118,27 @@ def find_claim(statement: exp.Expr, schema: Schema) -> Claim | None:
     clauses = list_skipping_clauses(statement)
     if len(clauses) != 1 or not isinstance(select := clauses[0].parent, exp.Select):
         return None
+    return _describe_claim(statement, select, schema)
+
+
+def find_ordered_claim(statement: exp.Expr, schema: Schema) -> Claim | None:
+    """Return the subquery with ORDER BY and LIMIT that selects exactly the rows which `statement` writes."""
+    where = statement.args.get("where")
+    select = where and where.find(exp.Select)
+    if not select or not select.args.get("order"):
+        return None
+    claim = _describe_claim(statement, select, schema)
+    return claim if claim and claim.is_written and claim.limit else None
+
+
+def _describe_claim(statement: exp.Expr, select: exp.Select, schema: Schema) -> Claim | None:
     if list_children(select, "expressions", "from_", "joins", "where", "order", "limit", "locks"):
         return None
     outputs = [node for output in select.expressions for node in output.walk()]
     if any(isinstance(node, exp.Window) or may_be_aggregate(node, schema.dialect) for node in outputs):
         return None
     names = NameResolver(schema.catalog)
-    locked_names = [table.name for table in clauses[0].expressions]
+    locked_names = [table.name for clause in select.args.get("locks") or () for table in clause.expressions]
     sources = [item.source for item in names.list_items(select)]
     source = next((each for each in sources if not locked_names or each.alias_or_name in locked_names), None)
     if not isinstance(source, exp.Table) or not _is_self_contained(select, names):

@@ -7,7 +7,7 @@ intention key instead, which only a writer of the whole table conflicts with.
 from collections import Counter
 from operator import itemgetter
 
-from dejima.changes import EXCLUSIVE, READ, WRITE, LockSet
+from dejima.changes import EXCLUSIVE, READ, WRITE, LockKey, LockSet
 from dejima.spans import HAS_SPANS, SPAN, pack_locks
 
 MAX_LOCK_COUNT = 10_000
@@ -20,14 +20,25 @@ class LockEscalator:
         self._tables = tables_by_key_name | {SPAN: SPAN}
         self._table_keys = {name: ((table,), (table, None)) for name, table in self._tables.items()}
 
+    def add_key_name(self, name: str, table: str) -> None:
+        self._tables[name], self._table_keys[name] = table, self._table_keys[table]
+
     def add_intention_locks(self, locks: LockSet) -> None:
         """Call this once `locks` is complete."""
         if READ in locks.values():
             for key, mode in list(locks.items()):
                 if mode == READ:
                     table_key, intention_key = self._table_keys[key[0]]
-                    if table_key not in locks:
+                    if table_key == HAS_SPANS:
+                        self._activate_span(key, locks)
+                    elif table_key not in locks:
                         locks[intention_key] = READ
+
+    def _activate_span(self, span: LockKey, locks: LockSet) -> None:
+        """Release the range key that has stood in for the span of an ordered claim."""
+        locks[HAS_SPANS] = 0
+        if (range_key := (span[1], *span[5:])) in locks:
+            locks[range_key] &= WRITE
 
     def escalate_locks(self, locks: LockSet) -> None:
         """Lock the tables with the most keys, until at most half of `MAX_LOCK_COUNT` keys remain.

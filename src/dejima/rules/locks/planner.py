@@ -7,10 +7,12 @@ the intention locks.
 
 from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import cache, cached_property
+from itertools import product
 
 from dejima.changes import LockSet
 from dejima.rules.locks.constraints import Bound, Parameter, Term
 from dejima.rules.locks.escalation import MAX_LOCK_COUNT, LockEscalator
+from dejima.rules.locks.orders import RowOrder
 from dejima.rules.locks.reads import NO_LOOKUPS, ReadPlan, RowSource, RunLookup
 from dejima.rules.locks.rows import Image, RowPlan
 from dejima.rules.locks.schema import Schema, TableSchema
@@ -43,11 +45,17 @@ class LockPlanner:
             for name, table in catalog.tables.items()
             if any(each.tables is None or each.statements for each in table.triggers)
         }
+        self._orders: dict[str, dict[RowOrder, None]] = {}
         self.get_trigger_plan = cache(self._compile_triggers)
 
     def compile_statement(self, sql: str, reported_tables: Collection[str] = ()) -> StatementPlan:
         """`reported_tables` are read by `sql` according to the database. A missed one gets a table lock."""
         return StatementPlan(sql, self._schema, self._run_lookup, reported_tables)
+
+    def add_order(self, order: RowOrder) -> None:
+        """Make all later row operations lock their rank in `order`."""
+        self._orders.setdefault(order.table.name, {})[order] = None
+        self.escalator.add_key_name(order.name, order.table.name)
 
     @cached_property
     def sessions(self) -> SessionPlanner:
@@ -64,6 +72,9 @@ class LockPlanner:
             if table not in self._row_functions:
                 self._row_functions[table] = self._row_plans[table].compile_function()
             self._row_functions[table](old, new, locks)
+            if table in self._orders:
+                for order, image in product(self._orders[table], filter(None, (old, new))):
+                    order.add_row_locks(image, locks)
             if len(locks) > MAX_LOCK_COUNT:
                 self.escalator.escalate_locks(locks)
         if self._trigger_tables:

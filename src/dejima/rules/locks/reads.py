@@ -67,6 +67,9 @@ class ReadPlan:
                 case _:
                     self._general_accesses.append(access)
 
+    def count_table_locks(self) -> int:
+        return sum(access.prefix is None for access in self.accesses)
+
     def add_locks(self, parameters: Any, locks: LockSet, source: RowSource | None = None) -> None:
         key: LockKey
         for name, parameter, mode, access in self._point_reads:
@@ -159,7 +162,7 @@ def _list_constant_locks(access: Access) -> list[tuple[LockKey, int]]:
     table, mode = access.table, access.mode
     locks: list[tuple[LockKey, int]] = [] if access.prefix else [((table.name,), mode)]
     if mode != READ:
-        locks.append(((table.name, None), READ))  # The intention lock, which only READ keys get later.
+        locks.append(((table.name, "for update"), READ))  # Only a READ key leads to an intention lock.
     if access.has_locking_clause:
         for prefix in (None, *table.prefixes):
             if prefix_mode := mode & WRITE if prefix == access.prefix else READ:

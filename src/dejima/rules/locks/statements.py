@@ -1,17 +1,19 @@
 """The lock plan of one statement that runs in a trial."""
 
 from collections.abc import Collection
+from dataclasses import replace
 from functools import cached_property
-from typing import Any
+from typing import Any, NamedTuple
 
-from dejima.changes import LockSet
-from dejima.rules.locks.claims import KEYS_PARAMETER, Claim, find_claim
+from dejima.changes import READ, LockSet
+from dejima.rules.locks.claims import KEYS_PARAMETER, Claim, find_claim, find_ordered_claim
 from dejima.rules.locks.constraints import Access, Bound, Parameter
+from dejima.rules.locks.orders import RowOrder, has_ranks, list_filters
 from dejima.rules.locks.reads import ReadPlan, RunLookup
 from dejima.rules.locks.schema import Schema
 from dejima.rules.locks.writes import StatementAnalyzer
 from dejima.sql.errors import StatementError
-from dejima.sql.names import get_table_name
+from dejima.sql.names import NameResolver, get_table_name
 from dejima.sql.parsing import parse_statement
 from dejima.sql.tokens import split_words
 from dejima.sql.tree import exp, get_target, list_writes
@@ -28,6 +30,15 @@ def solve_without_claim(analyzer: StatementAnalyzer, claim: Claim) -> list[Acces
 def format_key_parameter(column: str) -> str:
     """Return the parameter of `StatementPlan.claimed_plan` that lists the values of a key column."""
     return f"{KEYS_PARAMETER}.{column}"
+
+
+class OrderedClaimPlan(NamedTuple):
+    claim: Claim
+    order: RowOrder
+    is_descending: bool
+    range_reads: ReadPlan
+    """The whole range that the claim searches."""
+    other_reads: ReadPlan
 
 
 class StatementPlan:
@@ -107,6 +118,39 @@ class StatementPlan:
         """Like `read_plan`, without the rows that the claim returns."""
         assert self.claim
         return self._build_plan(solve_without_claim(self._analyze_tree(self.claim.select.root()), self.claim))
+
+    def plan_ordered_claim(self) -> OrderedClaimPlan | None:
+        """Return narrower locks than `read_plan` if the statement writes the first rows of a range."""
+        if "order" not in split_words(self.sql, self._schema.dialect):
+            return None
+        tree = parse_statement(self.sql, self._schema.dialect)
+        if (claim := find_ordered_claim(tree, self._schema)) is None:
+            return None
+        term = claim.select.args["order"].expressions[0]
+        reference = (
+            NameResolver(self._schema.catalog).resolve_column(term.this)
+            if isinstance(term.this, exp.Column)
+            else None
+        )
+        if reference is None or reference.source is not claim.source:
+            return None
+        analyzer = self._analyze_tree(tree)
+        other_reads = self._build_plan(solve_without_claim(analyzer, claim))
+        access = next(each for each in analyzer.graph.accesses if each.source is claim.source)
+        column = claim.table.resolve_column(reference.name)
+        if access.needs_lookup() or not has_ranks(claim.table, column, self._schema.dialect):
+            return None
+        if other_reads.count_table_locks() + (access.prefix is None) > self.read_plan.count_table_locks():
+            return None
+        filters = tuple(list_filters(claim.select, access, self._schema.catalog))
+        order = RowOrder(claim.table, access.prefix.columns if access.prefix else (), column, filters)
+        return OrderedClaimPlan(
+            claim,
+            order,
+            bool(term.args.get("desc")),
+            self._build_plan([replace(access, mode=READ)]),
+            other_reads,
+        )
 
     @cached_property
     def _failure_plan(self) -> ReadPlan:
