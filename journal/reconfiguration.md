@@ -91,3 +91,9 @@ if it reads. The test is textual, so it errs toward refusing. The tables are in 
 Refusing every write to a group with a pending change would have been the simplest withdrawal, but adding a column across 60 members takes days.
 The proposed view is maintained anyway, so a write is refused only if it sends a new value that this view does not show. Neither rule costs more
 than a test of one attribute while no change is pending.
+
+## Migrations that replay differently
+
+A list of function names missed `localtimestamp`, `DO` blocks, and inserts into a table with a volatile default. SQLite now reports each call,
+through overridden built-in functions. PostgreSQL runs the script twice and compares hashes of the written rows; a short list of names remains
+for truncated times, on which two runs agree. That is one and two more runs of the script while writes wait, except for a script of indexes.

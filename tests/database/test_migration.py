@@ -25,6 +25,8 @@ INSERT INTO item VALUES (1, 5, NULL);"""
         ("ALTER TABLE zone ADD COLUMN value INTEGER;", "missing at the new schema"),
         ("UPDATE item SET note = random();", "random would give another result"),
         ("UPDATE item SET note = datetime('now');", "would give another result"),
+        ("CREATE TABLE v (id INT, at DEFAULT CURRENT_DATE); INSERT INTO v (id) VALUES (1);", "current_date"),
+        ("UPDATE item SET note = date('2020-01-31', '+1 day') || 'now';", None),
         ("DELETE FROM zone;", "violate a foreign key of table item"),
         ("ALTER TABLE item RENAME value TO amount;", "no such column: value"),
         ("ALTER TABLE missing ADD COLUMN x;", "no such table: missing"),
@@ -53,9 +55,16 @@ def test_statement_that_begins_like_an_addition_is_checked(postgresql_url, scrip
         ("ALTER TABLE item ADD COLUMN x int", None),
         ("ALTER TABLE item DROP note", "on_update"),
         ("CREATE UNLOGGED TABLE cache (id int)", "exempt"),
+        ("CREATE TABLE v (id serial, at timestamptz DEFAULT now()); INSERT INTO v (at) VALUES (NULL)", None),
+        ("CREATE TABLE v (id int, at timestamptz DEFAULT now()); INSERT INTO v VALUES (1)", "other rows"),
+        ("DO $$ BEGIN UPDATE item SET note = random(); END $$", "other rows"),
+        ("ALTER TABLE item ADD COLUMN at timestamp DEFAULT localtimestamp", "other rows"),
+        ("UPDATE item SET note = current_date", "current_date would"),
     ],
 )
-def test_rules_are_compiled_before_a_postgresql_migration(postgresql_url, script, expected_refusal):
+def test_postgresql_migration_must_be_repeatable_and_keep_the_rules_valid(
+    postgresql_url, script, expected_refusal
+):
     on_update = "UPDATE item SET value = new.value, note = 'changed' WHERE id = new.id"
     assert_verdict(postgresql_url, SCHEMA, script, expected_refusal, on_update=on_update)
 

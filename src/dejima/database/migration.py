@@ -1,23 +1,24 @@
 """Checks that a member's migration.sql changes no shared table. Nothing else may write meanwhile."""
 
-import re
 from collections.abc import Iterator
 from contextlib import closing
 from functools import partial
+from itertools import pairwise
 
 from msgspec.structs import replace
 
 from dejima.changes import Row
 from dejima.config.model import Alliance, PeerConfig, SharedTable
 from dejima.database.comparison import compare_scans
-from dejima.database.connect import MEMORY_URL, get_dialect, open_database
+from dejima.database.connect import MEMORY_URL, get_dialect, get_sqlite_path, open_database
 from dejima.database.ranges import KeyRanges, summarize_rows
 from dejima.database.read_snapshots import ReadSnapshot
 from dejima.database.scans import MigrationVerdict, MigrationView
+from dejima.database.sqlite.migration_check import find_volatile_function
 from dejima.database.sqlite.schema import DEFINITIONS_SQL
 from dejima.errors import DejimaError
 from dejima.sql.text import quote_names
-from dejima.sql.tokens import Tokens, is_blank, split_statements, split_tokens, split_words
+from dejima.sql.tokens import Tokens, split_statements, split_words
 
 _STORED_CODE_SQL = {
     "sqlite": "SELECT sql FROM sqlite_schema WHERE type = 'view'",
@@ -25,16 +26,8 @@ _STORED_CODE_SQL = {
     "AND pronamespace <> 'dejima_internal'::regnamespace",
 }
 """The code that a view can call and whose names are resolved at each use."""
+_CLOCK_FUNCTIONS = frozenset(("now", "current_date", "current_time", "current_timestamp", "clock_timestamp"))
 _WRITTEN_TABLES_SQL = "SELECT relid FROM pg_stat_xact_user_tables WHERE n_tup_ins + n_tup_upd + n_tup_del > 0"
-_VOLATILE = re.compile(
-    r"\b(?:\w*random\w* \(|(?:now|clock_timestamp|unixepoch|date|time|datetime) \( \)"
-    r"|current_(?:date|time))|'now'"
-)
-_DEFERRED_EXPRESSIONS = re.compile(
-    r"create table [^(;]*(?<! as) \([^;]*|create trigger [^;]* begin .*?; end"
-    r"|set default [^;]*|\$\w*\$.*?\$\w*\$",
-    re.DOTALL,
-)
 
 
 def check_migration(
@@ -53,14 +46,12 @@ class _Check:
     def __init__(self, database_url: str, script: str) -> None:
         self._database_url, self._script = database_url, script
         self._dialect = get_dialect(database_url)
-        tokens = split_tokens(script.lower(), self._dialect)
-        self._text = " ".join(token.strip('"') for token in tokens if not is_blank(token))
+        statements = split_statements(script, self._dialect)
+        self._added_names = {_find_added_name(Tokens(sql, self._dialect)) for sql in statements}
 
     def list_edited_views(
         self, alliance: Alliance, config: PeerConfig, views: list[MigrationView]
     ) -> list[tuple[str, str]]:
-        if match := _VOLATILE.search(_DEFERRED_EXPRESSIONS.sub("", self._text)):
-            raise DejimaError(f"{match[0].strip('( )')} would give another result when the log is replayed")
         with closing(ReadSnapshot(self._database_url, {}, self._script)) as snapshot:
             if self._dialect == "sqlite":
                 _check_sqlite_schema(snapshot, alliance, config)
@@ -69,6 +60,7 @@ class _Check:
             from dejima.database.postgresql.migration_check import check_migrated_rules
 
             check_migrated_rules(self._database_url, alliance, config)
+        self._check_repeatability()
         queries = [self._select_query(view) for view in views]
         before = self._summarize_views("", views, [view.sql for view in views])
         after = self._summarize_views(self._script, views, queries)
@@ -82,13 +74,26 @@ class _Check:
                 raise DejimaError("\n  ".join(["it would change shared rows", *report.differences]))
         return [(view.group, view.table) for view, sql in zip(views, queries, strict=True) if sql != view.sql]
 
+    def _check_repeatability(self) -> None:
+        if self._added_names <= {""}:  # Building an index once more would only delay writes.
+            return
+        advice = "when the log is replayed; write constants in place of times, random values and sequences"
+        if (path := get_sqlite_path(self._database_url)) is None:
+            from dejima.database.postgresql.migration_check import find_volatile_table
+
+            if function := _find_clock_call(self._script):
+                raise DejimaError(f"{function} would give another result {advice}")
+            if table := find_volatile_table(self._database_url, self._script):
+                raise DejimaError(f"table {table} would get other rows {advice}")
+        elif function := find_volatile_function(path, self._script):
+            raise DejimaError(f"{function} would give another result {advice}")
+
     def _list_affected_views(self, migrated: ReadSnapshot, views: list[MigrationView]) -> list[MigrationView]:
         """Omit a view if the script writes no row, and adds only names that the view does not use."""
         dialect = self._dialect
-        names = {_find_added_name(Tokens(sql, dialect)) for sql in split_statements(self._script, dialect)}
+        names = self._added_names | {"natural", "*"}
         if None in names or (dialect == "postgres" and list(migrated.stream_rows(_WRITTEN_TABLES_SQL))):
             return views
-        names |= {"natural", "*"}
         stored_code = [sql for (sql,) in migrated.stream_rows(_STORED_CODE_SQL[dialect])]
         if not all(names.isdisjoint(split_words(sql, dialect)) for sql in stored_code):
             return views
@@ -131,6 +136,18 @@ def _find_added_name(tokens: Tokens) -> str | None:
         index = tokens.find_token(0, "add") + 2
         if words[index - 2 : index] == ["add", "column"]:
             return tokens.get_name(index + 3 * (words[index : index + 3] == ["if", "not", "exists"]))
+    return None
+
+
+def _find_clock_call(script: str) -> str | None:
+    """Two runs can agree on a truncated time, such as now()::date. A column default is evaluated later."""
+    for statement in split_statements(script, "postgres"):
+        words = split_words(statement)
+        is_deferred = (words[0] == "create" and "select" not in words) or ("set", "default") in pairwise(
+            words
+        )
+        if not (is_deferred or "view" in words[:4]) and (calls := _CLOCK_FUNCTIONS.intersection(words)):
+            return min(calls)
     return None
 
 

@@ -40,8 +40,11 @@ class PeerService(DataService, Protocol):
     partial_copy_pattern: re.Pattern[str] | None
     """None while `find_read_refusal` refuses nothing. It changes together with `rules_version`."""
 
-    def run_migration(self, script: str, reply: ReplyCallback) -> None:
-        """Check, log and apply `script` like a migration.sql. It waits for the locks of all sessions."""
+    def run_migration(self, script: str, reply: ReplyCallback, read_locks: LockSet, position: int) -> None:
+        """Check, log and apply `script` like a migration.sql. It waits for the locks of all sessions.
+
+        Refuse with the code "conflict" if a commit after `position` has changed what `read_locks` cover.
+        """
 
     async def get_outcome(self, idempotency_key: str) -> Outcome | None: ...
 

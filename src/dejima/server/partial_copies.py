@@ -15,15 +15,23 @@ def compile_name_pattern(
     catalog: Catalog, tables: set[str], complete_views: Collection[str]
 ) -> re.Pattern[str]:
     """Return a pattern for the names of `tables`, and of the views and functions that read them."""
-    names = tables | {name for name, used in catalog.function_tables.items() if not tables.isdisjoint(used)}
+    functions = {name for name, used in catalog.function_tables.items() if not tables.isdisjoint(used)}
+    names = tables | functions
     views = {name: sql for name, sql in catalog.views.items() if name not in complete_views}
     while True:
-        pattern = _compile_names(names)
+        pattern = re.compile(
+            rf"(?<!\w)(?:{_join_names(names - functions)}|(?P<function>{_join_names(functions)}))(?!\w)", re.I
+        )
         if not (dependents := {name for name, sql in views.items() if pattern.search(sql)} - names):
             return pattern
         names |= dependents
 
 
-def _compile_names(names: Iterable[str]) -> re.Pattern[str]:
-    alternatives = "|".join(re.escape(name.rpartition(".")[2]).replace('"', '"+') for name in names)
-    return re.compile(rf"(?<!\w)(?:{alternatives})(?!\w)", re.IGNORECASE)
+def find_partial_read(pattern: re.Pattern[str], sql: str) -> str | None:
+    """Return a name of `pattern` that `sql` may read."""
+    is_read = READ_PATTERN.search(sql)
+    return next((match[0] for match in pattern.finditer(sql) if is_read or match["function"]), None)
+
+
+def _join_names(names: Iterable[str]) -> str:
+    return "|".join(re.escape(name.rpartition(".")[2]).replace('"', '"+') for name in names) or "(?!)"

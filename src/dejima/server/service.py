@@ -18,12 +18,12 @@ from dejima.database.interface import Reader
 from dejima.database.managed import ManagedDatabase
 from dejima.database.timelines import TimelineHistory
 from dejima.protocol.interface import Captured, PeerStatus, ReplyCallback
-from dejima.protocol.membership.installation import InstallationRequest
+from dejima.protocol.membership.installation import STALE_READ_CAUSE, InstallationRequest
 from dejima.protocol.membership.plan import Files
 from dejima.protocol.messages import Stage
 from dejima.protocol.peer import Peer
 from dejima.runtime.driver import Driver
-from dejima.server.partial_copies import READ_PATTERN, compile_name_pattern
+from dejima.server.partial_copies import compile_name_pattern, find_partial_read
 from dejima.server.verification.verifier import Verifier
 from dejima.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
 
@@ -74,9 +74,11 @@ class RunningPeer:
         self._peer.reconfiguration.request_installation(request)
         self._driver.schedule_poll()
 
-    def run_migration(self, script: str, reply: ReplyCallback) -> None:
+    def run_migration(self, script: str, reply: ReplyCallback, read_locks: LockSet, position: int) -> None:
         def send_outcome(cause: str) -> None:
             refusal = Refusal(Status.INVALID, "migration_refused", cause, self.name)
+            if cause == STALE_READ_CAUSE:
+                refusal = replace(refusal, status=Status.OVERLOADED, code="conflict")
             reply(Outcome(refusal.status, error=refusal) if cause else Outcome(Status.COMMITTED))
 
         files, refusal = self._peer.reconfiguration.get_settled_files(), self._check_admission(None)
@@ -86,14 +88,18 @@ class RunningPeer:
         config = replace(
             files.config, migration_sql=f"/* {uuid.uuid4()} */ {script}"
         )  # Equal scripts run once.
-        request = InstallationRequest(Files(files.alliance, config), on_finished=send_outcome)
+        request = InstallationRequest(
+            Files(files.alliance, config), on_finished=send_outcome, reads=(read_locks, position)
+        )
         self._call_peer(self._peer.reconfiguration.request_installation, request)
 
     def find_read_refusal(self, sql: str) -> Refusal | None:
-        if self.partial_copy_pattern is None or not (match := self.partial_copy_pattern.search(sql)):
+        if self.partial_copy_pattern is None or not (
+            name := find_partial_read(self.partial_copy_pattern, sql)
+        ):
             return None
-        predicate = f"is joining a group, and has copied only part of its rows into {match[0]}"
-        return self._create_refusal("copy_incomplete", predicate) if READ_PATTERN.search(sql) else None
+        predicate = f"is joining a group, and has copied only part of the rows of {name}"
+        return self._create_refusal("copy_incomplete", predicate)
 
     def _handle_reconfiguration(self) -> None:
         self.alliance = self._peer.alliance

@@ -1,4 +1,4 @@
-"""Compiles a member's rules on the schema that a migration would produce, without committing it."""
+"""Checks of a migration, each in a transaction that runs it and never commits."""
 
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
@@ -9,11 +9,34 @@ from dejima.config.model import Alliance, PeerConfig
 from dejima.database.backend import Backend
 from dejima.database.postgresql.connection import Connection, build_call
 from dejima.database.postgresql.errors import ServerError, translate_error
-from dejima.database.postgresql.scans import build_script_command
+from dejima.database.postgresql.scans import build_script_command, open_scan_transaction
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.statements import Query, build_query, build_shared_view_sql, describe_query
 from dejima.database.postgresql.values import check_shared_type
 from dejima.database.shares import compile_shares
+
+_CHANGED_TABLES_SQL = """
+SELECT oid::regclass::text, pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) > 0
+FROM pg_class WHERE relkind = 'r' AND oid >= 16384 AND (
+    pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) > 0 OR age(xmin) <= 0)
+"""
+
+
+def find_volatile_table(url: str, script: str) -> str | None:
+    """Return a table to which two runs of `script` give different rows."""
+    first, second = _summarize_changes(url, script), _summarize_changes(url, script)
+    return next((name for name in first if first[name] != second.get(name)), None)
+
+
+def _summarize_changes(url: str, script: str) -> dict[str, list[Row]]:
+    """Hash the written rows. The first pages of a table that was only altered show an added default."""
+    with open_scan_transaction(url, script) as stream_rows:
+        summaries = {}
+        for name, is_written in list(stream_rows(_CHANGED_TABLES_SQL)):
+            condition = "age(xmin) <= 0" if is_written else "ctid < '(16,0)'"
+            sql = f"SELECT sum(hashtextextended(ROW(t.*)::text, 0)) FROM ONLY {name} AS t WHERE {condition}"
+            summaries[name] = list(stream_rows(sql))
+        return summaries
 
 
 def check_migrated_rules(url: str, alliance: Alliance, config: PeerConfig) -> None:

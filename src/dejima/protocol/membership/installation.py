@@ -8,12 +8,14 @@ from hashlib import blake2b
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from dejima.changes import LockSet
 from dejima.config.alliance import ALLIANCE_FILE_NAME
 from dejima.config.model import Alliance
 from dejima.database.interface import Commit
 from dejima.database.jobs import InstallShares, Procedure
 from dejima.database.scans import MigrationVerdict, MigrationView, Scan, ScanError
 from dejima.errors import ConfigurationError
+from dejima.protocol.apply.history import CommitHistory
 from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
 from dejima.protocol.clock import Clock
 from dejima.protocol.job_queue import JobQueue
@@ -27,6 +29,8 @@ from dejima.protocol.messages import Stage
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import GroupRecord, Installed
 from dejima.protocol.trial_runner import TrialRunner
+
+STALE_READ_CAUSE = "a transaction has changed the rows from which the migration was computed"
 
 _LOCK_WAIT_TICKS = 25
 _LOCK_RETRY_TICKS = 100
@@ -55,6 +59,8 @@ class InstallationRequest:
     """
     on_finished: Callable[[str], None] = lambda _: None
     """Called once with the cause of the refusal, or "". After a refusal, the caller undoes any activation."""
+    reads: tuple[LockSet, int] | None = None
+    """The locks and the position of the reads on which the migration's text depends."""
     is_activated: bool = False
     is_started: bool = False
 
@@ -65,6 +71,7 @@ class Installer:
     _clock: Clock
     _outbox: Outbox
     _jobs: JobQueue
+    _history: CommitHistory
     _runner: TrialRunner
     _groups: Groups
     _tracker: Tracker
@@ -153,6 +160,8 @@ class Installer:
                 self._locks.release(self._owner)
                 self._lock_tick = self._clock.tick + _LOCK_RETRY_TICKS
                 self.activate_request(self.pending)
+        elif self.pending.reads and self.pending.reads[0] and self._history.is_stale(*self.pending.reads, {}):
+            self._jobs.run_procedure(self._finish_installation(self.pending, STALE_READ_CAUSE))
         elif self._needs_migration(self.pending.files):
             self.pending.is_started = True
             self._migrating, self._runner.is_paused = self.pending, True

@@ -82,7 +82,17 @@ class Reconfiguration:
         self._participant = participant
         self._tracker, scans = tracker, tracker.scans
         self._installer = installer = Installer(
-            roster, clock, outbox, jobs, runner, groups, tracker, locks, apply_queue, self._restart_proposals
+            roster,
+            clock,
+            outbox,
+            jobs,
+            history,
+            runner,
+            groups,
+            tracker,
+            locks,
+            apply_queue,
+            self._restart_proposals,
         )
         create_writer = partial(RowWriter, roster, jobs, history, locks, apply_queue, tracker)
         self._receivers = receivers = Receivers(clock, outbox, random, scans, create_writer)
