@@ -1,9 +1,9 @@
 """Turns the notices of the capture triggers into row operations."""
 
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import cache
-from typing import Any
+from itertools import count
 
 from psycopg import pq
 
@@ -20,8 +20,9 @@ from dejima.database.postgresql.triggers import (
     VIEW_NOTICE,
     define_capture_trigger,
 )
-from dejima.database.postgresql.values import get_decoder
+from dejima.database.postgresql.values import Decoder, get_decoder
 from dejima.database.refusals import TRANSACTION_TOO_LARGE, StepError, build_row_limit_error
+from dejima.rules.codegen import build_function, format_tuple
 from dejima.sql.text import quote_name
 from dejima.transactions import Status
 
@@ -32,7 +33,7 @@ _MAX_ROW_BYTES = 128 * 2**20
 _NOTICE_OVERHEAD_BYTES, _FIELD_OVERHEAD_BYTES = 192, 32
 _FORGED_OPERATION: Operation = ("", None, None)
 _EVENTS = {ord(name[0]): name for name in ("INSERT", "UPDATE", "DELETE")}
-_INSERT, _UPDATE = b"IU"
+_QUOTE = ord('"')
 _SQLSTATE, _TABLE, _MESSAGE, _DETAIL = (
     int(pq.DiagnosticField[name]) for name in ("SQLSTATE", "TABLE_NAME", "MESSAGE_PRIMARY", "MESSAGE_DETAIL")
 )
@@ -44,38 +45,58 @@ def build_schema_error(detail: str = "") -> StepError:
     return StepError("schema_changed", message, detail, Status.UNAVAILABLE)
 
 
-def _split_fields(change: bytes) -> list[Any]:
-    """Return the fields of the record literals that follow the first byte of `change`."""
-    if b'"' not in change:
-        return [field or None for field in change[2:-1].replace(b")(", b",").split(b",")]
-    return [
-        field[1:-1].replace(b'""', b'"').replace(b"\\\\", b"\\") if field[:1] == b'"' else field or None
-        for field in _FIELD_PATTERN.findall(change)
-    ]
+def _unquote_field(field: bytes) -> bytes:
+    return field[1:-1].replace(b'""', b'"').replace(b"\\\\", b"\\")
+
+
+def _format_decoding(field: str, index: int, decode: Decoder) -> str:
+    text = field if decode is int else f"unquote({field}) if {field}[0] == {_QUOTE} else {field}"
+    return f"(decode_{index}({text}) if {field} else None)"
 
 
 class _ChangeDecoder:
-    def __init__(self, name: str, type_oids: Iterable[int], sequence_count: int = 0) -> None:
-        self._name = name
-        decoders = list(map(get_decoder, type_oids))
-        self._decoders = {
-            _INSERT: decoders + [int] * sequence_count,
-            _UPDATE: decoders * 2,
-            ord("D"): decoders,
+    """A change is the initial of its event, followed by record literals."""
+
+    def __init__(self, name: str, type_oids: Sequence[int], sequence_count: int = 0) -> None:
+        self.width = width = len(type_oids)
+        decoders: list[Decoder] = [*map(get_decoder, type_oids), *[int] * sequence_count]
+        names = {f"decode_{index}": decode for index, decode in enumerate(decoders)} | {
+            "unquote": _unquote_field
         }
-        self.width = len(decoders)
-        self._padding = (None,) * sequence_count
+        old, new = ([f"{prefix}_{index}" for index in range(len(decoders))] for prefix in ("old", "new"))
+        old_values, new_values = (
+            list(map(_format_decoding, fields, count(), decoders)) for fields in (old, new)
+        )
+        padding = ["None"] * sequence_count
+        old_image = format_tuple(old_values[:width] + padding)
+        updated_values = [
+            f"old[{index}] if new_{index} == old_{index} else {new_values[index]}" for index in range(width)
+        ]
+        cases = {
+            "I": (new, f"None, {format_tuple(new_values)}"),
+            "U": (
+                old[:width] + new[:width],
+                f"(old := {old_image}), {format_tuple(updated_values + padding)}",
+            ),
+            "D": (old[:width], f"{old_image}, None"),
+        }
+        self._functions: dict[int, Callable[[list[bytes]], Operation]] = {
+            ord(event): build_function(
+                "fields", [f"{format_tuple(fields or ['_'])} = fields", f"return {name!r}, {images}"], names
+            )
+            for event, (fields, images) in cases.items()
+        }
 
     def decode_change(self, change: bytes) -> Operation:
+        fields = (
+            _FIELD_PATTERN.findall(change)
+            if _QUOTE in change
+            else change[2:-1].replace(b")(", b",").split(b",")
+        )
         try:
-            event = change[0]
-            pairs = zip(self._decoders[event], _split_fields(change), strict=True)
-            values = tuple([None if field is None else decode(field) for decode, field in pairs])
+            return self._functions[change[0]](fields)
         except (ValueError, LookupError):
             raise build_schema_error() from None
-        if event == _UPDATE:
-            return self._name, values[: self.width] + self._padding, values[self.width :] + self._padding
-        return (self._name, None, values) if event == _INSERT else (self._name, values + self._padding, None)
 
 
 class Spill:

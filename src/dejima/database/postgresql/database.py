@@ -13,7 +13,7 @@ from dejima.config.peer import NO_MIRROR
 from dejima.database import claims, waiting
 from dejima.database.column_copies import CopyPlan
 from dejima.database.engine import Engine
-from dejima.database.interface import Accepted, Commit, OpenCommit, Refused, Step, Trial, TrialRequest
+from dejima.database.interface import Commit, OpenCommit, Refused, Step, Trial, TrialRequest
 from dejima.database.postgresql import installation
 from dejima.database.postgresql.backend import PostgresqlBackend
 from dejima.database.postgresql.blockers import BlockerRemover
@@ -162,30 +162,23 @@ class PostgresqlDatabase(Engine):
 
     def _complete_trials(self, requests: Sequence[TrialRequest], trials: Sequence[Trial]) -> None:
         """Add the operations on sequences, and raise `StepError` if the trials ran on a changed schema."""
-        monitor, sequences = self.pool.monitor, self.store.sequences
-        results = [
-            result
+        monitor = self.pool.monitor
+        pairs = [
+            pair
             for request, trial in zip(requests, trials, strict=True)
-            for step, result in zip(request.steps, trial.steps, strict=True)
-            if isinstance(result, Accepted) and result.operations and not step.is_partial
+            for pair in zip(request.steps, trial.steps, strict=True)
         ]
         try:
-            if any(step.replay and not step.incoming for request in requests for step in request.steps):
+            if any(step.replay and not step.incoming for step, _ in pairs):
                 with self.pool.use_connection() as connection:  # Such a step may have run no statement.
                     connection.fetch_rows(monitor.sentinel_sql)
             if monitor.notice_count != monitor.checked_notice_count:
                 with self.pool.use_connection() as connection:
                     self._check_schema(connection)
                 self.backend.check_writability()
-            if results and sequences.logged_names:
-                with self.pool.use_connection() as connection:
-                    operations = sequences.read_operations(connection)
-                for result in results:
-                    result.operations = result.operations + operations
+            self.store.sequences.complete_results(pairs, self.pool.use_connection)
         except StorageError as error:
             raise translate_error(error, is_client_sql=False) from None
-        for result in results:
-            sequences.record_values(result.operations)
 
     def get_results(self, idempotency_keys: Sequence[str]) -> list[bytes | None]:
         """Wait for as long as the database is unreachable."""

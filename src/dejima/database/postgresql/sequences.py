@@ -5,10 +5,12 @@ image of an inserted row ends with the last values of its table's sequences, and
 another sequence gets an operation on `SEQUENCE_TABLE`, whose new image is that sequence and its last value.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import AbstractContextManager
 from typing import Any
 
 from dejima.database.backend import Operation
+from dejima.database.interface import Accepted, Step, StepResult
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.tables import StoredTable
 from dejima.sql.text import quote_text
@@ -16,13 +18,15 @@ from dejima.sql.tokens import split_words
 
 SEQUENCE_TABLE = "pg_catalog.pg_sequence"
 
-_SEQUENCES_SQL = """SELECT format('%s.%I', relnamespace::regnamespace, relname), lower(relname),
-    EXISTS (SELECT FROM pg_proc
-    WHERE oid >= 16384 AND coalesce(pg_get_function_sqlbody(oid), prosrc) ~* 'nextval')
+_MAX_SKIPPED_VALUE_COUNT = 256
+"""An incoming key further ahead of a sequence is taken to be in another member's range."""
+_SEQUENCES_SQL = """
+SELECT format('%s.%I', relnamespace::regnamespace, relname), lower(relname), seqstart, seqincrement, seqmax
 FROM pg_sequence JOIN pg_class ON oid = seqrelid
-WHERE relpersistence <> 't' AND has_sequence_privilege(seqrelid, 'UPDATE')
-    AND has_sequence_privilege(seqrelid, 'USAGE, SELECT')
-    AND has_schema_privilege(relnamespace, 'USAGE')"""
+WHERE relpersistence <> 't' AND has_schema_privilege(relnamespace, 'USAGE')
+    AND has_sequence_privilege(seqrelid, 'UPDATE') AND has_sequence_privilege(seqrelid, 'USAGE, SELECT')"""
+_CALLERS_SQL = """SELECT 1 FROM pg_proc
+WHERE oid >= 16384 AND coalesce(pg_get_function_sqlbody(oid), prosrc) ~* 'nextval' LIMIT 1"""
 _ADVANCE_SQL = """SELECT setval(seqrelid, $2) FROM pg_sequence WHERE seqrelid = to_regclass($1)
 AND coalesce(sign($2::bigint - pg_sequence_last_value(seqrelid)::numeric) = sign(seqincrement), true)"""
 
@@ -31,13 +35,70 @@ class SequenceTracker:
     def __init__(self, connection: Connection, tables: Mapping[str, StoredTable]) -> None:
         self._tables = {name: table for name, table in tables.items() if table.sequences}
         rows = connection.fetch_rows(_SEQUENCES_SQL)
-        self._unqualified_names = {name: unqualified_name for name, unqualified_name, _ in rows}
-        column_sequences = {name for table in tables.values() for name in table.sequences}
-        self.logged_names = {
-            name for name, _, has_caller in rows if has_caller or name not in column_sequences
+        self._unqualified_names = {row[0]: row[1] for row in rows}
+        self._generated_values = {
+            name: range(start, end + 1, step) for name, _, start, step, end in rows if step > 0
         }
+        self._key_columns = {name: self._list_key_columns(table) for name, table in self._tables.items()}
+        self.logged_names = set(self._unqualified_names)
         """The sequences that something other than an INSERT into their own table may advance."""
         self._value_ranges: dict[str, tuple[int, int]] = {}
+        if not connection.fetch_rows(_CALLERS_SQL):
+            self.logged_names.difference_update(*(table.sequences for table in tables.values()))
+
+    def _list_key_columns(self, table: StoredTable) -> list[tuple[str, int, int]]:
+        """Return the sequence of each unique column, and the image indexes of its value and last value."""
+        unique_keys = {index.columns for index in table.definition.indexes if index.is_unique}
+        return [
+            (column.sequence_name, index, len(table.columns) + table.sequences.index(column.sequence_name))
+            for index, (name, column) in enumerate(table.columns.items())
+            if column.sequence_name in self._generated_values and (name,) in unique_keys
+        ]
+
+    def complete_results(
+        self,
+        pairs: Iterable[tuple[Step, StepResult]],
+        use_connection: Callable[[], AbstractContextManager[Connection]],
+    ) -> None:
+        """Add the operations on `SEQUENCE_TABLE` to each result that changes rows."""
+        logged_operations: list[Operation] | None = None if self.logged_names else []
+        needs_advance = False
+        for step, result in pairs:
+            if not (isinstance(result, Accepted) and result.operations) or step.is_partial:
+                continue
+            if logged_operations is None:
+                with use_connection() as connection:
+                    logged_operations = self._read_operations(connection)
+            skips = (
+                self._skip_incoming_keys(result.operations[len(result.client_operations) :])
+                if step.incoming and self._tables
+                else []
+            )
+            needs_advance |= bool(skips)
+            result.operations = result.operations + logged_operations + skips
+            self.record_values(result.operations)
+        if needs_advance:
+            with use_connection() as connection:
+                self.advance_sequences(connection)
+
+    def _skip_incoming_keys(self, operations: Iterable[Any]) -> list[Operation]:
+        """Return operations that move sequences past keys that putbacks have inserted just ahead of them."""
+        candidates = sorted(
+            (name, new[key_index], new[value_index] or self._generated_values[name].start - 1)
+            for table_name, old, new in operations
+            if old is None
+            for name, key_index, value_index in self._key_columns.get(table_name, ())
+            if type(new[key_index]) is int and new[key_index] != new[value_index]
+        )
+        last_values: dict[str, int] = {}
+        for name, key, last_value in candidates:
+            values, distance = (
+                self._generated_values[name],
+                key - max(last_value, last_values.get(name, last_value)),
+            )
+            if key in values and 0 < distance <= _MAX_SKIPPED_VALUE_COUNT * values.step:
+                last_values[name] = key
+        return [(SEQUENCE_TABLE, None, item) for item in last_values.items()]
 
     def observe_sql(self, sql: str) -> None:
         """Add the sequences that `sql` may advance to `logged_names`."""
@@ -49,7 +110,7 @@ class SequenceTracker:
             for table in (table for table in self._tables.values() if table.relation_name in words):
                 self.logged_names.update(self._unqualified_names.keys() & table.sequences)
 
-    def read_operations(self, connection: Connection) -> list[Operation]:
+    def _read_operations(self, connection: Connection) -> list[Operation]:
         """Return an operation for each used sequence of `logged_names`."""
         names = ", ".join(map(quote_text, sorted(self.logged_names)))
         sql = f"SELECT name, pg_sequence_last_value(to_regclass(name)) FROM unnest(ARRAY[{names}]) AS name"

@@ -30,6 +30,7 @@ _TYPE_NAMES = {
     ColumnType.JSON: ("json", "jsonb"),
 }
 _NUMBER_TYPES = {ColumnType.INTEGER, ColumnType.FLOAT, ColumnType.DECIMAL}
+_WHOLE_SECOND_LENGTH = len("2000-01-01T00:00:00")
 _UTC_NAMES = ("UTC", "GMT", "Etc/UTC", "Etc/GMT")
 _COLUMN_TYPES = {types[name].oid: kind for kind, names in _TYPE_NAMES.items() for name in names}
 
@@ -40,6 +41,11 @@ def _decode_numeric(text: bytes) -> int | str:
 
 
 def _decode_instant(text: bytes) -> str:
+    if text[-3:] == b"+00" and text[4:5] == b"-":  # The same result without parsing.
+        local_time = text[:-3].decode().replace(" ", "T")
+        return (
+            f"{local_time}+00:00" if len(local_time) == _WHOLE_SECOND_LENGTH else f"{local_time:0<26}+00:00"
+        )
     try:
         return datetime.fromisoformat(text.decode()).astimezone(UTC).isoformat()
     except (ValueError, OverflowError):  # Infinite, or outside the years 1 to 9999.
