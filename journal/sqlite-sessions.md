@@ -7,6 +7,14 @@ write lock. Now a session's trial stays open, and the next one continues it if i
 A suffix, from a lock wait or a savepoint, is undone by its inverse operations. Any other job rolls the transaction back, so
 a session that alternates with other writes still pays one replay per alternation.
 
+The origin's CPU time in seconds for one transaction of one-row inserts from psycopg, commit included, in one run on a loaded machine:
+
+| Table | 1,000 statements | 10,000 |
+|---|---|---|
+| Private | 0.34 | 3.27 |
+| Shared | 0.27 | 3.73 |
+| Private, with a rollback to a savepoint at every tenth | 0.38 | 4.34 |
+
 ## Slow statements
 
 Yielding in the progress handler keeps pings and reads alive, but was not enough in two cases.

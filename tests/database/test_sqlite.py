@@ -495,3 +495,15 @@ def test_migration_drops_a_trigger_and_its_column(open_member):
 def test_existing_text_in_another_encoding_is_named(open_member):
     with pytest.raises(ConfigurationError, match=r"table scratch .* UTF-8, in columns=\['note'\]"):
         open_member(SCHEMA + "INSERT INTO scratch VALUES (CAST(x'636166e9' AS TEXT))")
+
+
+@pytest.mark.parametrize("is_dump", [False, True], ids=["schema", "dump"])
+def test_output_of_the_shell_is_a_valid_schema(open_member, is_dump):
+    with closing(sqlite3.connect(":memory:")) as source:
+        source.executescript(SCHEMA + "ANALYZE")
+        definitions = [
+            f"{sql};" for (sql,) in source.execute("SELECT sql FROM sqlite_schema WHERE sql NOT NULL")
+        ]
+        member = open_member("\n".join(source.iterdump() if is_dump else definitions))
+    member.commit_statements("INSERT INTO cab (plate) VALUES ('b')")
+    assert member.select_rows("SELECT id FROM audit WHERE note = 'b'") == [(2 if is_dump else 1,)]

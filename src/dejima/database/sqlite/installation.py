@@ -1,5 +1,6 @@
 """Creates a member's schema, and checks that the peer can manage an existing one."""
 
+import re
 from collections import deque
 
 import apsw
@@ -13,7 +14,10 @@ from dejima.database.sqlite.triggers import create_trigger_copies
 from dejima.errors import ConfigurationError
 from dejima.sql.catalog import Catalog
 from dejima.sql.text import quote_name
-from dejima.sql.tokens import fold_name
+from dejima.sql.tokens import fold_name, split_statements
+
+_INTERNAL_TABLE_PATTERN = re.compile(r"CREATE TABLE sqlite_(sequence|stat\d)\s*\(")
+"""The shell's `.schema` prints these statements, although only SQLite may run them."""
 
 
 def create_schema(connection: apsw.Connection, config: PeerConfig) -> None:
@@ -25,13 +29,22 @@ def create_schema(connection: apsw.Connection, config: PeerConfig) -> None:
         # After an error the caller closes the connection. A ROLLBACK could fail and hide that error.
         connection.execute("BEGIN")
         connection.pragma("defer_foreign_keys", True)
-        run_script(connection, config.schema_sql)
+        run_script(connection, _remove_internal_tables(config.schema_sql))
         connection.execute("COMMIT")
+        connection.pragma("writable_schema", "RESET")  # A dump inserts virtual tables into sqlite_schema.
     except (apsw.SQLError, apsw.ConstraintError, apsw.MismatchError, apsw.BindingsError, ValueError) as error:
         file = config.file.removesuffix("peer.toml") + "schema.sql"
         raise ConfigurationError(file, "SQL", str(error), "correct the statement for SQLite") from None
     connection.pragma("wal_checkpoint", "TRUNCATE")  # A restart would otherwise read all the loaded pages.
     connection.config(apsw.SQLITE_DBCONFIG_ENABLE_TRIGGER, 0)
+
+
+def _remove_internal_tables(script: str) -> str:
+    if not _INTERNAL_TABLE_PATTERN.search(script):
+        return script
+    return ";\n".join(
+        sql for sql in split_statements(script, "sqlite") if not _INTERNAL_TABLE_PATTERN.match(sql)
+    )
 
 
 def list_unmanaged_tables(connection: apsw.Connection, config: PeerConfig) -> list[str]:
