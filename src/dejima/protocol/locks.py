@@ -57,9 +57,6 @@ class _LockIndex:
                     owners.remove(owner)
                     owners_by_key[key] = owners
 
-    def list_readers(self, key: LockKey) -> list[LockOwner]:
-        return self._readers.get(key, [])
-
     def list_owners(self) -> list[LockOwner]:
         owner_lists = (*self._readers.values(), *self._writers.values())
         return list({owner: None for owners in owner_lists for owner in owners})
@@ -139,15 +136,6 @@ class LockTable:
 
     def list_peer_lock_holders(self) -> list[LockOwner]:
         return [owner for owner in self._exclusive_owners if owner.held_locks]
-
-    def list_rivals(self, owner: LockOwner) -> list[LockOwner]:
-        """Return the longest queue of readers among the keys that `owner` awaits exclusively."""
-        queues = (
-            self._holders.list_readers(key) + self._waiters.list_readers(key)
-            for key, mode in (owner.awaited_locks or {}).items()
-            if mode == EXCLUSIVE
-        )
-        return [rival for rival in max(queues, key=len, default=[]) if rival is not owner]
 
     def list_holders(self, owner: LockOwner) -> list[LockOwner]:
         """Return the other holders of the locks that `owner` awaits."""

@@ -69,7 +69,7 @@ class Lane(Waiter):
         return is_ready
 
     def sleep(self, seconds: float) -> None:
-        self._loop.call_later(seconds, self._loop.call_soon, self._resume, self._wait_count)
+        self._loop.call_later(seconds, self._loop.call_soon, self._resume, self._wait_count, None)
         self._suspend()
 
     def run_in_thread(self, call: Callable[[], Result]) -> Result:

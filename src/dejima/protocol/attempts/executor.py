@@ -148,9 +148,7 @@ class Executor:
 
     def _report_contention(self, participation: ParticipantState) -> None:
         """Tell the origin of contention that it cannot see in its own locks."""
-        rivals = [
-            rival for rival in self._locks.list_rivals(participation) if isinstance(rival, ParticipantState)
-        ]
+        rivals = [rival for rival in participation.blockers if isinstance(rival, ParticipantState)]
         if len(rivals) >= MIN_RIVAL_COUNT:
             keys = participation.cascade.list_row_keys()
             if all(keys.isdisjoint(rival.cascade.list_row_keys()) for rival in rivals[:MIN_RIVAL_COUNT]):

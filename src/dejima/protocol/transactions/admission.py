@@ -6,6 +6,7 @@ from dejima.config.model import Settings
 
 _WINDOW_SECONDS = 0.1
 _MAX_BATCH_SECONDS = 0.2
+_INITIAL_STEP_COUNT = 32
 _MIN_LIMIT = 8
 _DECREASE_FACTOR = 0.85
 _INCREASE_FACTOR = 1.1
@@ -56,10 +57,14 @@ class AdmissionLimit:
 
 
 class BatchSizeLimit:
-    """Keeps the time that the steps add to a batch below its fixed time or `_MAX_BATCH_SECONDS`."""
+    """Keeps the time that the steps add to a batch below its fixed time or `_MAX_BATCH_SECONDS`.
+
+    The limit grows to at most twice a size that has been measured.
+    """
 
     def __init__(self, max_step_count: int) -> None:
-        self.step_count = self._max_step_count = max_step_count
+        self.step_count = _INITIAL_STEP_COUNT
+        self._max_step_count = max_step_count
         self._fixed_seconds = math.inf
         self._last_sample_seconds = 0.0
         """One slow batch may be a stall, so the limit follows the faster of the last two."""
@@ -73,4 +78,6 @@ class BatchSizeLimit:
             sample_seconds,
         )
         limit = max(_MAX_BATCH_SECONDS, self._fixed_seconds) / step_seconds if step_seconds else math.inf
-        self.step_count = int(min(max(limit, _MIN_LIMIT), 2 * self.step_count, self._max_step_count))
+        self.step_count = int(
+            min(max(limit, _MIN_LIMIT), max(self.step_count, 2 * step_count), self._max_step_count)
+        )

@@ -12,7 +12,9 @@ from dejima.protocol.messages import TurnEnd, TurnGrant, TurnRequest
 from dejima.protocol.outbox import Outbox
 
 _PROBE_TICKS = 3
-_TURN_TIMEOUT_TICKS = 50
+_GRANT_RETRY_TICKS = 50
+"""An origin answers the grant of a finished turn with another `TurnEnd`."""
+_TURN_TIMEOUT_TICKS = 300
 _CONTENTION_MEMORY_SECONDS = 1.0
 _SERIAL_TURNS_AFTER_ABORT = 4
 """An abort takes its pipelined successor with it, so the next turns do not overlap."""
@@ -79,15 +81,20 @@ class TurnHost:
                 age_ticks >= _PROBE_TICKS and self._detector.is_suspected(origin)
             ):
                 self._end_turn(origin)
+            elif age_ticks > 0 and age_ticks % _GRANT_RETRY_TICKS == 0:
+                self._grant_without_predecessor(origin, turn)
 
     def _end_turn(self, origin: str) -> None:
         del self.running[origin]
         for successor, turn in self.running.items():
             # The predecessor's deltas may never reach this origin.
             if turn.attempt_id is None:
-                turn.grant = TurnGrant(turn.grant.turn, turn.grant.priority, turn.grant.is_contended, None)
-                self._outbox.send(successor, turn.grant)
+                self._grant_without_predecessor(successor, turn)
         self._grant_next()
+
+    def _grant_without_predecessor(self, origin: str, turn: _Turn) -> None:
+        turn.grant = TurnGrant(turn.grant.turn, turn.grant.priority, turn.grant.is_contended, None)
+        self._outbox.send(origin, turn.grant)
 
     def _grant_next(self) -> None:
         if not self._waiting or len(self.running) > 1:

@@ -10,7 +10,13 @@ from dataclasses import dataclass
 
 from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.attempts.coordinator import Coordinator
-from dejima.protocol.attempts.coordinator_state import AbortReason, BatchPolicy, CoordinatorState, Failed
+from dejima.protocol.attempts.coordinator_state import (
+    AbortReason,
+    BatchPolicy,
+    CoordinatorState,
+    Failed,
+    StepsRefused,
+)
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
 from dejima.protocol.decision.fencing import Fencing
@@ -120,10 +126,7 @@ class TurnQueue(BatchPolicy):
             self._outbox.send(self._host, TurnRequest(self._turn))
 
     def handle_proposal(self, attempt: CoordinatorState) -> None:
-        participation = attempt.participation
-        self._size_limit.record_batch(
-            len(participation.transactions), self._clock.now - participation.start_time
-        )
+        self._record_duration(attempt)
         self._end_turn(is_aborted=False)
 
     def handle_commit(self, attempt: CoordinatorState) -> None:
@@ -143,10 +146,16 @@ class TurnQueue(BatchPolicy):
         self._end_turn(is_aborted=False)
 
     def handle_abort(self, attempt: CoordinatorState, reason: AbortReason) -> None:
+        if isinstance(reason, StepsRefused):
+            self._record_duration(attempt)
         self._is_failing |= isinstance(reason, Failed)
         self._requeue(self._retries.settle_abort(attempt.participation, reason))
         if attempt is self._attempt:
             self._end_turn(is_aborted=True)
+
+    def _record_duration(self, attempt: CoordinatorState) -> None:
+        seconds = self._clock.now - attempt.participation.start_time
+        self._size_limit.record_batch(len(attempt.participation.transactions), seconds)
 
     def _remove_blocking_sessions(self) -> None:
         """An interactive transaction cannot wait for its turn while an earlier turn waits for its locks."""
