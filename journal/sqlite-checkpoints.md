@@ -41,6 +41,9 @@ that began after its apply. Locks are released before it, and trials run during 
 allow. It adds one `fdatasync` to a write's latency, shared by all applies since the previous one. The kernel reports a failed
 write once per descriptor, so the descriptor stays open and the error is permanent.
 
+The first version synced on a thread, which was 16% of the profile samples of the busiest fleet in `gimlet` at 3,000/s. The lane now
+uses the kernel's asynchronous I/O, as the peer's own log does.
+
 ## Checkpoints of other processes
 
 Before SQLite 3.51.3, a checkpoint that overlaps a restart of the log records a wrong count of copied pages. The peer's own

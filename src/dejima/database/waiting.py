@@ -4,6 +4,7 @@ In a peer, that code runs in a `dejima.runtime.lanes.Lane`, and these functions 
 lanes run. Anywhere else, they block the calling thread.
 """
 
+import os
 import select
 import threading
 import time
@@ -32,6 +33,9 @@ class Waiter:
 
     def run_in_thread(self, call: Callable[[], Result]) -> Result:
         return call()
+
+    def sync_file(self, descriptor: int) -> None:
+        os.fdatasync(descriptor)
 
     def yield_if_due(self) -> None:
         """No other work shares this thread."""
@@ -70,8 +74,13 @@ def sleep(seconds: float) -> None:
 
 
 def run_in_thread(call: Callable[[], Result]) -> Result:
-    """Return the result of a call that blocks without the interpreter lock, such as a file sync."""
+    """Return the result of a call that blocks without the interpreter lock, such as a checkpoint."""
     return _state.waiter.run_in_thread(call)
+
+
+def sync_file(descriptor: int) -> None:
+    """Like `os.fdatasync`."""
+    _state.waiter.sync_file(descriptor)
 
 
 def yield_if_due() -> None:

@@ -10,13 +10,14 @@ import asyncio
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from functools import cached_property, partial
 from time import monotonic
 from typing import Any
 
 from greenlet import getcurrent, greenlet
 
 from dejima.database.waiting import Result, Waiter, replace_waiter
+from dejima.runtime.sync_queue import KernelSyncQueue, ThreadSyncQueue, create_sync_queue
 
 TIME_SLICE_SECONDS = 0.01
 
@@ -77,6 +78,17 @@ class Lane(Waiter):
         future.add_done_callback(lambda _: self._loop.call_soon_threadsafe(self._resume, wait_count))
         self._suspend()
         return future.result()
+
+    def sync_file(self, descriptor: int) -> None:
+        queue = self._sync_queue
+        queue.submit_syncs([descriptor])
+        while not queue.collect_results():
+            self.wait_for_socket(queue.event_descriptor, None, False)
+            queue.clear_event()
+
+    @cached_property
+    def _sync_queue(self) -> KernelSyncQueue | ThreadSyncQueue:
+        return create_sync_queue(1)
 
     def yield_if_due(self) -> None:
         if monotonic() >= self._slice_end_time:

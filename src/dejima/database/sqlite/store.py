@@ -8,7 +8,6 @@ from uuid import uuid4
 import apsw
 from msgspec import msgpack
 
-from dejima.database import waiting
 from dejima.database.chunks import unpack_operations
 from dejima.database.feed import FEED_RETENTION_BYTES, add_feed_schema, encode_batch
 from dejima.database.interface import Commit, Operations
@@ -254,7 +253,7 @@ class SqliteStore:
     def sync_commits(self) -> None:
         """Uses no connection, so it may overlap any other call."""
         if self._syncer:
-            waiting.run_in_thread(self._syncer.sync_log)
+            self._syncer.sync_log()
 
     def get_applied_position(self) -> int:
         return int(self._read_last_batch("position"))
