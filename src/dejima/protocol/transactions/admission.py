@@ -1,6 +1,7 @@
 """Limits an origin's open writes, and the size of its batches, so that no standing queue forms."""
 
 import math
+from collections import deque
 
 from dejima.config.model import Settings
 
@@ -65,19 +66,18 @@ class BatchSizeLimit:
     def __init__(self, max_step_count: int) -> None:
         self.step_count = _INITIAL_STEP_COUNT
         self._max_step_count = max_step_count
-        self._fixed_seconds = math.inf
-        self._last_sample_seconds = 0.0
-        """One slow batch may be a stall, so the limit follows the faster of the last two."""
+        self._fixed_seconds = _MAX_BATCH_SECONDS / 2
+        """The time of a batch without steps. It rises only when the smallest batches show that."""
+        self._samples = deque([0.0], maxlen=2)
+        """Seconds per step. One slow batch may be a stall, so the faster of the last two counts."""
 
     def record_batch(self, step_count: int, seconds: float) -> None:
-        if step_count == 1 or self.step_count == _MIN_LIMIT or seconds < self._fixed_seconds:
+        if self.step_count == _MIN_LIMIT or seconds < self._fixed_seconds:
             self._fixed_seconds = seconds
-        sample_seconds = (seconds - self._fixed_seconds) / step_count
-        step_seconds, self._last_sample_seconds = (
-            min(sample_seconds, self._last_sample_seconds),
-            sample_seconds,
-        )
-        limit = max(_MAX_BATCH_SECONDS, self._fixed_seconds) / step_seconds if step_seconds else math.inf
-        self.step_count = int(
-            min(max(limit, _MIN_LIMIT), max(self.step_count, 2 * step_count), self._max_step_count)
-        )
+        self._samples.append((seconds - self._fixed_seconds) / step_count)
+        self.step_count = min(self.compute_capacity(), max(self.step_count, 2 * step_count))
+
+    def compute_capacity(self) -> int:
+        """Return how many steps are expected to fit into a batch."""
+        step_count = max(_MAX_BATCH_SECONDS, self._fixed_seconds) / max(min(self._samples), 1e-9)
+        return min(max(int(step_count), _MIN_LIMIT), self._max_step_count)

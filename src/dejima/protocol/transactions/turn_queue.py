@@ -100,7 +100,7 @@ class TurnQueue(BatchPolicy):
             transaction = self._waiting.popleft()
             if transaction.outcome is None and transaction.is_probe is None:
                 transaction.is_probe = expected_refusal_count > 1 or self._refusal_ratio > _PROBE_FIRST_RATIO
-                if len(self._waiting) > max_size and not self._is_failing:
+                if len(self._waiting) > self._size_limit.compute_capacity() and not self._is_failing:
                     self._transactions.refuse_if_late(transaction)
             if transaction.outcome is None:
                 if transactions and transactions[-1].is_probe:
