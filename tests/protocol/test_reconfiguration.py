@@ -224,3 +224,19 @@ def test_packet_in_flight_to_a_removed_process_is_dropped():
     scenario.nodes.pop("c").crash()
 
     assert scenario.wait_for_status(transaction) is Status.UNAVAILABLE
+
+
+def test_withdrawn_write_does_not_affect_the_others_of_its_batch():
+    scenario = LayoutScenario("ab:0 ac:1", PeerLayout(counts_putbacks=False))
+    scenario.wait_for_status(scenario.submit_transaction("a", UpdateItem(0)))
+    alliance, config = scenario.nodes["a"].database.storage.files
+    shares = tuple(share for share in config.shares if share.group == "ac")
+    scenario.nodes["a"].install_files(
+        Files(replace(alliance, groups={"ac": alliance.groups["ac"]}), replace(config, shares=shares))
+    )
+    scenario.run_for(1.0)
+
+    transactions = [scenario.submit_transaction("a", UpdateItem(item_id)) for item_id in (0, 10)]
+
+    assert list(map(scenario.wait_for_status, transactions)) == [Status.UNAVAILABLE, Status.COMMITTED]
+    assert scenario.get_values("ab") == [1, 1]

@@ -1,5 +1,6 @@
 """Summarizes a peer's components for its operator."""
 
+from dejima.changes import LockKey
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import TICK_SECONDS, Clock
@@ -19,6 +20,21 @@ def _format_owner(owner: LockOwner) -> str:
         if isinstance(owner, ParticipantState)
         else f"session {owner.rank[2]}"
     )
+
+
+def _format_lock_key(key: LockKey) -> str:
+    """Return `ride(id) = (7)` for a key of rows, and the name alone for one of a whole table."""
+    values = ", ".join(repr(value) for value in key[1:] if value is not None)
+    return f"{key[0]} = ({values})" if values else str(key[0])
+
+
+def _list_hot_rows(hot_keys: HotKeys) -> list[tuple[str, str]]:
+    """A SQLite row has a key for its rowid too, which is omitted if its table has another hot key."""
+    rows = dict.fromkeys(
+        (_format_lock_key(key), host) for key, host in hot_keys.hosts.items() if host and key
+    )
+    keyed_tables = {text.partition("(")[0] for text, _ in rows if "(" in text and "rowid" not in text}
+    return [row for row in rows if row[0].partition("(rowid)")[0] not in keyed_tables]
 
 
 def create_status(
@@ -53,7 +69,7 @@ def create_status(
             for entry in participations
             if entry.blockers
         ],
-        hot_keys=[(repr(key), host) for key, host in hot_keys.hosts.items() if host],
+        hot_keys=_list_hot_rows(hot_keys),
         counters=dict(outbox.counters),
         slow_nodes=links.slow_nodes.copy(),
     )

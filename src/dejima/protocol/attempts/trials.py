@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from dejima.database.interface import Trial, TrialRequest
+from dejima.database.interface import Refused, Step, Trial, TrialRequest
 from dejima.protocol.apply.queue import ViewChanges
 from dejima.protocol.attempts import pipeline
 from dejima.protocol.attempts.cascade import Results
@@ -40,9 +40,22 @@ class AttemptTrials:
             participation.connection_id,
             participation.held_locks,
         )
-        trial = (yield from _run_on_predecessors(request, predecessors)) if predecessors else (yield request)
-        if trial is None:
-            return None
+        withdrawn_steps: dict[int, Refused] = {}
+        while True:
+            trial = (
+                (yield from _run_on_predecessors(request, predecessors)) if predecessors else (yield request)
+            )
+            if trial is None:
+                return None
+            withdrawn = self._tracker.is_enabled and self._tracker.find_withdrawn_step(request.steps, trial)
+            if not withdrawn or withdrawn[0] == len(request.steps) - 1:
+                break
+            index, withdrawn_steps[withdrawn[0]] = (
+                withdrawn  # The later steps saw its writes, so they run again.
+            )
+            request.steps = [*request.steps[:index], Step(replay=[]), *request.steps[index + 1 :]]
+        for index, refused in withdrawn_steps.items():
+            trial.steps[index] = refused
         view_changes = (
             self._tracker.extract_changes(request.steps, trial) if self._tracker.is_enabled else None
         )

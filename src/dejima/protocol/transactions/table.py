@@ -43,6 +43,7 @@ class TransactionTable:
         self._admission = AdmissionLimit(self._roster.alliance.settings)
         self.shared_templates: RecentMap[int, bool | None] = RecentMap(512)
         """By statement template, whether its last write was shared or local. None if it must run alone."""
+        self._last_refusal_number = 0
         self.open_transactions: dict[Transaction, None] = {}
         self.by_key: dict[str, Transaction] = {}
         self.by_ticket: dict[int, Transaction] = {}
@@ -129,7 +130,9 @@ class TransactionTable:
         if transaction.session is not None:
             self._locks.release(transaction.session)
         transaction.attempt_id = None
-        transaction.outcome = outcome = Outcome(refusal.status, error=refusal)
+        self._last_refusal_number = max(self._last_refusal_number + 1, int(self._clock.now * 1e6))
+        transaction_id = f"{self._roster.name}-refused-{self._last_refusal_number:x}"
+        transaction.outcome = outcome = Outcome(refusal.status, transaction_id, error=refusal)
         if transaction.source is not None:
             is_returned = (
                 refusal.status is not Status.REJECTED and refusal.code not in _FINAL_DELEGATION_CODES
