@@ -53,6 +53,7 @@ def test_statement_that_begins_like_an_addition_is_checked(postgresql_url, scrip
     ("script", "expected_refusal"),
     [
         ("ALTER TABLE item ADD COLUMN x int", None),
+        ("ALTER TABLE item ALTER value TYPE bigint", None),
         ("ALTER TABLE item DROP note", "on_update"),
         ("CREATE UNLOGGED TABLE cache (id int)", "exempt"),
         ("CREATE TABLE v (id serial, at timestamptz DEFAULT now()); INSERT INTO v (at) VALUES (NULL)", None),

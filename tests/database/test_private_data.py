@@ -4,6 +4,7 @@ import pytest
 
 from dejima.config.model import RejectRule
 from dejima.database.connect import MEMORY_URL
+from dejima.rules.putbacks.triggers import find_overwritten_columns
 from tests.database.members import define_share, submit_statements
 
 ITEM_SCHEMA = (
@@ -159,3 +160,27 @@ def test_batch_of_putbacks_is_repeated_in_an_order_that_satisfies_a_constraint(o
         assert submit_statements(origin, receiver, sql) is None
     assert submit_statements(origin, receiver, "UPDATE item SET driver = id % 19").code == "unique_violation"
     assert receiver.select_rows("SELECT * FROM item ORDER BY id") == [(key, key + 201) for key in range(20)]
+
+
+@pytest.mark.parametrize(
+    ("column", "value", "expected"),
+    [
+        ("at", "CURRENT_TIMESTAMP", [("item", "at")]),
+        ("at", "coalesce(NEW.at, CURRENT_TIMESTAMP)", []),
+        ("private_at", "CURRENT_TIMESTAMP", []),
+    ],
+)
+def test_trigger_that_overwrites_a_shared_column_is_found(open_member, database_url, column, value, expected):
+    trigger = f"CREATE TRIGGER t AFTER UPDATE ON item BEGIN UPDATE item SET {column} = {value}; END"
+    if database_url.startswith("postgresql"):
+        trigger = f"""CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql
+            AS $$ BEGIN NEW.{column} := {value}; RETURN NEW; END $$;
+            CREATE TRIGGER t BEFORE UPDATE ON item FOR EACH ROW EXECUTE FUNCTION touch()"""
+    schema = f"CREATE TABLE item (id int PRIMARY KEY, at timestamptz, private_at timestamptz); {trigger}"
+    database = open_member(
+        schema, define_share("g.t", "id, at:timestamp", "SELECT id, at FROM item")
+    ).database
+    assert (
+        list(find_overwritten_columns(database.views["g_t"].plan, database.executor.backend.catalog))
+        == expected
+    )

@@ -47,6 +47,8 @@ class Trigger(Struct, frozen=True):
     statements: tuple[str, ...] = ()
     """SQL over OLD and NEW that covers the accesses of a procedural row trigger, in place of `tables`."""
     is_after: bool = False
+    source: str = ""
+    """The definition of a procedural BEFORE trigger for each row, and then the body of its function."""
 
 
 class Table(Struct, frozen=True):
@@ -80,3 +82,5 @@ class Catalog(Struct, frozen=True):
     """The full name of each table or view that PostgreSQL's search_path finds outside schema public."""
     virtual_tables: frozenset[str] = frozenset()
     """SQLite's full-text and spatial indexes. Only triggers use them, in apply order and without locks."""
+    partition_roots: dict[str, str] = {}
+    """The partitioned table of each partition."""

@@ -97,6 +97,8 @@ class StatementCache:
             )
         targets = [get_table_name(get_target(write), self._catalog) for write in list_writes(tree)]
         for write, name in zip(list_writes(tree), targets, strict=True):
+            if root := self._catalog.partition_roots.get(name):
+                raise StatementError("unknown_table", f"table {name} is a partition: write to {root} instead")
             if name not in self._known_tables:
                 raise StatementError("unknown_table", f"no such table: {name}")
             if name in self._shared_tables and write is not tree:

@@ -13,12 +13,14 @@ from dejima.config.alliance import ALLIANCE_FILE_NAME, load_alliance
 from dejima.config.document import suggest_name
 from dejima.config.model import Alliance, PeerConfig, Share
 from dejima.config.peer import list_local_peers, load_peer
-from dejima.database.shares import get_sql_name
+from dejima.database.shares import SharedView, get_sql_name
 from dejima.errors import ConfigurationError, DejimaError
 from dejima.proofs.obligations import list_obligations
 from dejima.proofs.plans.advice import IndexAdvisor
 from dejima.proofs.plans.contention import list_contention_warnings
 from dejima.proofs.verdicts import Outcome, Verdict
+from dejima.rules.putbacks.triggers import find_overwritten_columns
+from dejima.sql.catalog import Catalog
 from dejima.tools.initial_rows import Export, export_rows, list_differences
 from dejima.tools.laws import MemberRule, decide_rules
 from dejima.tools.scratch import ScratchSpace, create_scratch_space
@@ -101,6 +103,7 @@ def _check_peer(space: ScratchSpace, max_bytes: int | None, peer: PeerConfig) ->
                 view, label = database.views[get_sql_name(share)], _format_share(peer, share)
                 obligations = list_obligations(view, database.executor.backend.catalog, share.derives_rows)
                 result.rules += [MemberRule(peer, share, obligation) for obligation in obligations]
+                result.errors += _check_triggers(peer, view, database.executor.backend.catalog)
                 result.notes += [(note, label) for note in view.putback.notes]
                 warnings = advisor.list_warnings(view) + list_contention_warnings(view, database.executor)
                 result.warnings += [(warning, label) for warning in warnings]
@@ -118,6 +121,17 @@ def _check_peer(space: ScratchSpace, max_bytes: int | None, peer: PeerConfig) ->
     except DejimaError as error:
         result.errors.append(str(error))
     return result
+
+
+def _check_triggers(peer: PeerConfig, view: SharedView, catalog: Catalog) -> Iterator[str]:
+    if not (view.putback.on_update or view.putback.program):
+        return
+    for table, column in find_overwritten_columns(view.plan, catalog):
+        cause = (
+            f"a trigger overwrites the shared column {table}.{column}, so incoming updates would be rejected"
+        )
+        fix = "keep the column private, or let the application set it instead of the trigger"
+        yield str(ConfigurationError(peer.file, f"shares[{view.label}].on_update", cause, fix))
 
 
 def _add_messages(report: CheckReport, result: _PeerResult) -> None:

@@ -9,7 +9,7 @@ from dejima.database.metadata import INSTALLATION_ID
 from dejima.database.postgresql import queries
 from dejima.database.postgresql.connection import Connection, Session, build_call, build_settings_call
 from dejima.database.postgresql.errors import ServerError
-from dejima.database.postgresql.queries import OWN_SCHEMA
+from dejima.database.postgresql.queries import CREATE_VIEW_ANCHOR, OWN_SCHEMA, VIEW_ANCHOR
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.triggers import install_triggers
 from dejima.errors import ConfigurationError, DatabaseUnavailableError, DejimaError, FormatVersionError
@@ -82,6 +82,8 @@ def install_objects(session: Session, schema: MemberSchema, peer: str) -> None:
             raise FormatVersionError(f"schema {OWN_SCHEMA}", version, FORMAT_VERSION)
         if session.execute(f"SELECT WHERE to_regclass('{OWN_SCHEMA}.metadata') IS NULL").rowcount:
             session.execute(_METADATA_SQL)
+        if session.execute(f"SELECT WHERE to_regtype('{VIEW_ANCHOR}') IS NULL").rowcount:
+            session.execute(CREATE_VIEW_ANCHOR)
         install_triggers(session, schema, peer)
         table_oids = [table.oid for table in schema.tables.values()]
         for (sql,) in session.execute(_GRANTS_SQL, (table_oids,)):

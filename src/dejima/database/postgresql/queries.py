@@ -1,6 +1,9 @@
 """The queries that describe a member's schema. What a partition declares counts for its root table."""
 
 OWN_SCHEMA = "dejima_internal"
+VIEW_ANCHOR = f"{OWN_SCHEMA}.shared_table"
+"""An empty type on which every shared table depends. Dropping it drops them in all sessions."""
+CREATE_VIEW_ANCHOR = f"CREATE TYPE {VIEW_ANCHOR} AS ENUM ()"
 COMMITS_TABLE, RESULTS_TABLE = f"{OWN_SCHEMA}.commits", f"{OWN_SCHEMA}.results"
 
 _IS_MEMBER_SCHEMA = f"nspname !~ '^pg_' AND nspname NOT IN ('information_schema', '{OWN_SCHEMA}')"

@@ -6,8 +6,10 @@ from itertools import count
 
 from dejima.changes import Row
 from dejima.database.postgresql.connection import Connection, build_call
+from dejima.database.postgresql.queries import CREATE_VIEW_ANCHOR, VIEW_ANCHOR
 from dejima.database.postgresql.triggers import REPLAY_SETTINGS
 from dejima.sql.text import quote_text
+from dejima.sql.tokens import split_words
 
 _CHUNK_ROW_COUNT = 10_000
 
@@ -15,6 +17,8 @@ _CHUNK_ROW_COUNT = 10_000
 def build_script_command(script: str) -> str:
     """Return one command that runs `script` without triggers, and fails if that ends the transaction."""
     settings = "".join(f"SET LOCAL {name} = {value}; " for name, value in REPLAY_SETTINGS.items())
+    if not {"alter", "drop"}.isdisjoint(split_words(script)):  # A view would block a change of its columns.
+        settings += f"DROP TYPE IF EXISTS {VIEW_ANCHOR} CASCADE; {CREATE_VIEW_ANCHOR}; "
     body = f"BEGIN {settings}EXECUTE {quote_text(script)}; END"
     return f"DO {quote_text(body)}"
 

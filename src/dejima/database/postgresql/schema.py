@@ -82,6 +82,9 @@ class MemberSchema:
             {name: (Trigger(name, "", tuple(self.tables)),) for name in self._views},
             self._list_function_tables(),
             {each.relname: each.name for each in relations if each.is_visible and each.nspname != "public"},
+            partition_roots={
+                each.name: self._names[each.root] for each in relations if each.oid != each.root
+            },
         )
 
     def _check_configured_names(self) -> None:
@@ -154,7 +157,11 @@ class MemberSchema:
         if is_row_trigger and not is_after:
             row_names = {"old" if event == "delete" else "new" for event in events}
             keeps_row = len(row_names | list_returned_values(row.body or "")) == 1
-            trigger = structs.replace(trigger, assigned_columns=assigned_columns if keeps_row else None)
+            trigger = structs.replace(
+                trigger,
+                assigned_columns=assigned_columns if keeps_row else None,
+                source=f"{row.sql}; {row.body}",
+            )
         is_analyzable = (
             is_row_trigger and row.is_on_plain_table and has_known_rows and functions == [row.proname]
         )

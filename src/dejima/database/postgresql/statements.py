@@ -8,7 +8,7 @@ from msgspec import Struct
 from dejima.changes import Row
 from dejima.database.postgresql.connection import Command, Connection, build_call
 from dejima.database.postgresql.errors import ServerError
-from dejima.database.postgresql.queries import OWN_SCHEMA
+from dejima.database.postgresql.queries import OWN_SCHEMA, VIEW_ANCHOR
 from dejima.database.postgresql.values import UNKNOWN_OID, get_column_type
 from dejima.database.refusals import StepError
 from dejima.sql.text import quote_name, quote_names
@@ -79,7 +79,8 @@ def build_result(command: Command, rows: list[Row], row_count: int) -> Statement
 def build_shared_view_sql(name: str, columns: Iterable[str], select_sql: str) -> tuple[str, str]:
     """Return the statements that define `name` for one connection. A write to it only sends a notice."""
     return (
-        f"CREATE OR REPLACE TEMP VIEW {quote_name(name)} ({quote_names(columns)}) AS {select_sql}",
+        f"CREATE OR REPLACE TEMP VIEW {quote_name(name)} ({quote_names(columns)}) AS "
+        f"SELECT * FROM ({select_sql}) AS shared WHERE CAST(NULL AS {VIEW_ANCHOR}) IS NULL",
         f"CREATE OR REPLACE TRIGGER dejima INSTEAD OF INSERT OR UPDATE OR DELETE ON {quote_name(name)} "
         f"FOR EACH ROW EXECUTE FUNCTION {OWN_SCHEMA}.dejima_capture_view_write()",
     )

@@ -76,7 +76,7 @@ class Comparisons:
         column_class = self._get_class(node)
         if column_class is None or get_affinity(self._columns[node.table, node.name].declared_type) == "real":
             return None
-        return str if column_class == "text" else int
+        return {"text": str, "number": int}.get(column_class)
 
     def get_column(self, node: exp.Column) -> Column:
         return self._columns[node.table, node.name]
