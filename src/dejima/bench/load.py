@@ -32,6 +32,7 @@ from dejima.tools.manifest import read_manifest
 
 START_DELAY_SECONDS = 0.05
 CONTROL_POLL_SECONDS = 0.05
+AUDIT_NOTIFYING_FRACTION = 0.25
 MIN_SESSION_COUNT = 2
 SESSION_SECONDS = 0.15
 """A pool of SQL sessions starts with enough of them for transactions of this mean duration."""
@@ -154,9 +155,14 @@ async def _run_shard(
             await _connect_to_peer(f"{name} at {peer.http_url}", pools[name].open_connection())
             if interactive_rates:
                 size = MIN_SESSION_COUNT + math.floor(interactive_rates.get(name, 0) * SESSION_SECONDS)
+                notifies = load.is_audited and peer.database_url.startswith("postgresql")
                 sql_tls_context = tls_context if peer.http_url.startswith("https:") else None
                 pool = session_pools[name] = SessionPool(
-                    peer.sql_url, sql_tls_context, size, load.timeout_seconds
+                    peer.sql_url,
+                    sql_tls_context,
+                    size,
+                    load.timeout_seconds,
+                    AUDIT_NOTIFYING_FRACTION * notifies,
                 )
                 resources.callback(pool.close)
                 await _connect_to_peer(f"the SQL port of {name}", pool.open_connections())

@@ -1,6 +1,7 @@
 """A pool of connections to a peer's SQL port, which runs queries and interactive transactions."""
 
 import asyncio
+import random
 import re
 import ssl
 import time
@@ -29,9 +30,18 @@ class SessionPool:
     """Sends each statement in its own round trip, as a prepared statement, which is what an ORM does."""
 
     def __init__(
-        self, url: str, tls_context: ssl.SSLContext | None, size: int, timeout_seconds: float
+        self,
+        url: str,
+        tls_context: ssl.SSLContext | None,
+        size: int,
+        timeout_seconds: float,
+        notifying_fraction: float = 0.0,
     ) -> None:
-        """The pool starts with `size` connections, and grows on demand to `POOL_GROWTH_FACTOR` times that."""
+        """The pool starts with `size` connections, and grows on demand to `POOL_GROWTH_FACTOR` times that.
+
+        `notifying_fraction` of the writes also send a NOTIFY, so that they commit in their own backend.
+        """
+        self._notifying_fraction = notifying_fraction
         self._url = url
         self._tls_context = tls_context
         self._size = size
@@ -152,6 +162,8 @@ class SessionPool:
                 if not all(tag.endswith(" 1") for tag in command_tags):
                     message = f"{command_tags=} differ from expected_row_count=1"
                     return Response(status=Status.REJECTED, error=ErrorBody("row_count", message))
+                if random.random() < self._notifying_fraction:
+                    await connection.execute("NOTIFY activity")
                 unknown_outcome = Response(status=Status.PENDING)
                 if (command_tag := await connection.execute("COMMIT")) != "COMMIT":
                     return Response(status=Status.INVALID, error=ErrorBody("command_tag", command_tag))
