@@ -54,6 +54,7 @@ def check_histories(
     anomalies = list(check_promises(evidence, columns, list_counter_columns(parameters)))
     violations = [f"{promise}: {message}" for promise, message in anomalies if promise != WARNING]
     violations += [f"progress: {message}" for message in check_progress(histories[-1])]
+    violations += [f"refusal: {message}" for history in histories for message in check_refusals(history)]
     participants = read_participants(parameters, ClusterReader(directory), region_index)
     violations += [
         f"final state: {message}"
@@ -74,6 +75,15 @@ def check_histories(
             "boundary_order": compute_boundary_order(evidence, set(columns)),
         }
     return report
+
+
+def check_refusals(history: History) -> Iterator[str]:
+    """Yield each write that was refused as `rejected` or `invalid` without cause. No fault excuses that."""
+    for sample in history.read_samples():
+        is_final = sample.status in (Status.REJECTED, Status.INVALID)
+        if is_final and not sample.is_expected and sample.latency_class is not LatencyClass.READ:
+            write = f"{sample.kind} at {sample.origin} (sent_time={sample.sent_time:.3f})"
+            yield f"{write} was {sample.status}: {sample.error}"
 
 
 def check_progress(history: History) -> Iterator[str]:

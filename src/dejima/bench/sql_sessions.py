@@ -202,5 +202,5 @@ def _convert_error(error: Exception) -> Response | None:
     match = _DETAIL_PATTERN.search(error.detail or "")
     status, code, peer = match.groups() if match else (Status.INVALID, f"sqlstate_{error.sqlstate}", "")
     if error.sqlstate == SERIALIZATION_FAILURE:
-        code = "conflict"
+        status, code = Status.OVERLOADED, "conflict"
     return Response(status=Status(status), error=ErrorBody(code, error.message, peer))

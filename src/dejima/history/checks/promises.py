@@ -10,7 +10,14 @@ from dejima.history.markers import find_marker_owners
 from dejima.history.records import Commit, Evidence, HistoryError, Violation, Write
 from dejima.transactions import Status
 
-LOCAL_UNAVAILABLE_CODES = ("not_ready", "draining", "mirror_unavailable", "storage_failure")
+LOCAL_UNAVAILABLE_CODES = (
+    "not_ready",
+    "draining",
+    "mirror_unavailable",
+    "storage_failure",
+    "database_busy",
+    "database_unavailable",
+)
 """The causes of `unavailable` that lie within the origin's own member."""
 
 
