@@ -4,10 +4,13 @@ from collections import defaultdict
 from contextlib import closing
 from itertools import combinations
 
-from benchmarks.engine import InProcessAlliance
+from msgspec.structs import replace
+
+from benchmarks.engine import PARAMETERS, InProcessAlliance, run_workload
 from dejima.bench.benchmarks import create_workload, generate_directory
 from dejima.bench.parameters import GimletParameters
 from dejima.bench.workload import LatencyClass, Shard
+from dejima.changes import READ
 from tests.database.members import have_conflict
 
 
@@ -47,3 +50,22 @@ def test_writes_conflict_only_if_they_share_an_entity(tmp_path):
     assert [
         (first, second) for first, second in conflicts if first[0] not in second and second[0] not in first
     ] == []
+
+
+def test_production_profile_reads_no_whole_table(tmp_path, create_postgresql_database, monkeypatch):
+    parameters = replace(PARAMETERS["production"], scale=0.001, fleet_count=3)
+    generate_directory(parameters, tmp_path)
+    read_keys = set()
+    with closing(InProcessAlliance(tmp_path, lambda _: create_postgresql_database())) as alliance:
+
+        def record_trials(operations, run_trials=alliance.run_trials):
+            trials = run_trials(operations)
+            read_keys.update(
+                key for each in trials.values() for key, mode in each.locks.items() if mode & READ
+            )
+            return trials
+
+        monkeypatch.setattr(alliance, "run_trials", record_trials)
+        run_workload(alliance, create_workload(parameters, Shard(0, 1), seed=1), 150, batch_size=1)
+    assert any(key[0] == "vehicle(zone_id)" for key in read_keys)
+    assert [key for key in read_keys if len(key) == 1] == []

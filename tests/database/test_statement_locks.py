@@ -177,3 +177,9 @@ def test_upsert_with_a_timestamp_trigger_locks_one_row(open_member):
         AS 'BEGIN NEW.updated_at := now(); RETURN NEW; END';
         CREATE TRIGGER t BEFORE INSERT OR UPDATE ON shift FOR EACH ROW EXECUTE FUNCTION touch()""")
     assert list_locked_shifts(member, "INSERT INTO shift (id) VALUES (2) ON CONFLICT DO NOTHING") == [2]
+
+
+def test_join_from_a_written_row_locks_its_new_partner(open_member):
+    join = "SELECT hours FROM depot JOIN shift ON shift.id = driver_id WHERE depot.id = 1"
+    trial = open_member(SCHEMA).run_statements("UPDATE depot SET driver_id = 3 WHERE id = 1", join)
+    assert [key for key in trial.locks if key[0] == "shift(id)"] == [("shift(id)", 3)]

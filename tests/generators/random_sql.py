@@ -259,6 +259,8 @@ class SqlGenerator:
                 * 2,
                 f"{alias}.id BETWEEN {self._generate_key()} AND 8",
                 f"{negation}EXISTS (SELECT 1 {inner} AND s.parent = {alias}.id)",
+                f"{negation}EXISTS (SELECT 1 {inner} AND s.id = {alias}.parent)",
+                f"({alias}.parent IN ({self._generate_key()}, 2) OR {random.choice(list(scope))}.c0 = 1)",
                 f"{alias}.id {negation}IN (SELECT s.{random.choice(['id', 'parent', 'c0'])} {inner})",
             ]
         )
@@ -273,6 +275,9 @@ class SqlGenerator:
                 ["ON y.id = x.parent", "ON y.id = x.parent", "ON x.c0 = y.id", "USING (id)"]
             )
             sources += f" {random.choice(['JOIN', 'LEFT JOIN'])} {scope['y']} y {condition}"
+            if random.random() < 0.3:
+                scope["z"] = random.choice(TABLES)
+                sources += f" {random.choice(['JOIN', 'LEFT JOIN'])} {scope['z']} z ON z.id = y.parent"
         types += [self._choose_type(scope) for _ in range(0 if types else random.randint(1, 3))]
         outputs = "".join(
             f", {self.generate_expression(name, scope)} AS v{index}" for index, name in enumerate(types)

@@ -5,6 +5,7 @@ import apsw
 from dejima.changes import READ, WRITE
 from dejima.database.sqlite.schema import read_catalog, read_tables
 from dejima.rules.locks.planner import LockPlanner
+from dejima.rules.locks.reads import RowSource
 from dejima.spans import SpanIndex
 
 
@@ -16,7 +17,7 @@ class LockedDatabase:
         self.tables = read_tables(self.connection)
         layouts = {name: table.layout.columns for name, table in self.tables.items()}
         catalog = read_catalog(self.connection, self.tables.values())
-        self.planner = LockPlanner(catalog, self.connection.execute, layouts)
+        self.planner = LockPlanner(catalog, RowSource(self.connection.execute), layouts)
         self.operations = []
         self.connection.preupdate_hook(self.record_operation)
 

@@ -98,3 +98,10 @@ def test_exponential_expansion_is_refused(database):
     tables = ", ".join(f"t{index + 1} AS (SELECT 1 FROM t{index} a, t{index} b)" for index in range(40))
     with pytest.raises(StatementError, match="max_relation_count"):
         database.planner.compile_statement(f"WITH t0 AS (SELECT * FROM ride), {tables} SELECT * FROM t40")
+
+
+def test_reported_table_without_a_planned_lock_is_locked(database):
+    locks = {}
+    plan = database.planner.compile_statement("SELECT * FROM ride WHERE id = 7", ["ride", "driver"])
+    plan.add_read_locks((), locks)
+    assert locks == {("ride(id)", 7): READ, ("driver",): READ}

@@ -14,7 +14,7 @@ from dejima.database.waiting import yield_if_due
 from dejima.rules.locks.constraints import Lookup
 from dejima.rules.locks.escalation import MAX_LOCK_COUNT
 from dejima.rules.locks.planner import LockPlanner
-from dejima.rules.locks.reads import NO_LOOKUPS
+from dejima.rules.locks.reads import NO_LOOKUPS, RowSource
 from dejima.rules.locks.statements import StatementPlan
 from dejima.sql.errors import StatementError
 from dejima.sql.locking import remove_locking_clauses
@@ -55,7 +55,8 @@ class SqlExecutor:
         self.locks = {}
         self.statement_cache = StatementCache(backend.catalog, shared_tables, exempt_tables)
         image_columns = {name: layout.columns for name, layout in backend.layouts.items()}
-        self.planner = LockPlanner(backend.catalog, backend.fetch_rows, image_columns)
+        rows = RowSource(backend.fetch_rows, list_operations=lambda: backend.operations)
+        self.planner = LockPlanner(backend.catalog, rows, image_columns)
         self.add_operation_locks = self.planner.add_operation_locks
         self.add_intention_locks = self.planner.escalator.add_intention_locks
         self.coarsen_locks = self.planner.escalator.coarsen_locks

@@ -63,6 +63,8 @@ class Table(Struct, frozen=True):
     """The SQL condition of each CHECK constraint."""
     has_conflict_clause: bool = False
     """A constraint has SQLite's ON CONFLICT clause, so a plain statement may skip or replace rows."""
+    has_deferrable_index: bool = False
+    """Until the end of a transaction, a unique index may hold duplicates."""
     has_rowid: bool = True
     """False for a SQLite table that is declared WITHOUT ROWID."""
 

@@ -43,6 +43,7 @@ class StoredTable:
             tuple(_describe_foreign_key(row, names_by_oid) for row in constraints if row.contype == "f"),
             tuple(triggers),
             tuple(_restore_in_list(row.check_sql) for row in constraints if row.contype == "c"),
+            has_deferrable_index=self.has_deferrable_index,
         )
         keys = (
             tuple(index.columns)

@@ -13,7 +13,7 @@ from dejima.changes import LockSet
 from dejima.rules.locks.constraints import Bound, Parameter, Term
 from dejima.rules.locks.escalation import MAX_LOCK_COUNT, LockEscalator
 from dejima.rules.locks.orders import RowOrder
-from dejima.rules.locks.reads import NO_LOOKUPS, ReadPlan, RowSource, RunLookup
+from dejima.rules.locks.reads import NO_LOOKUPS, ReadPlan, RowSource
 from dejima.rules.locks.rows import Image, RowPlan
 from dejima.rules.locks.schema import Schema, TableSchema
 from dejima.rules.locks.scopes import Relation
@@ -29,12 +29,10 @@ RowOperation = tuple[str, Image | None, Image | None]
 class LockPlanner:
     """Its methods raise `StatementError` for SQL that is malformed or names a table outside the catalog."""
 
-    def __init__(
-        self, catalog: Catalog, run_lookup: RunLookup, image_columns: Mapping[str, Sequence[str]]
-    ) -> None:
+    def __init__(self, catalog: Catalog, rows: RowSource, image_columns: Mapping[str, Sequence[str]]) -> None:
         """`image_columns` has each table's image layout, with "rowid" unless a column aliases it."""
         self._schema = Schema(catalog, image_columns)
-        self._run_lookup = run_lookup
+        self._rows = rows
         self._row_plans = {name: RowPlan(table, self._schema) for name, table in self._schema.tables.items()}
         self._row_functions: dict[str, Callable[[Image | None, Image | None, LockSet], None]] = {}
         self.escalator = LockEscalator(
@@ -50,7 +48,7 @@ class LockPlanner:
 
     def compile_statement(self, sql: str, reported_tables: Collection[str] = ()) -> StatementPlan:
         """`reported_tables` are read by `sql` according to the database. A missed one gets a table lock."""
-        return StatementPlan(sql, self._schema, self._run_lookup, reported_tables)
+        return StatementPlan(sql, self._schema, self._rows, reported_tables)
 
     def add_order(self, order: RowOrder) -> None:
         """Make all later row operations lock their rank in `order`."""
@@ -59,7 +57,7 @@ class LockPlanner:
 
     @cached_property
     def sessions(self) -> SessionPlanner:
-        return SessionPlanner(self._schema, self._run_lookup)
+        return SessionPlanner(self._schema)
 
     def add_operation_locks(
         self, operations: Sequence[RowOperation], locks: LockSet, *, is_complete: bool = True
@@ -88,7 +86,7 @@ class LockPlanner:
         for table, old, _ in operations:
             if old is not None:
                 old_images.setdefault(table, []).append(old)
-        source = RowSource(self._run_lookup, old_images) if is_complete else NO_LOOKUPS
+        source = self._rows._replace(old_images=old_images) if is_complete else NO_LOOKUPS
         for table, old, new in operations:
             if table in self._trigger_tables:
                 width = self._schema.tables[table].image_width
@@ -115,9 +113,7 @@ class LockPlanner:
         for trigger in triggers:
             analyzer.analyze_trigger(trigger, old, new, frozenset(["IGNORE"] if is_sqlite else []))
         # The operations of a PostgreSQL session are locked outside its transaction, where no lookup can run.
-        return ReadPlan(
-            analyzer.graph.solve_accesses(lambda _: is_sqlite), self._schema.dialect, self._run_lookup
-        )
+        return ReadPlan(analyzer.graph.solve_accesses(lambda _: is_sqlite), self._schema.dialect, self._rows)
 
 
 def _bind_image(table: TableSchema, offset: int) -> Relation:

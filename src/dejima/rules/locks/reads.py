@@ -22,6 +22,7 @@ MAX_KEY_COUNT = 1024
 RunLookup = Callable[[str, tuple[Any, ...]], Iterable[Sequence[Any]]]
 """Runs a query in the trial's transaction. Placeholders are `?N` for SQLite and `$N` for PostgreSQL."""
 
+_MAX_SEARCHED_COUNT = 8
 _SIMPLE_ARRAY_PATTERN = re.compile(r'\{(?:"?[\w-]++"?(?:,|(?=\})))*+\}', re.ASCII)
 
 
@@ -31,6 +32,8 @@ class RowSource(NamedTuple):
     run_lookup: RunLookup
     old_images: Mapping[str, Sequence[Sequence[Any]]] = MappingProxyType({})
     """By table, the rows that have been updated or deleted since the reads took place."""
+    list_operations: Callable[[], Sequence[tuple[str, Any, Any]]] = tuple
+    """Returns the latest row operations of the trial. A row that one has written needs no query."""
 
 
 def _refuse_lookup(sql: str, key: tuple[Any, ...]) -> NoReturn:
@@ -42,11 +45,11 @@ NO_LOOKUPS = RowSource(_refuse_lookup)
 
 
 class ReadPlan:
-    def __init__(self, accesses: Sequence[Access], dialect: str, run_lookup: RunLookup) -> None:
+    def __init__(self, accesses: Sequence[Access], dialect: str, source: RowSource) -> None:
         self.accesses = accesses
         self.tables = frozenset(access.table.name for access in accesses)
         self._dialect = dialect
-        self._source = RowSource(run_lookup)
+        self._source = source
         self._lookup_queries: dict[Lookup, str] = {}
         constant_locks: LockSet = {}
         for access in accesses:
@@ -147,10 +150,27 @@ class ReadPlan:
         for key in _combine_values(components, MAX_LOOKUP_COUNT):
             for name, value in zip(lookup.access.prefix.columns, key, strict=True):
                 table.domains[name].encode_operand(value)  # Raises for a value that the query may refuse.
-            values += [row[0] for row in source.run_lookup(self._lookup_queries[lookup], key)]
+            if row := _find_written_row(lookup, key, source.list_operations()[-_MAX_SEARCHED_COUNT:]):
+                values.append(row[table.image_indexes[lookup.column]])
+            else:
+                values += [row[0] for row in source.run_lookup(self._lookup_queries[lookup], key)]
             if len(values) > MAX_LOOKUP_COUNT:
                 raise UnboundedReadError
         return values
+
+
+def _find_written_row(
+    lookup: Lookup, key: tuple[Any, ...], operations: Sequence[tuple[str, Any, Any]]
+) -> Sequence[Any] | None:
+    """Return the only row that `lookup` can find for `key`, if it is the last one written to its table."""
+    table, prefix = lookup.access.table, lookup.access.prefix
+    row = next((new for name, _, new in reversed(operations) if name == table.name), None)
+    if not (row and prefix and prefix.is_unique) or table.definition.has_deferrable_index:
+        return None
+    is_stored = not any(table.columns[name].is_generated for name in (lookup.column, *prefix.columns))
+    return (
+        row if is_stored and key == tuple(row[table.image_indexes[name]] for name in prefix.columns) else None
+    )
 
 
 def _list_constant_locks(access: Access) -> list[tuple[LockKey, int]]:

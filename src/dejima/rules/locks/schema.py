@@ -55,6 +55,8 @@ class TableSchema:
     def list_identifying_columns(self) -> list[str]:
         """Return the columns in which no two rows compare equal."""
         keys = (prefix.columns for prefix in self.prefixes if prefix.is_unique)
+        if self.definition.has_deferrable_index:
+            return []
         return [key[0] for key in keys if len(key) == 1 and self.columns[key[0]].collation is None]
 
     def find_identity(self) -> Prefix | None:

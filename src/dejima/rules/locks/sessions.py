@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 from dejima.changes import EXCLUSIVE, LockSet
 from dejima.rules.locks.claims import Claim, find_claim
 from dejima.rules.locks.constraints import Access, Bound, Parameter
-from dejima.rules.locks.reads import ReadPlan, RowSource, RunLookup
+from dejima.rules.locks.reads import NO_LOOKUPS, ReadPlan, RowSource, RunLookup
 from dejima.rules.locks.schema import Schema
 from dejima.rules.locks.statements import solve_without_claim
 from dejima.rules.locks.writes import StatementAnalyzer
@@ -37,9 +37,8 @@ class SessionPlan(NamedTuple):
 
 
 class SessionPlanner:
-    def __init__(self, schema: Schema, run_lookup: RunLookup) -> None:
+    def __init__(self, schema: Schema) -> None:
         self._schema = schema
-        self._run_lookup = run_lookup
         self._lift_literals = LiteralLifter(schema.catalog).lift_literals
         self._plan_short_text = lru_cache(CACHE_SIZE)(self._plan_text)
         self._get_short_plan = lru_cache(CACHE_SIZE)(self._compile_plan)
@@ -63,7 +62,7 @@ class SessionPlanner:
         except (StatementError, RecursionError):
             names = set(self._schema.tables)
         accesses = [Access(self._schema.tables[name], {}) for name in sorted(names)]
-        return SessionPlan(ReadPlan(accesses, "postgres", self._run_lookup), frozenset(names))
+        return SessionPlan(ReadPlan(accesses, "postgres", NO_LOOKUPS), frozenset(names))
 
     def add_claimed_row_locks(self, claim: Claim, row: Mapping[str, Any], locks: LockSet) -> None:
         """Lock one row that `claim` has returned, or its table if the columns in `row` hold no unique key."""
@@ -77,7 +76,7 @@ class SessionPlanner:
                 access.prefix, access.mode, access.has_locking_clause = prefix, EXCLUSIVE, True
                 access.bounds = [Bound((Parameter(column),)) for column in prefix.columns]
                 break
-        return ReadPlan([access], "postgres", self._run_lookup)
+        return ReadPlan([access], "postgres", NO_LOOKUPS)
 
     def _plan_text(self, sql: str) -> tuple[SessionPlan, dict[str, Any]]:
         text, literals = self._lift_literals(sql)
@@ -103,7 +102,7 @@ class SessionPlanner:
         for access in accesses:
             if id(access.source) in targets:  # Two writers that both took READ first would deadlock.
                 access.mode = EXCLUSIVE
-        reads = ReadPlan(accesses, "postgres", self._run_lookup)
+        reads = ReadPlan(accesses, "postgres", NO_LOOKUPS)
         names = frozenset(node.name for node in tree.find_all(exp.Placeholder) if node.name[0] != "?")
         return SessionPlan(
             reads, reads.tables | (analyzer.written_tables & self._schema.tables.keys()), names, claim

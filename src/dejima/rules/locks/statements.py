@@ -9,7 +9,7 @@ from dejima.changes import READ, LockSet
 from dejima.rules.locks.claims import KEYS_PARAMETER, Claim, find_claim, find_ordered_claim
 from dejima.rules.locks.constraints import Access, Bound, Parameter
 from dejima.rules.locks.orders import RowOrder, has_ranks, list_filters
-from dejima.rules.locks.reads import ReadPlan, RunLookup
+from dejima.rules.locks.reads import ReadPlan, RowSource
 from dejima.rules.locks.schema import Schema
 from dejima.rules.locks.writes import StatementAnalyzer
 from dejima.sql.errors import StatementError
@@ -44,12 +44,10 @@ class OrderedClaimPlan(NamedTuple):
 class StatementPlan:
     """Parameters are a mapping for `:name` and a sequence for `?N`."""
 
-    def __init__(
-        self, sql: str, schema: Schema, run_lookup: RunLookup, reported_tables: Collection[str]
-    ) -> None:
+    def __init__(self, sql: str, schema: Schema, rows: RowSource, reported_tables: Collection[str]) -> None:
         self.sql = sql
         self._schema = schema
-        self._run_lookup = run_lookup
+        self._rows = rows
         self._missed_tables: Collection[str] = ()
         tree = parse_statement(sql, schema.dialect)
         self.writes = [
@@ -175,4 +173,4 @@ class StatementPlan:
         return self._build_plan(analyzer.graph.solve_accesses(analyzer.is_stable))
 
     def _build_plan(self, accesses: list[Access]) -> ReadPlan:
-        return ReadPlan(accesses, self._schema.dialect, self._run_lookup)
+        return ReadPlan(accesses, self._schema.dialect, self._rows)
