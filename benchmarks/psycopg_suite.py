@@ -18,7 +18,6 @@ from xml.etree import ElementTree
 
 from dejima.tools.cluster import start_cluster, stop_cluster
 from dejima.tools.member_roles import create_member_database
-from tests.support.alliances import create_item_alliance
 
 REFUSAL_PATTERN = re.compile(r"(?:psycopg\.\S+|ERROR): +(.*)\n.*DETAIL: +status=invalid code=")
 OTHER_ADDRESS_PATTERN = re.compile(r"host|\bport\b|nosuchdb|not_for_real")
@@ -43,20 +42,22 @@ def run_suite(source_directory, url, report_file, arguments):
         "-q",
         "-p",
         __spec__.name,
-        "-p",
-        "no:cacheprovider",
+        "--cache-clear",
         "--timeout=60",
         "--tb=short",
         "-m",
         EXCLUDED_MARKERS,
     ]
-    subprocess.run(
+    process = subprocess.run(
         [sys.executable, "-m", "pytest", *options, "-W", "ignore", f"--junit-xml={report_file}", *arguments],
         cwd=source_directory,
         env=os.environ
         | {"PSYCOPG_TEST_DSN": url, "PSYCOPG_IMPL": "python", "PYTHONPATH": f"psycopg:{Path.cwd()}"},
-        stdout=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
     )
+    if process.returncode not in (0, 1):
+        sys.exit(f"pytest ended with {process.returncode}:\n{process.stdout[-2000:]}{process.stderr[-2000:]}")
     return {
         f"{case.get('classname')}::{case.get('name')}": "".join(
             f"{problem.get('message')}\n{problem.text}"
@@ -90,6 +91,8 @@ def report_differences(direct_results, port_results):
 
 
 def main(source_directory, *arguments):
+    from tests.support.alliances import create_item_alliance  # In the plugin, `tests` is psycopg's package.
+
     alliance = create_item_alliance("ab")
     alliance.peers["a"]["database"] = "postgresql"
     with tempfile.TemporaryDirectory() as path, ExitStack() as resources:

@@ -32,6 +32,7 @@ class SqlConnection(ClientConnection):
         self._serve = serve
         self._buffer = bytearray()
         self.max_message_bytes = MAX_STARTUP_MESSAGE_BYTES
+        self.idle_timeout_seconds: float = limits.IDLE_TIMEOUT_SECONDS
         self.on_writable: Callable[[], None] = lambda: None
         self._is_authenticated = False
         self._is_reading_paused = False
@@ -98,7 +99,9 @@ class SqlConnection(ClientConnection):
 
     def check_token(self) -> None:
         if self.listener.context.tokens.get_access(self.token) < self.access:
-            if self.transport.get_write_buffer_size():
+            if (
+                self.is_busy or self.transport.get_write_buffer_size()
+            ):  # An error would deny a running commit.
                 self.transport.abort()
             self.write_data(FatalError(errors.INVALID_AUTHORIZATION, REVOCATION_MESSAGE).encode_response())
             self.transport.close()
@@ -132,7 +135,7 @@ class SqlConnection(ClientConnection):
             self._is_reading_paused = False
             self.transport.resume_reading()
         if self._is_authenticated:
-            self.remaining_idle_seconds = limits.IDLE_TIMEOUT_SECONDS
+            self.remaining_idle_seconds = self.idle_timeout_seconds
         self.is_busy = False
         self._data_waiter = self.listener.loop.create_future()
         await self._data_waiter

@@ -204,6 +204,7 @@ class PostgresqlDatabase(Engine):
         if self.store.check_server():
             with suppress(StorageError):  # The next call reconnects, or finds a locked table free.
                 self.pool.auditor.refresh_code(self.store.connection)
+                self.sessions.refresh_definitions()
                 self._check_schema(self.store.connection)
 
     def _check_schema(self, connection: Connection) -> None:

@@ -30,6 +30,10 @@ class RelayedError(SqlError):
         """An application's own RAISE would only recur."""
         return self.sqlstate in ("40001", "40P01") and self.fields.get(b"R") != b"exec_stmt_raise"
 
+    def is_syntax_error(self) -> bool:
+        """Return whether the grammar refuses the text, as opposed to the analysis of a statement."""
+        return self.fields.get(b"F") in (b"scan.l", b"gram.y")
+
     def encode_response(self) -> bytes:
         return wire.build_error(self.fields)
 

@@ -1,14 +1,16 @@
 """A connection's idempotency key, and the responses that are stored with it."""
 
 import secrets
+from collections.abc import Iterator
 from hashlib import blake2b
 
 from dejima.api.context import InvalidRequestError, decode_idempotency_key
 from dejima.api.postgres import errors
 from dejima.api.postgres.errors import SqlError
 from dejima.database.refusals import StepError
+from dejima.protocol.interface import Captured
 from dejima.sql import wire
-from dejima.transactions import StatementResult, Status
+from dejima.transactions import Statement, StatementResult, Status
 
 _COLUMNS = ["request_digest", "response_digest"]
 
@@ -35,6 +37,15 @@ class IdempotencyKey:
         self.is_assigned = self._is_local = False
 
 
+class RepeatedKeyError(SqlError):
+    """A one-shot transaction had already committed. The client gets the responses in its stored `results`."""
+
+    def __init__(self, results: list[StatementResult]) -> None:
+        message = "the idempotency key has already committed a transaction; this one was not applied"
+        super().__init__(errors.SQLSTATES_BY_STATUS[Status.INVALID], message)
+        self.results = results
+
+
 class Transcript:
     """What a transaction's writes requested and returned. A repeated key must agree with its first use."""
 
@@ -43,6 +54,33 @@ class Transcript:
         """The result of each statement, for as long as the client has seen none."""
         self._request_hash = blake2b(digest_size=16)
         self._response_hash = blake2b(digest_size=16)
+        self._stored_results: list[StatementResult] = []
+        self._stored_responses: Iterator[bytes] = iter(())
+
+    def start_repetition(self, results: list[StatementResult]) -> None:
+        """Have statements answered from the stored `results` of the idempotency key, and not run."""
+        self._stored_results, self._stored_responses = results, iter(get_responses(results) or ())
+
+    def is_repetition(self) -> bool:
+        return bool(self._stored_results)
+
+    def take_stored_response(self) -> bytes:
+        return next(self._stored_responses, b"")
+
+    def check_requests(self) -> None:
+        """At the end of a repetition, raise `StepError` unless it had the writes of the first run."""
+        _check_digests(self._build_results(), self._stored_results, 1)
+
+    def build_work(self) -> Captured:
+        """Return what identifies the transaction for its key, without operations."""
+        return Captured([Statement(self._request_hash.hexdigest())], [], self._build_results())
+
+    def check_results(self, stored: list[StatementResult]) -> None:
+        """Raise an error unless the client has seen, or can be sent, what the `stored` commit returned."""
+        if stored != (own := self._build_results()):
+            if self.responses is not None and get_responses(stored) is not None:
+                raise RepeatedKeyError(stored)
+            _check_digests(own, stored, 2)
 
     def add_request(self, sql: str, arguments: bytes) -> None:
         self._request_hash.update(sql.encode(errors="surrogateescape") + b"\0" + arguments)
@@ -62,7 +100,7 @@ class Transcript:
         """Record a write's response that was too long to keep. No repetition agrees with it."""
         self._response_hash.update(secrets.token_bytes())
 
-    def build_results(self) -> list[StatementResult]:
+    def _build_results(self) -> list[StatementResult]:
         digests = StatementResult(_COLUMNS, [(self._request_hash.digest(), self._response_hash.digest())], 0)
         if self.responses is None:
             return [digests]
@@ -75,11 +113,8 @@ def get_responses(results: list[StatementResult]) -> list[bytes] | None:
     return [row[0] for row in results[1].rows] if is_transcript else None
 
 
-def check_repetition(
-    own: list[StatementResult], stored: list[StatementResult], *, compares_responses: bool
-) -> None:
-    """Raise `StepError` unless the transcript `own` agrees with that of the first use of its key."""
-    width = 1 + compares_responses
+def _check_digests(own: list[StatementResult], stored: list[StatementResult], width: int) -> None:
+    """Raise `StepError` unless the first `width` digests of two transcripts agree."""
     if (
         not stored
         or stored[0].columns != _COLUMNS

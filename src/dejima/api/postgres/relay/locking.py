@@ -77,6 +77,16 @@ class TransactionLocks:
             self.session_id = self._service.begin_session(self._handle_reply, self.age_seconds)
         return self.session_id
 
+    def take_session(self) -> int:
+        """Return the session, which the caller must commit."""
+        session_id, self.session_id = self.open_session(), None
+        return session_id
+
+    def inherit_locks(self, previous: "TransactionLocks", age_seconds: float) -> None:
+        """Continue the run `previous`, which lost a conflict."""
+        self.age_seconds, self.inherited = age_seconds, previous.held
+        merge_locks(self.inherited, previous.inherited)
+
     async def acquire_locks(self, locks: LockSet, read_position: int | None) -> None:
         """Wait for `locks`. With `read_position`, fail if a later commit has changed what they cover."""
         self._planner.add_intention_locks(locks)
@@ -114,10 +124,11 @@ class TransactionLocks:
             raise self.error
 
     async def lock_query(
-        self, query: PlannedQuery, parameters: Parameters, *, has_one_snapshot: bool
+        self, query: PlannedQuery, parameters: Parameters, expected_locks: LockSet, *, has_one_snapshot: bool
     ) -> None:
         """Take the locks of `query` before it runs."""
         locks, lookup_position = await self.compute_locks(query, parameters)
+        merge_locks(locks, expected_locks)
         if self.inherited:
             merge_locks(locks, self.inherited)
             self.inherited = {}

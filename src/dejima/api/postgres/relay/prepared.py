@@ -33,6 +33,17 @@ class Prepared:
     """The server's statement includes the definitions of shared tables."""
 
 
+@dataclass(slots=True)
+class Execution:
+    command: Command
+    prepared: Prepared
+    statement: SessionStatement
+    values: list[Any]
+    """The bound parameters, if they are needed."""
+    calls: list[bytes]
+    """The peer's statements that precede `command`."""
+
+
 _UNKNOWN, _CLOSE = Prepared("", UNKNOWN_STATEMENT, None), Prepared("", _CLOSE_STATEMENT, None)
 _CURSOR = Prepared("", SessionStatement(keyword="fetch", is_repeatable=False), None)
 

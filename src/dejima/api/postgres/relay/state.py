@@ -3,19 +3,19 @@
 import math
 from typing import Any, NamedTuple
 
-from dejima.api.context import ApiContext
 from dejima.api.postgres.relay.channel import Channel
 from dejima.api.postgres.relay.idempotency import IdempotencyKey
+from dejima.api.postgres.relay.views import TemporaryViews
 from dejima.database.postgresql.sessions import guard
 from dejima.database.postgresql.sessions.database import SessionDatabase
 from dejima.database.postgresql.sessions.guard import IDEMPOTENCY_KEY, LAST_TRANSACTION_ID
 from dejima.database.postgresql.sessions.statements import (
-    DDL_MESSAGE,
     OUTCOME_SETTING,
     Kind,
     SessionStatement,
     get_string_value,
 )
+from dejima.runtime.service import PeerService
 from dejima.sql import wire
 
 _MODE_SETTINGS = (
@@ -28,7 +28,6 @@ _MODE_SETTINGS = (
     "transaction",
 )
 """The prefixes of the settings that `Modes` depends on."""
-_READ_WRITE = wire.build_call(b"SET transaction_read_only = off")
 _MAX_CACHED_MODES_COUNT = 16
 _SHOW_MODES = wire.build_call(b"""SELECT current_setting('transaction_isolation'),
     current_setting('transaction_read_only'), (1000 * min(nullif(extract(epoch FROM timeout), 0)))::int
@@ -43,30 +42,28 @@ class Modes(NamedTuple):
     has_one_snapshot: bool
     """The isolation level is REPEATABLE READ or SERIALIZABLE."""
     lock_timeout_seconds: float
-    has_temporary_objects: bool
+    temporary_names: frozenset[str]
     foreign_names: frozenset[str]
     """The unqualified names that stand for other relations here than in the peer's lock plans."""
 
 
 class SessionState:
-    def __init__(self, context: ApiContext, channel: Channel, database: SessionDatabase) -> None:
+    def __init__(self, service: PeerService, channel: Channel, database: SessionDatabase) -> None:
         self.database = database
         self.key = IdempotencyKey()
         self.last_transaction_id = ""
         self.modes_by_options: dict[str, Modes] = {}
         """By the options of BEGIN and SET TRANSACTION."""
         self._has_uncommitted_modes = False
-        self._context = context
+        self._service = service
         self._channel = channel
         self._backend = channel.backend
-        self._views: set[str] = set()
-        self._uncommitted_views: set[str] = set()
-        self._requested_views: set[str] = set()
-        self._stale_views: set[str] = set()
+        self.views = TemporaryViews(channel, database.shared_tables)
 
     def replace_database(self, database: SessionDatabase) -> None:
         """Continue under new rules or a new schema. No transaction may be open."""
         database.adopt_connection(self._backend)
+        self.views.shared_tables = database.shared_tables
         self.database = database
         self.modes_by_options.clear()
 
@@ -78,14 +75,16 @@ class SessionState:
         (isolation, read_only, timeout_ms), *relations = (
             [(value or b"").decode(self._backend.codec, "replace") for value in row] for row in rows
         )
-        is_temporary = {name: flag == "t" for name, flag in relations if name not in self._requested_views}
+        is_temporary = {
+            name: flag == "t" for name, flag in relations if name not in self.views.requested_names
+        }
         if len(self.modes_by_options) >= _MAX_CACHED_MODES_COUNT:
             self.modes_by_options.clear()
         modes = self.modes_by_options[options] = Modes(
             read_only == "on",
             not isolation.startswith("read"),
             int(timeout_ms) / 1000 if timeout_ms else math.inf,
-            any(is_temporary.values()),
+            frozenset(filter(is_temporary.get, is_temporary)),
             frozenset(is_temporary),
         )
         return modes
@@ -101,58 +100,17 @@ class SessionState:
 
     def forget_uncommitted(self, *, ends_transaction: bool) -> None:
         """Discard what a rollback may have undone, or the end of a transaction may have reset."""
-        self._uncommitted_views.clear()
+        self.views.forget_uncommitted()
         if self._has_uncommitted_modes:
             self.modes_by_options.clear()
             self._has_uncommitted_modes = not ends_transaction
 
-    def forget_views(self) -> None:
-        self._views.clear()
-        self._uncommitted_views.clear()
-
-    def expire_views(self) -> bool:
-        """Have the next `list_view_calls` drop the shared tables, and return whether there are any."""
-        self._stale_views |= self._requested_views
-        self._requested_views.clear()
-        self.forget_views()
-        return bool(self._stale_views)
-
-    def has_views(self, names: frozenset[str]) -> bool:
-        return names <= self._views | self._uncommitted_views
-
-    def needs_view_calls(self) -> bool:
-        return bool(self._stale_views) or len(self._views) < len(self._requested_views)
-
-    async def define_views(self, names: frozenset[str]) -> None:
-        """Create the shared tables `names` as temporary views, if they do not exist.
-
-        One that a transaction creates may vanish with it. The next call outside one creates it again.
-        """
-        self._requested_views |= names
-        if self._backend.status == wire.IDLE:
-            missing_names = self._requested_views - self._views
-            if missing_names or self._stale_views:
-                self._requested_views -= missing_names
-                await self._channel.run_calls(*self.list_view_calls(missing_names))
-                self._views |= missing_names
-                self._requested_views |= missing_names
-        elif missing_names := set(names - self._views - self._uncommitted_views):
-            sql = self.database.shared_tables.build_view_sql(missing_names, ())
-            await self._channel.run_calls(self._backend.build_call(sql))
-            self._uncommitted_views |= missing_names
-
-    def list_view_calls(self, names: set[str]) -> list[bytes]:
-        """Return calls that, outside a transaction, drop the expired views and create `names`."""
-        sql = self.database.shared_tables.build_view_sql(names, self._stale_views)
-        self._stale_views = set()
-        return [_READ_WRITE, self._backend.build_call(sql)]
-
-    async def check_temporary(self, sql_names: list[str]) -> None:
-        """Raise `StepError` if one of `sql_names` is a permanent relation."""
-        if await self._channel.run_calls(
-            *(self._backend.build_call(_PERMANENT_SQL, name) for name in sql_names)
-        ):
-            raise guard.build_unsupported_error(DDL_MESSAGE)
+    async def has_permanent_relation(self, sql_names: list[str]) -> bool:
+        return bool(
+            await self._channel.run_calls(
+                *(self._backend.build_call(_PERMANENT_SQL, name) for name in sql_names)
+            )
+        )
 
     def check_assignments(
         self, statement: SessionStatement, values: list[Any], *, has_write_token: bool
@@ -190,7 +148,7 @@ class SessionState:
             key = _get_token_value(statement.outcome_key, values)
             if key is None:
                 key = await self._fetch_text(self._backend.build_call(f"SELECT {statement.outcome_key}"))
-            outcome = await self._context.service.get_outcome(key)
+            outcome = await self._service.get_outcome(key)
             settings = {OUTCOME_SETTING: outcome.status.value if outcome else ""}
         escaped = {name: value.replace("\\", "\\\\").replace("'", "''") for name, value in settings.items()}
         return [self._backend.build_call(f"SET {name} = E'{value}'") for name, value in escaped.items()]

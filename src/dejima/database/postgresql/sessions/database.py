@@ -15,6 +15,7 @@ from dejima.database.postgresql.backend import PostgresqlBackend
 from dejima.database.postgresql.errors import translate_error
 from dejima.database.postgresql.pool import RunnerPool
 from dejima.database.postgresql.schema import MemberSchema
+from dejima.database.postgresql.sessions.calls import ROLLBACK
 from dejima.database.postgresql.sessions.connection import SessionConnection
 from dejima.database.postgresql.sessions.guard import (
     IDEMPOTENCY_KEY,
@@ -24,7 +25,8 @@ from dejima.database.postgresql.sessions.guard import (
 from dejima.database.postgresql.sessions.login import Endpoint
 from dejima.database.postgresql.sessions.names import MemberNames
 from dejima.database.postgresql.sessions.planning import SessionPlanner
-from dejima.database.postgresql.sessions.runner import ROLLBACK, SessionRunner, commit_statements
+from dejima.database.postgresql.sessions.recording import SCRIPT_SETTINGS
+from dejima.database.postgresql.sessions.runner import SessionRunner, commit_statements
 from dejima.database.postgresql.sessions.statements import SessionStatement, StatementClassifier
 from dejima.database.postgresql.sessions.views import SharedTables
 from dejima.database.postgresql.store import Statement
@@ -34,6 +36,7 @@ from dejima.database.refusals import StepError
 from dejima.errors import StorageError
 from dejima.sql import wire
 from dejima.sql.templates import CACHE_SIZE, LONG_SQL_LENGTH, MAX_SQL_LENGTH
+from dejima.sql.text import quote_text
 from dejima.transactions import Status
 
 _SETTINGS_SQL = """SELECT name, current_setting(name) FROM pg_settings
@@ -142,6 +145,18 @@ class SessionDatabase:
         """Return whether a trigger or a default of the changed tables may have done more than change rows."""
         names, tables = self._names.effect_names, self._schema.tables
         return bool(names) and any(tables[operation[0]].relation_name in names for operation in operations)
+
+    def list_replay_sql(self, operations: Sequence[Operation]) -> list[str]:
+        """Return statements without parameters that repeat `operations`."""
+        statements = self._store.replayer.list_statements(operations)
+        return [sql.replace("$1", quote_text(rows.decode())) for sql, rows in statements]
+
+    def build_script(self, statements: Sequence[str]) -> str:
+        """Return a migration that runs `statements` and restores the peer's settings, or "" for none."""
+        calls = (
+            f"set_config('{name}', {quote_text(self._settings[name])}, true)" for name in SCRIPT_SETTINGS
+        )
+        return "\n;".join([*statements, f"SELECT {', '.join(calls)}"]) if statements else ""
 
     def write_shared_table(
         self,

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache, partial
 from typing import Any, NamedTuple
 
-from dejima.changes import READ, LockSet
+from dejima.changes import EXCLUSIVE, READ, WRITE, LockSet
 from dejima.database.execution import SqlExecutor
 from dejima.database.postgresql.audit import Auditor, AuditScope
 from dejima.database.postgresql.connection import Connection
@@ -58,6 +58,15 @@ class SessionPlanner:
         self._auditor = auditor
         self._sequences = sequences
         self._tables = schema.tables
+        self.table_names = frozenset(schema.tables)
+        self._cascading_tables = {name for name, table in schema.tables.items() if table.definition.triggers}
+        self._cascading_tables.update(
+            name
+            for table in schema.tables.values()
+            for key in table.definition.foreign_keys
+            for name in (table.name, key.parent_table)
+        )
+        self._table_locks: dict[frozenset[str], LockSet] = {}
         self._managed_names = {name for _, name, _ in relations}
         self._managed_names -= {name for oid, name, _ in relations if oid not in managed_oids}
         self._column_names = {
@@ -69,6 +78,33 @@ class SessionPlanner:
 
     def clear_cache(self) -> None:
         self._scopes.clear()
+        self._table_locks.clear()
+
+    def record_table_locks(self, statement: SessionStatement, locks: LockSet) -> None:
+        """Remember which whole tables the triggers and functions of `statement` have read."""
+        if table_locks := {key: mode for key, mode in locks.items() if mode & READ and len(key) == 1}:
+            if len(self._table_locks) >= CACHE_SIZE:
+                self._table_locks.clear()
+            self._table_locks[statement.names] = table_locks
+        elif self._table_locks:
+            self._table_locks.pop(statement.names, None)
+
+    def get_expected_locks(self, statement: SessionStatement) -> LockSet:
+        """Return the recorded table locks. Waiting for them first avoids a conflict afterwards."""
+        return dict(self._table_locks.get(statement.names, ()))
+
+    def list_named_tables(self, sql: str) -> frozenset[str]:
+        return self._planner.plan_opaque_text(sql).tables
+
+    def list_reachable_tables(self, statement: SessionStatement) -> frozenset[str]:
+        """Return a superset of the managed tables that `statement` reads or writes, without parsing it."""
+        tables = self.list_named_tables(statement.query)
+        is_open = statement.runs_unknown_code or (statement.may_write and tables & self._cascading_tables)
+        return self.table_names if is_open or self._auditor.find_scope(statement.query) else tables
+
+    def build_exclusive_locks(self, names: Iterable[str]) -> LockSet:
+        """Return locks that conflict with every reader and writer of the tables `names`."""
+        return {key: mode for name in names for key, mode in (((name,), EXCLUSIVE), ((name, None), WRITE))}
 
     def is_known(self, statement: SessionStatement) -> bool:
         """Return False if `statement` might name code that is newer than what the peer has analyzed."""

@@ -14,6 +14,7 @@ from dejima.database import waiting
 from dejima.database.postgresql.audit import Auditor
 from dejima.database.postgresql.connection import Command, RowCollector
 from dejima.database.postgresql.errors import ServerError
+from dejima.database.postgresql.sessions.calls import COMMIT, RELEASE, ROLLBACK, ROLLBACK_TO, SAVEPOINT
 from dejima.database.postgresql.sessions.connection import SessionConnection
 from dejima.database.postgresql.sessions.views import SharedTables
 from dejima.database.postgresql.statements import Query
@@ -30,10 +31,6 @@ COMMIT_TIMEOUT_SECONDS = 1.0
 _SET_SQL = b"""SELECT key, previous, pg_catalog.set_config(key, value, true)
 FROM pg_catalog.json_each_text($1), pg_catalog.current_setting(key, true) AS previous
 WHERE previous IS DISTINCT FROM value"""
-SAVEPOINT, RELEASE, ROLLBACK_TO = (
-    wire.build_call(b"%b dejima_internal" % command) for command in (b"SAVEPOINT", b"RELEASE", b"ROLLBACK TO")
-)
-_COMMIT, ROLLBACK = wire.build_call(b"COMMIT"), wire.build_call(b"ROLLBACK")
 _USE_UTF8 = wire.build_call(b"SET LOCAL client_encoding = UTF8")
 
 
@@ -84,7 +81,7 @@ def commit_statements(
     try:
         restore_call = _use_settings(connection, settings | REPLAY_SETTINGS, [])
         calls = [wire.build_call(sql.encode(), arguments) for sql, arguments in statements]
-        run_calls(connection, [*calls, restore_call, _build_settings_call(durability), _COMMIT])
+        run_calls(connection, [*calls, restore_call, _build_settings_call(durability), COMMIT])
     except StorageError:
         timer.cancel()
         with suppress(StorageError):

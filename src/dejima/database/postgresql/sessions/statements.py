@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 from itertools import pairwise
 
-from dejima.database.postgresql.sessions import guard
+from dejima.database.postgresql.sessions import ddl, guard
 from dejima.database.postgresql.sessions.guard import build_forbidden_error, build_unsupported_error
 from dejima.database.postgresql.sessions.names import MemberNames
 from dejima.sql.functions import split_names
@@ -71,8 +71,12 @@ class SessionStatement:
     """It has neither NOWAIT nor SKIP LOCKED."""
     changes_objects: bool = False
     """It may create, change or drop temporary objects."""
-    temporary_targets: list[str] = field(default_factory=list)
-    """The SQL names of the existing relations that it changes, which must be temporary."""
+    changes_schema: bool = False
+    """It changes permanent objects, unless it has `ddl_targets` and none of them is permanent."""
+    ddl_targets: list[str] = field(default_factory=list)
+    """The SQL names of the existing relations that it changes."""
+    is_plain_query: bool = False
+    """Outside a transaction block, it needs nothing from the peer."""
     prepared_name: str | None = None
     """The statement that PREPARE, EXECUTE or DEALLOCATE names, or "" for all."""
     execute_arguments: list[str] | None = None
@@ -101,16 +105,10 @@ _KINDS = {
 }
 _WRITE_KEYWORDS = split_names("delete insert merge update")
 _QUERY_KEYWORDS = _WRITE_KEYWORDS | split_names("( select table values with")
-_DDL_KEYWORDS = split_names(
-    "alter checkpoint cluster comment create drop grant import load reassign refresh reindex repack revoke "
-    "security truncate"
-)
 _EFFECT_KEYWORDS = split_names("analyse analyze discard listen notify unlisten")
 _WRITE_TOKEN_KEYWORDS = split_names("analyse analyze do lock notify vacuum")
 _UNREPEATABLE_KEYWORDS = split_names("close copy deallocate discard fetch move prepare")
-_TEMPORARY_KINDS = split_names("index sequence table view")
 _SETTING_ALIASES = {"authorization": "session_authorization", "schema": "search_path"}
-DDL_MESSAGE = "the SQL port runs DDL only on temporary tables, views, sequences and indexes; use a migration"
 
 
 def get_string_value(token: str) -> str | None:
@@ -163,6 +161,14 @@ class StatementClassifier:
             statement.has_effect = True
         statement.reads_peer_settings = keyword == "show" or "current_setting" in statement.names
         statement.reads_peer_settings &= "dejima" in fold_name(sql)
+        statement.is_plain_query = keyword in _QUERY_KEYWORDS and not (
+            statement.may_write
+            or statement.shared_tables
+            or statement.assignments
+            or statement.needs_write_token
+            or statement.reads_peer_settings
+            or statement.outcome_key
+        )
         return statement
 
     def _add_words(self, statement: SessionStatement, tokens: Tokens) -> None:
@@ -175,7 +181,7 @@ class StatementClassifier:
         ):
             raise build_unsupported_error("identifiers with Unicode escapes are not supported")
         names = statement.names = statement.names.union(
-            word for word in words if word[:1] not in "'$0123456789"
+            word for word, text in zip(words, texts, strict=True) if text[0] not in "'$0123456789"
         )
         statement.shared_tables = names & self._shared_tables
         for name in (name for name in names if name.startswith("pg_")):
@@ -216,21 +222,22 @@ class StatementClassifier:
             items = tokens.split_list(start + 2) if tokens[start + 2] == "(" else []
             statement.execute_arguments = [_get_argument(tokens, *item) for item in items]
             statement.may_write = statement.runs_unknown_code = "" in statement.execute_arguments
-        elif keyword in _DDL_KEYWORDS:
-            statement.temporary_targets = _list_ddl_targets(tokens, start)
-            self._mark_ddl(statement)
+        elif (keyword, tokens[1], tokens[2]) == ("create", "index", "concurrently"):
+            statement.kind, statement.forbids_block, statement.needs_write_token = Kind.UTILITY, True, True
+        elif keyword in ddl.DDL_KEYWORDS:
+            self._add_ddl(statement, tokens, start)
         elif keyword == "lock":
             statement.holds_locks = True
         elif keyword not in ("fetch", "move"):
             statement.may_write = statement.runs_unknown_code = True
             if keyword == "do":
-                self._add_code_block(statement, tokens)
+                self._add_code(statement, tokens, 3 if tokens[1] == "language" else 1)
 
     def _add_query(self, statement: SessionStatement, tokens: Tokens, start: int, stop: int) -> None:
         statement.query = tokens.get_text(start, stop)
         statement.may_write = not statement.names.isdisjoint(self._names.writing_names)
         statement.targets = frozenset(
-            tokens.get_name(_find_name_end(tokens, index + 1))
+            tokens.get_name(ddl.find_name_end(tokens, index + 1))
             for index in range(start, stop)
             if tokens[index] in _WRITE_KEYWORDS and (index == start or tokens[index - 1] in "()")
         )
@@ -246,15 +253,29 @@ class StatementClassifier:
                 is_write = previous in ("insert", "merge") and (
                     index - 1 == start or tokens[index - 2] in "()"
                 )
-                if not is_write and not _is_temporary(tokens, index + 1):
-                    raise build_unsupported_error(DDL_MESSAGE)
                 if not is_write:
-                    self._mark_ddl(statement)
+                    statement.changes_schema = not ddl.is_temporary(tokens, index + 1)
+                    _mark_ddl(statement)
 
-    def _mark_ddl(self, statement: SessionStatement) -> None:
-        if not statement.names.isdisjoint(("inherit", "inherits")):
-            raise build_unsupported_error("a temporary table cannot use inheritance")
-        statement.may_write = statement.runs_unknown_code = statement.changes_objects = True
+    def _add_ddl(self, statement: SessionStatement, tokens: Tokens, start: int) -> None:
+        _mark_ddl(statement)
+        if tokens[start] == "create" and ddl.is_temporary(tokens, start + 1):
+            return
+        statement.changes_schema, statement.ddl_targets = True, ddl.list_targets(tokens, start)
+        if tokens[start] != "truncate" and ddl.get_object_kind(tokens, start) in ("function", "procedure"):
+            function = SessionStatement()
+            if tokens[index := tokens.find_token(start, "as")] == "as" and tokens[start] == "create":
+                self._add_code(function, tokens, index + 1)
+            function.assignments += [
+                _parse_set(tokens, index) for index in range(tokens.find_token(0)) if tokens[index] == "set"
+            ]
+            for assignment in function.assignments:
+                guard.check_setting(
+                    fold_name(assignment.name.strip("'")),
+                    "".join(assignment.value_tokens).replace("'", "") or None,
+                )
+                if not assignment.name.startswith("'"):
+                    raise build_unsupported_error("a new function must name each setting that it changes")
 
     def _add_copy(self, statement: SessionStatement, tokens: Tokens, start: int) -> None:
         start += tokens[start] == "binary"
@@ -270,28 +291,43 @@ class StatementClassifier:
         table = tokens.get_text(start, tokens.find_token(start, "(", "from", "to"))
         if tokens[direction] == "from":
             statement.is_copy_in = statement.may_write = True
-            statement.targets = frozenset([tokens.get_name(_find_name_end(tokens, start))])
+            statement.targets = frozenset([tokens.get_name(ddl.find_name_end(tokens, start))])
         statement.query = (
             f"INSERT INTO {table} DEFAULT VALUES" if statement.is_copy_in else f"SELECT * FROM {table}"
         )
 
-    def _add_code_block(self, statement: SessionStatement, tokens: Tokens) -> None:
-        """Apply the same checks to the body of DO."""
-        arguments = [index for index in range(1, tokens.find_token(0)) if tokens[index] != "language"]
-        bodies = [index for index in arguments if tokens.get_name(index) != "plpgsql"]
-        code = get_string_value(tokens.get_text(bodies[0], bodies[0] + 1)) if len(bodies) == 1 else None
-        if code is None:
-            raise build_unsupported_error("DO requires PL/pgSQL in one plain or dollar-quoted string")
+    def _add_code(self, statement: SessionStatement, tokens: Tokens, body_index: int) -> None:
+        """Apply the same checks to the body of DO or of a new function."""
+        code = get_string_value(tokens.get_text(body_index, body_index + 1))
+        language = tokens.get_name(tokens.find_token(0, "language") + 1)
+        if code is None or tokens[body_index + 1].startswith("'") or language not in ("plpgsql", "sql", ";"):
+            raise build_unsupported_error("code must be SQL or PL/pgSQL in one plain or dollar-quoted string")
         body = Tokens(code, "postgres")
         body.items += body.items[-1:] * 8
         self._add_words(statement, body)
         for index in range(len(body.items) - 8):
             word, is_first = body[index], body[index - 1] in (";", "begin", "else", "loop", "then")
             is_command = is_first and body[index + 1] not in (":", "=", ".", "[")
-            if word == "execute" or (is_command and word in _DDL_KEYWORDS | {"copy", "do", "prepare"}):
-                raise build_unsupported_error(f"a DO block cannot contain {word.upper()}")
+            is_dynamic = word == "execute" and not (
+                statement.changes_schema
+                and body[index + 1] in ("function", "procedure")
+                and body[index + 2] not in "(;|"
+            )
+            if is_dynamic or (is_command and word in ("copy", "do", "prepare")):
+                raise build_unsupported_error(f"code from a client cannot contain {word.upper()}")
             if is_command and word in ("set", "reset"):
                 statement.assignments.append(_parse_set(body, index))
+            elif is_command and word in ddl.DDL_KEYWORDS:
+                if ddl.get_object_kind(body, index) in ("function", "procedure"):
+                    raise build_unsupported_error("code from a client cannot define functions")
+                statement.changes_schema = True
+                _mark_ddl(statement)
+
+
+def _mark_ddl(statement: SessionStatement) -> None:
+    if not statement.names.isdisjoint(("inherit", "inherits")):
+        raise build_unsupported_error("a table cannot use inheritance")
+    statement.may_write = statement.runs_unknown_code = statement.changes_objects = True
 
 
 def _add_control_command(statement: SessionStatement, tokens: Tokens) -> None:
@@ -364,40 +400,3 @@ def _get_argument(tokens: Tokens, start: int, stop: int) -> str:
     """Return the only token from `start` to `stop`, apart from a cast to text, or else ""."""
     has_cast = stop == start + 3 and tokens[start + 1] == "::" and tokens[start + 2] in ("text", "varchar")
     return tokens.get_text(start, start + 1) if stop == start + 1 or has_cast else ""
-
-
-def _find_name_end(tokens: Tokens, index: int) -> int:
-    """Return the index of the last part of the qualified table name that starts at or just after `index`."""
-    while tokens[index] in ("from", "into", "only"):
-        index += 1
-    while tokens[index + 1] == ".":
-        index += 2
-    return index
-
-
-def _is_temporary(tokens: Tokens, index: int) -> bool:
-    while tokens[index] in ("or", "replace", "global", "local"):
-        index += 1
-    return tokens[index] in ("temp", "temporary") and tokens[index + 1] not in ("from", ".", ";")
-
-
-def _list_ddl_targets(tokens: Tokens, start: int) -> list[str]:
-    """Return the existing relations that the DDL at `start` changes, or raise `StepError`."""
-    keyword, kind = tokens[start], tokens[start + 1]
-    if keyword == "create" and _is_temporary(tokens, start + 1):
-        return []
-    if keyword == "create" and kind in ("index", "unique"):
-        index = tokens.find_token(start, "on") + 1
-    elif keyword == "truncate" or (keyword in ("alter", "drop") and kind in _TEMPORARY_KINDS):
-        index = start + 1 + (keyword != "truncate" or kind == "table")
-    else:
-        raise build_unsupported_error(DDL_MESSAGE)
-    if (tokens[index], tokens[index + 1]) == ("if", "exists"):
-        index += 2
-    targets = []
-    while tokens[index] not in ("all", "concurrently", ";"):
-        targets.append(tokens.get_text(index + (tokens[index] == "only"), _find_name_end(tokens, index) + 1))
-        index = tokens.find_token(index, ",") + 1
-        if keyword in ("alter", "create") or tokens[index - 1] != ",":
-            return targets
-    raise build_unsupported_error(DDL_MESSAGE)

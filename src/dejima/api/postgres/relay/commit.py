@@ -1,0 +1,131 @@
+"""Commits a session's transaction through the peer."""
+
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+
+from dejima.api.context import ApiContext
+from dejima.api.postgres import errors
+from dejima.api.postgres.errors import SqlError, check_outcome
+from dejima.api.postgres.relay.channel import BackendLostError, Channel
+from dejima.api.postgres.relay.migration import Migration
+from dejima.api.postgres.relay.state import SessionState
+from dejima.api.postgres.relay.transaction import Transaction
+from dejima.database.postgresql.sessions import calls
+from dejima.database.postgresql.sessions.guard import build_unsupported_error
+from dejima.protocol.interface import Captured, ReplyCallback
+from dejima.sql import wire
+from dejima.transactions import Outcome
+
+_REPLAY_MESSAGE = (
+    "the transaction's rows are committed, but its notifications, settings, held cursors and temporary "
+    "tables were rolled back"
+)
+
+
+class Committer:
+    def __init__(self, context: ApiContext, channel: Channel, state: SessionState) -> None:
+        self._context = context
+        self._channel = channel
+        self._backend = channel.backend
+        self._state = state
+        self._is_lent = False
+        """Trials and the apply may use the backend, until the outcome arrives."""
+        self._on_outcome: Callable[[], None] | None = None
+
+    def defer_until_outcome(self, callback: Callable[[], None]) -> bool:
+        """If the peer still needs the backend, arrange for `callback` to follow that and return True."""
+        self._on_outcome = callback if self._is_lent else None
+        return self._is_lent
+
+    async def commit_transaction(self, transaction: Transaction) -> None:
+        """Commit and end the backend's transaction, or raise `SqlError` or `StepError`."""
+        if transaction.transcript.is_repetition():
+            await self._channel.run_calls(calls.ROLLBACK)
+            return transaction.transcript.check_requests()
+        if transaction.has_unlocked_reads:
+            raise build_unsupported_error(
+                "a transaction that was read-only or imported a snapshot cannot write"
+            )
+        if transaction.migration is not None:
+            return await self._commit_migration(transaction, transaction.migration)
+        if self._state.database.deferred_sql:
+            await transaction.run_deferred_work()
+        if transaction.exempt_table:
+            raise build_unsupported_error(
+                f"a transaction that writes the exempt table {transaction.exempt_table} cannot also write "
+                "managed tables or have an idempotency key; use two transactions, or let the peer manage it"
+            )
+        await self._commit_operations(transaction)
+
+    async def _commit_operations(self, transaction: Transaction) -> None:
+        """Unless the transaction did more than change rows, it rolls back and becomes an ordinary step."""
+        key, locks, transcript = self._state.key.value, transaction.locks, transaction.transcript
+        stays_open = transaction.has_effect or transaction.holds_locks
+        work = transcript.build_work() if key else Captured([], [])
+        if stays_open:
+            work.connection_id = self._backend.process_id
+            if (await transaction.get_modes()).has_one_snapshot:
+                work.snapshot_position = locks.snapshot_position
+        work.operations = await transaction.finish_capture(rolls_back=not stays_open)
+        if locks.error is not None:
+            raise locks.error
+        if stays_open:
+            self._is_lent = True
+            self._state.database.lend_connection(self._backend, work.operations)
+        outcome = await self._wait_for_outcome(
+            partial(self._context.service.commit_session, locks.take_session(), work, key or None)
+        )
+        was_replayed = stays_open and await self._reclaim_backend()
+        check_outcome(outcome)
+        if key:
+            transcript.check_results(outcome.results)
+        if was_replayed and transaction.has_effect:
+            raise SqlError(errors.TRANSACTION_RESOLUTION_UNKNOWN, _REPLAY_MESSAGE, "status=committed")
+
+    async def _commit_migration(self, transaction: Transaction, migration: Migration) -> None:
+        if transaction.has_effect:
+            raise build_unsupported_error(
+                "a transaction with DDL cannot also have notifications, session settings, held cursors, or "
+                "writes to temporary or exempt tables"
+            )
+        script = await migration.fetch_script()
+        await self._channel.run_calls(calls.ROLLBACK)
+        if transaction.locks.error is not None:
+            raise transaction.locks.error
+        if script and self._state.key.value:
+            raise build_unsupported_error("a transaction with DDL cannot have an idempotency key")
+        service, position = self._context.service, transaction.locks.get_position()
+        transaction.locks.release_locks()
+        if script:
+            run_migration = partial(
+                service.run_migration, script, read_locks=migration.read_locks, position=position
+            )
+            check_outcome(await self._wait_for_outcome(run_migration))
+
+    async def _wait_for_outcome(self, submit: Callable[[ReplyCallback], None]) -> Outcome:
+        start_time = time.monotonic()
+
+        def record_outcome(reply: ReplyCallback, outcome: Outcome) -> None:
+            self._is_lent, self._state.last_transaction_id = False, outcome.transaction_id
+            self._context.monitor.record_outcome(outcome, start_time)
+            if self._on_outcome is not None:
+                self._on_outcome()
+            reply(outcome)
+
+        outcome: Outcome = await self._channel.wait_for_reply(
+            lambda reply: submit(partial(record_outcome, reply))
+        )
+        return outcome
+
+    async def _reclaim_backend(self) -> bool:
+        """End the backend's transaction, and return whether the apply had to replay it."""
+        has_committed: bool | None = await self._channel.wait_for_reply(
+            partial(self._state.database.reclaim_connection, self._backend)
+        )
+        if self._backend.status != wire.IDLE:
+            with suppress(BackendLostError):
+                await self._channel.wait_until_ready()
+                await self._channel.run_calls(calls.ROLLBACK)
+        return has_committed is False

@@ -1,0 +1,256 @@
+"""Runs one command at a time, and decides where each transaction of the backend begins and ends.
+
+Whatever may write runs inside a transaction block, and only a COMMIT that the peer allows reaches the server.
+"""
+
+import asyncio
+import math
+from contextlib import suppress
+
+from dejima.api.context import ApiContext
+from dejima.api.postgres import errors
+from dejima.api.postgres.errors import SqlError, convert_refusal
+from dejima.api.postgres.relay.channel import BackendLostError, Channel, RelayedError
+from dejima.api.postgres.relay.commands import Command, replace_sql
+from dejima.api.postgres.relay.commit import Committer
+from dejima.api.postgres.relay.prepared import Execution, PreparedStatements
+from dejima.api.postgres.relay.state import SessionState
+from dejima.api.postgres.relay.transaction import Transaction
+from dejima.api.tokens import WRITE_ACCESS
+from dejima.database.postgresql.sessions import calls, guard
+from dejima.database.postgresql.sessions.statements import Kind, SessionStatement
+from dejima.sql import wire
+
+REOPEN_POLL_SECONDS = 0.01
+
+_COMMIT_COMPLETE = wire.build_message(b"C", b"COMMIT\0")
+_NO_TRANSACTION_WARNING = wire.build_message(
+    b"N", b"SWARNING\0VWARNING\0C25P01\0Mthere is no transaction in progress\0\0"
+)
+_ENDING_KINDS = (Kind.COMMIT, Kind.ROLLBACK)
+_SNAPSHOT_FREE_KEYWORDS = ("begin", "start", "set", "reset", "show", "savepoint", "release", "lock", "")
+
+
+class Dispatcher:
+    """Its coroutines raise `SqlError` or `StepError` for an error that the client must get."""
+
+    def __init__(self, context: ApiContext, channel: Channel, state: SessionState) -> None:
+        self.transaction: Transaction | None = None
+        self.statements = PreparedStatements(channel)
+        self.committer = Committer(context, channel, state)
+        self._context = context
+        self._service = context.service
+        self._channel = channel
+        self._backend = channel.backend
+        self._state = state
+        self._has_write_token = channel.client.access == WRITE_ACCESS
+
+    async def run_command(self, command: Command, *, is_alone: bool) -> None:
+        """With `is_alone`, nothing that needs a transaction follows `command` before Sync."""
+        state, backend, transaction = self._state, self._backend, self.transaction
+        if transaction is None and state.database.is_closed:
+            await self.adopt_rules()
+        prepared = self.statements.resolve_command(command, state.database)
+        statement = prepared.statement
+        if transaction is not None and transaction.locks.error is not None:
+            transaction.check_abort(statement.kind, executes=bool(command.execution))
+        if statement.execute_arguments is not None:
+            statement = self.statements.resolve_execute(statement, state.database)
+        if statement.kind is Kind.DATA:
+            if not self._service.is_ready():
+                raise convert_refusal(self._context.queries.not_ready)
+            if (
+                refusal := self._service.find_read_refusal(statement.query or f"SELECT {prepared.sql}")
+            ) is not None:
+                raise convert_refusal(refusal)
+        if transaction is None and is_alone and statement.is_plain_query and self._has_safe_access_mode():
+            return await self.statements.send_command(command, prepared)
+        if backend.status == wire.FAILED:
+            await self.statements.send_command(command, prepared)
+        else:
+            await self._run_statement(Execution(command, prepared, statement, [], []), is_alone=is_alone)
+        if (transaction := self.transaction) is None:
+            state.key.end_transaction(is_used=False)
+        elif statement.kind in _ENDING_KINDS and command.execution:
+            await self._end_transaction(is_committed=backend.completion == _COMMIT_COMPLETE)
+            if backend.status != wire.IDLE and statement.is_chained:
+                chained = self.begin_transaction()
+                chained.options, chained.bindings = transaction.options, None
+        elif transaction.locks.error is not None and not transaction.is_abort_reported:
+            raise transaction.locks.error
+        elif statement.kind is Kind.ROLLBACK_TO:
+            state.forget_uncommitted(ends_transaction=False)
+
+    def begin_transaction(self) -> Transaction:
+        self.transaction = Transaction(self._service, self._channel, self._state, self.statements)
+        return self.transaction
+
+    async def commit_implicitly(self, transaction: Transaction) -> None:
+        if transaction.locks.error is not None:
+            raise transaction.locks.error
+        if transaction.needs_vote():
+            await self.committer.commit_transaction(transaction)
+        else:
+            await self._channel.run_calls(calls.COMMIT)
+        await self._end_transaction(is_committed=True)
+
+    async def roll_back(self) -> None:
+        if self._backend.status != wire.IDLE and not self._backend.is_closed:
+            await self._channel.run_calls(calls.ROLLBACK)
+        await self._end_transaction(is_committed=False)
+
+    async def adopt_rules(self) -> None:
+        """Wait while the peer reopens its database under other rules or another schema."""
+        while self._state.database.is_closed:
+            if (database := self._service.get_session_database()).is_closed:
+                await asyncio.sleep(REOPEN_POLL_SECONDS)
+            else:
+                self._state.replace_database(database)
+
+    def _has_safe_access_mode(self) -> bool:
+        """Return whether the server will certainly permit no more than the token does."""
+        backend = self._backend
+        return self._has_write_token or (backend.status == wire.IDLE and backend.is_read_only_by_default())
+
+    async def _run_statement(self, execution: Execution, *, is_alone: bool) -> None:
+        command, statement, state = execution.command, execution.statement, self._state
+        if statement.shared_tables and not (
+            state.views.has_names(statement.shared_tables) or execution.prepared.has_view_text
+        ):
+            await self._provide_shared_tables(execution)
+        if statement.kind is Kind.BEGIN and command.execution:
+            return await self._begin_explicitly(execution)
+        transaction, is_bound = self.transaction, command.arguments is not None
+        # The peer ends each request with Sync, so a portal that is used later needs a block too.
+        needs_block = (command.execution or is_bound) and (statement.may_write or not is_alone)
+        if transaction is None and needs_block and not (statement.forbids_block and command.execution):
+            transaction = self.begin_transaction()
+        if transaction is not None and self._backend.status == wire.IDLE:
+            transaction.is_implicit = True
+            self._backend.defer_begin()
+        if not (command.execution or (is_bound and statement.kind is Kind.DATA)):
+            if transaction is not None and statement.keyword not in _SNAPSHOT_FREE_KEYWORDS:
+                transaction.locks.get_position()
+            return await self.statements.send_command(command, execution.prepared)
+        if is_bound and (transaction is not None or statement.assignments or statement.outcome_key):
+            execution.values = await self.statements.decode_arguments(
+                command, execution.prepared, state.database
+            )
+        await self._check_statement(execution)
+        if transaction is None:
+            await self.statements.send_command(command, execution.prepared, execution.calls)
+        elif statement.kind is Kind.DATA and self._has_write_token and statement.keyword != "lock":
+            await transaction.execute_statement(execution)
+        else:
+            await self._run_control_statement(transaction, execution)
+        if command.execution and not statement.is_plain_query:
+            await self._record_statement(execution)
+
+    async def _provide_shared_tables(self, execution: Execution) -> None:
+        statement, shared_tables = execution.statement, self._state.database.shared_tables
+        if self.transaction is not None and self._backend.status != wire.IDLE:
+            self.transaction.locks.get_position()
+            modes = await self.transaction.get_modes()
+            if modes.is_read_only or not self._has_write_token:
+                if not modes.foreign_names.isdisjoint(shared_tables.list_words(statement.shared_tables)):
+                    message = "with this search_path, first read the shared table outside a transaction block"
+                    raise guard.build_unsupported_error(message)
+                if execution.command.sql is not None and statement.query:
+                    query = shared_tables.add_definitions(statement.query, statement.shared_tables)
+                    sql = execution.prepared.sql.replace(statement.query, query)
+                    replace_sql(execution.command, sql.encode(self._backend.codec, "surrogateescape"))
+                    execution.prepared.has_view_text = True
+                return
+        await self._state.views.define_names(statement.shared_tables)
+
+    async def _check_statement(self, execution: Execution) -> None:
+        """Apply the guards, inform the transaction, and add the calls that precede the statement."""
+        statement, state, has_effect = execution.statement, self._state, execution.statement.has_effect
+        if not self._has_write_token:
+            if statement.needs_write_token:
+                raise SqlError(
+                    errors.READ_ONLY_SQL_TRANSACTION, "cannot run this statement: the token is read-only"
+                )
+            if statement.kind is Kind.DATA and not self._has_safe_access_mode():
+                execution.calls.append(calls.SET_READ_ONLY)
+        if statement.assignments:
+            has_effect |= state.check_assignments(
+                statement, execution.values, has_write_token=self._has_write_token
+            )
+        if statement.reads_peer_settings or statement.outcome_key:
+            execution.calls += await state.list_setting_calls(statement, execution.values)
+        if self.transaction is not None:
+            self.transaction.add_command(execution, has_effect=has_effect)
+
+    async def _run_control_statement(self, transaction: Transaction, execution: Execution) -> None:
+        command, statement = execution.command, execution.statement
+        lacks_block = transaction.is_implicit and (statement.block_command or statement.kind in _ENDING_KINDS)
+        if command.messages and (lacks_block or statement.kind is Kind.COMMIT):
+            await self.statements.send_command(command, execution.prepared, executes=False)
+            command = Command(execution=command.execution)
+        if lacks_block and statement.block_command:
+            message = f"{statement.block_command} can only be used in transaction blocks"
+            raise SqlError(errors.NO_ACTIVE_SQL_TRANSACTION, message)
+        if lacks_block:
+            self._backend.output += _NO_TRANSACTION_WARNING
+        if statement.kind is Kind.COMMIT:
+            transaction.is_committing = True
+            if transaction.needs_vote():
+                return await self._commit_explicitly(transaction, statement)
+        elif statement.kind is Kind.SAVEPOINT:
+            transaction.has_savepoints = True
+        elif statement.transaction_modes:
+            transaction.add_options(statement.transaction_modes)
+        elif statement.kind is Kind.UTILITY and statement.keyword not in _SNAPSHOT_FREE_KEYWORDS:
+            transaction.locks.get_position()
+        await self.statements.send_command(command, execution.prepared, execution.calls)
+
+    async def _record_statement(self, execution: Execution) -> None:
+        """Follow what a successful statement did to the session."""
+        statement, state = execution.statement, self._state
+        if statement.assignments:
+            await state.record_assignments(statement, execution.values)
+        if statement.changes_objects or (statement.has_effect and statement.may_write):
+            state.forget_modes()
+        if statement.kind is Kind.UTILITY:
+            if statement.prepared_name is not None:
+                self.statements.record_statement(statement, state.database)
+            if statement.changes_objects:
+                state.views.expire_names()
+            if statement.keyword == "listen":
+                self._channel.client.idle_timeout_seconds = math.inf
+
+    async def _begin_explicitly(self, execution: Execution) -> None:
+        transaction = self.transaction or self.begin_transaction()
+        transaction.add_command(execution, has_effect=False)
+        if modes := execution.statement.transaction_modes:
+            transaction.add_options(modes)
+        self._backend.ignored_notice_code = (
+            errors.ACTIVE_SQL_TRANSACTION.encode() if transaction.is_implicit else b""
+        )
+        await self.statements.send_command(execution.command, execution.prepared)
+        self._backend.ignored_notice_code, transaction.is_implicit = b"", False
+
+    async def _commit_explicitly(self, transaction: Transaction, statement: SessionStatement) -> None:
+        begin_call = await self._state.fetch_begin_call() if statement.is_chained else None
+        await self.committer.commit_transaction(transaction)
+        if begin_call is not None:
+            await self._channel.run_calls(begin_call)
+        self._backend.completion = _COMMIT_COMPLETE
+        self._backend.output += _COMMIT_COMPLETE
+
+    async def _end_transaction(self, *, is_committed: bool) -> None:
+        """Forget the transaction, which the backend has ended."""
+        transaction, self.transaction, state = self.transaction, None, self._state
+        assert transaction is not None
+        transaction.locks.release_locks()
+        self._backend.capture.reset()
+        self.statements.portals.clear()
+        is_abandoned = not is_committed and (state.key.is_assigned or transaction.has_failed)
+        state.key.end_transaction(
+            is_used=transaction.may_write or bool(transaction.locks.held) or is_abandoned
+        )
+        state.forget_uncommitted(ends_transaction=True)
+        if state.views.needs_calls() and self._backend.status == wire.IDLE:
+            with suppress(RelayedError, BackendLostError):  # The client must still get the outcome.
+                await state.views.define_names(frozenset())

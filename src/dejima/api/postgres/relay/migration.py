@@ -1,0 +1,103 @@
+"""A transaction that changes the schema. It is rolled back, and then runs as a migration of the peer."""
+
+from collections.abc import Sequence
+
+from dejima.api import limits
+from dejima.api.postgres.errors import check_limit
+from dejima.api.postgres.relay.channel import Channel
+from dejima.api.postgres.relay.locking import TransactionLocks
+from dejima.api.postgres.relay.prepared import Execution, PreparedStatements
+from dejima.api.postgres.relay.state import Modes
+from dejima.changes import LockSet
+from dejima.database.backend import Operation
+from dejima.database.postgresql.sessions import recording
+from dejima.database.postgresql.sessions.database import SessionDatabase
+from dejima.database.postgresql.sessions.guard import build_unsupported_error
+from dejima.database.postgresql.triggers import CONFIRMATION_SECRET, CONFIRMATION_SQL
+from dejima.sql import wire
+
+_CODE_WORDS = ("function", "procedure", "references", "rename", "view")
+
+
+class Migration:
+    def __init__(
+        self,
+        channel: Channel,
+        database: SessionDatabase,
+        statements: PreparedStatements,
+        locks: TransactionLocks,
+        operations: Sequence[Operation],
+    ) -> None:
+        """`operations` are those that preceded the first DDL statement."""
+        self.read_locks = dict(locks.held)
+        """No commit may change these between the rollback and the migration."""
+        self._channel = channel
+        self._backend = channel.backend
+        self._database = database
+        self._statements = statements
+        self._locks = locks
+        self._first_statements = database.list_replay_sql(operations)
+        self._has_writes = False
+        self._has_new_code = False
+        """New functions, triggers or foreign keys may take any statement to any table."""
+
+    async def execute_ddl(self, execution: Execution, modes: Modes) -> None:
+        if execution.values or not modes.temporary_names.isdisjoint(execution.statement.names):
+            raise build_unsupported_error(
+                "DDL on a permanent object cannot use parameters or temporary tables"
+            )
+        await self._lock_tables(self._database.planner.list_named_tables(execution.prepared.sql))
+        await self._clear_capture_events()
+        self._has_new_code |= not execution.statement.names.isdisjoint(_CODE_WORDS)
+        execution.calls += [*recording.PREPARATION_CALLS, recording.FLUSH_CALL, recording.CATALOG_WRITES_CALL]
+        await self._send_command(execution)
+        earlier_rows = self._backend.rows
+        if await self._channel.run_calls(recording.CATALOG_WRITES_CALL) != earlier_rows:
+            await self._channel.run_calls(
+                self._backend.build_call(recording.APPEND_SQL, execution.prepared.sql)
+            )
+
+    async def execute_statement(self, execution: Execution, modes: Modes) -> None:
+        """Run a statement other than DDL. Lock plans describe the old schema, so it locks whole tables."""
+        statement, planner = execution.statement, self._database.planner
+        if not statement.targets.isdisjoint(statement.shared_tables | modes.temporary_names):
+            raise build_unsupported_error("a transaction with DDL cannot write shared or temporary tables")
+        tables = planner.table_names if self._has_new_code else planner.list_reachable_tables(statement)
+        locks: LockSet = {}
+        planner.add_table_locks(tables, locks)
+        planner.add_table_locks(tables, self.read_locks)
+        await self._locks.acquire_locks(
+            locks, self._locks.snapshot_position if modes.has_one_snapshot else None
+        )
+        if statement.may_write or self._has_new_code:
+            await self._lock_tables(planner.table_names)  # The recording triggers would block every apply.
+            execution.calls += [*recording.PREPARATION_CALLS, recording.TRIGGERS_CALL]
+            self._has_writes = True
+        await self._send_command(execution)
+
+    async def fetch_script(self) -> str:
+        """Run the deferred work, and return SQL that has the transaction's effect, or "" if it has none."""
+        await self._clear_capture_events()
+        rows = await self._channel.run_calls(*recording.PREPARATION_CALLS, *recording.FINAL_CALLS)
+        statements = [(row[0] or b"").decode(self._backend.codec) for row in rows]
+        script = self._database.build_script([*self._first_statements, *statements])
+        check_limit("migration_length", len(script), limits.MAX_REQUEST_BYTES)
+        return script
+
+    async def _send_command(self, execution: Execution) -> None:
+        try:
+            await self._statements.send_command(execution.command, execution.prepared, execution.calls)
+        finally:
+            self._backend.capture.reset()
+
+    async def _lock_tables(self, names: frozenset[str]) -> None:
+        await self._locks.acquire_locks(self._database.planner.build_exclusive_locks(names), None)
+
+    async def _clear_capture_events(self) -> None:
+        """The server refuses to alter a table that has pending trigger events."""
+        if self._has_writes:
+            [[names]] = await self._channel.run_calls(recording.CAPTURE_TRIGGERS_CALL)
+            await self._channel.run_calls(
+                wire.build_call(CONFIRMATION_SQL.encode(), [CONFIRMATION_SECRET, names])
+            )
+            self._backend.capture.reset()

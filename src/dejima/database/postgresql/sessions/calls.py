@@ -1,0 +1,17 @@
+"""The fixed statements that the peer runs in a client's backend."""
+
+from dejima.database.postgresql.audit import CODE_VERSION_SQL
+from dejima.database.postgresql.queries import OWN_SCHEMA
+from dejima.sql.wire import build_call, build_message
+
+BEGIN, COMMIT, ROLLBACK = map(build_call, (b"BEGIN", b"COMMIT", b"ROLLBACK"))
+SAVEPOINT, RELEASE, ROLLBACK_TO = (
+    build_call(f"{command} {OWN_SCHEMA}".encode()) for command in ("SAVEPOINT", "RELEASE", "ROLLBACK TO")
+)
+SET_READ_ONLY = build_call(b"SET transaction_read_only = on")
+SET_READ_WRITE = build_call(b"SET transaction_read_only = off")
+AVOID_WORKERS = build_call(b"SET LOCAL max_parallel_workers_per_gather = 0")
+"""The server's report of a statement's activity omits the scans of parallel workers."""
+CODE_VERSION = build_call(CODE_VERSION_SQL.encode())
+FAIL = build_message(b"D", b"Sdejima refused a statement\0")
+"""Causes an error, so that the server treats the transaction as failed."""

@@ -1,0 +1,78 @@
+"""Decides which DDL a session may run, and which existing relations it changes."""
+
+from dejima.database.postgresql.sessions.guard import build_unsupported_error
+from dejima.sql.functions import split_names
+from dejima.sql.tokens import Tokens
+
+DDL_KEYWORDS = split_names(
+    "alter checkpoint cluster comment create drop grant import load reassign refresh reindex repack revoke "
+    "security truncate"
+)
+
+_RELATION_KINDS = split_names("index sequence table view")
+_OBJECT_KINDS = _RELATION_KINDS | split_names("domain extension function procedure schema trigger type")
+_MODIFIERS = split_names("constraint global local on or recursive replace unique")
+_REFUSED_PAIRS = {
+    *(("disable", "trigger"), ("enable", "always"), ("enable", "replica"), ("enable", "trigger")),
+    *(("index", "concurrently"), ("owner", "to"), ("security", "definer")),
+}
+
+
+def find_name_end(tokens: Tokens, index: int) -> int:
+    """Return the index of the last part of the qualified table name that starts at or just after `index`."""
+    while tokens[index] in ("from", "into", "only"):
+        index += 1
+    while tokens[index + 1] == ".":
+        index += 2
+    return index
+
+
+def is_temporary(tokens: Tokens, index: int) -> bool:
+    """Return whether the words from `index` on, which follow CREATE or INTO, declare a temporary object."""
+    index = _skip_modifiers(tokens, index)
+    return tokens[index] in ("temp", "temporary") and tokens[index + 1] not in ("from", ".", ";")
+
+
+def get_object_kind(tokens: Tokens, start: int) -> str:
+    """Return the kind of permanent object that the DDL at `start` concerns, or raise `StepError`."""
+    keyword, kind = tokens[start], tokens[_skip_modifiers(tokens, start + 1)]
+    if keyword not in ("alter", "comment", "create", "drop"):
+        raise _build_error(keyword.upper())
+    if kind not in _OBJECT_KINDS and keyword != "comment":
+        raise _build_error(f"{keyword} {kind}".upper())
+    for index in range(start, tokens.find_token(start)):
+        if (pair := (tokens[index], tokens[index + 1])) in _REFUSED_PAIRS:
+            raise _build_error(" ".join(pair).upper())
+        if tokens[index].lstrip('"').startswith(("dejima_", "pg_temp")):
+            raise _build_error("DDL on the peer's objects or in pg_temp")
+    return kind
+
+
+def list_targets(tokens: Tokens, start: int) -> list[str]:
+    """Return the SQL names of the existing relations that the DDL or TRUNCATE at `start` changes."""
+    keyword, kind = tokens[start], tokens[_skip_modifiers(tokens, start + 1)]
+    if (keyword, kind) == ("create", "index"):
+        index = tokens.find_token(start, "on") + 1
+    elif keyword == "truncate" or (keyword in ("alter", "drop") and kind in _RELATION_KINDS):
+        index = start + 1 + (keyword != "truncate" or kind == "table")
+    else:
+        return []
+    if (tokens[index], tokens[index + 1]) == ("if", "exists"):
+        index += 2
+    targets = []
+    while tokens[index] != ";":
+        targets.append(tokens.get_text(index + (tokens[index] == "only"), find_name_end(tokens, index) + 1))
+        index = tokens.find_token(index, ",") + 1
+        if keyword in ("alter", "create") or tokens[index - 1] != ",":
+            break
+    return targets
+
+
+def _skip_modifiers(tokens: Tokens, index: int) -> int:
+    while tokens[index] in _MODIFIERS:
+        index += 1
+    return index
+
+
+def _build_error(subject: str) -> Exception:
+    return build_unsupported_error(f"the SQL port does not run {subject}")
