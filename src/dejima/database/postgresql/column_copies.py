@@ -3,6 +3,7 @@
 from collections.abc import Container, Mapping, Sequence
 from contextlib import suppress
 from itertools import groupby
+from operator import ne
 from typing import Any
 
 from msgspec import structs
@@ -56,6 +57,8 @@ class CachedCopyRunner(ColumnCopyRunner):
         self._tables = tables
         super().__init__(runner, executor, predictor)
         self.cache = RowCache({tables[plan.table] for plan in self._plans.values()}, self._backend.fetch_rows)
+        self._tested_variants: set[tuple[object, ...]] = set()
+        """Each is a plan and, for every shared column, whether the update changes it."""
         self._run_sql = scheduler.run_steps
         self._trial_images: Images = {}
 
@@ -71,9 +74,14 @@ class CachedCopyRunner(ColumnCopyRunner):
             return None
         if plan is None:
             return None
-        statements = plan.view.prepared_putback.select_statements(*step.incoming[0][1][0][2:])
-        queries = [self._executor.compile_rule(statement.sql)[0] for statement in statements]
-        return plan if queries and queries[0].has_succeeded else None
+        _, _, before, after = step.incoming[0][1][0]
+        variant = plan, *map(ne, before or (), after or ())
+        if variant not in self._tested_variants:
+            statements = plan.view.prepared_putback.select_statements(before, after)
+            if not (statements and self._executor.compile_rule(statements[0].sql)[0].has_succeeded):
+                return None
+            self._tested_variants.add(variant)
+        return plan
 
     def remove_plans(self, tables: Container[str]) -> None:
         self._plans = {name: plan for name, plan in self._plans.items() if plan.table not in tables}

@@ -9,15 +9,16 @@ own trial began. journal/postgresql-interleaving.md has the alternatives and the
 import math
 from collections.abc import Callable, Iterable, Sequence
 from contextvars import copy_context
+from functools import partial
+from itertools import pairwise
 from typing import Any
-
-from greenlet import greenlet
 
 from dejima.changes import EXCLUSIVE, READ, WRITE, LockKey, LockSet
 from dejima.database.backend import Operation
 from dejima.database.interface import Step, StepResult
 from dejima.database.postgresql.connection import Call, RowCollector
 from dejima.database.postgresql.errors import ServerError
+from dejima.database.postgresql.greenlet_pool import acquire_greenlet
 from dejima.database.postgresql.statements import Query
 from dejima.database.postgresql.transaction import ROLLBACK
 from dejima.database.postgresql.trials import QueryResult, TrialRunner, TrialState
@@ -108,9 +109,10 @@ class TaskSequence:
         results: list[StepResult] = []
         read_times: dict[LockKey, float] = {}
         write_times: dict[LockKey, float] = {}
+        is_serial = all(first.end_time < second.start_time for first, second in pairwise(self.tasks))
         for task in reversed(self.tasks):
             conflict_time = math.inf
-            for key, mode in task.locks.items() if len(self.tasks) > 1 else ():
+            for key, mode in () if is_serial else task.locks.items():
                 read_time, write_time = read_times.get(key, math.inf), write_times.get(key, math.inf)
                 if mode & READ:
                     conflict_time, read_times[key] = (
@@ -133,7 +135,7 @@ class InterleavedBatch:
     """Runs `trials` once, on the state of `runner`. Afterwards `keep_operations` must set its new state."""
 
     def __init__(
-        self, runner: TrialRunner, trials: Sequence[TaskSequence], run_task: Callable[[StepTask], StepResult]
+        self, runner: TrialRunner, trials: Sequence[TaskSequence], run_task: Callable[[StepTask], None]
     ) -> None:
         self._runner = runner
         self._transaction = runner.transaction
@@ -169,9 +171,8 @@ class InterleavedBatch:
         for task in trial.tasks:
             task.operations += self._runner.operations
             task.sent_count = self._base_count
-            task.greenlet = greenlet(self._run_task)
-            task.greenlet.gr_context = trial.context.copy()
-            self._resume_task(task, task)
+            task.greenlet = acquire_greenlet(trial.context.copy())
+            self._resume_task(task, partial(self._run_task, task))
             task.expected_locks |= {key: mode for key, mode in task.locks.items() if mode == EXCLUSIVE}
         if not all(used_keys.isdisjoint(task.expected_locks) for task in trial.tasks):
             _stop_tasks(trial.tasks)
@@ -195,11 +196,11 @@ class InterleavedBatch:
     def _resume_task(self, task: StepTask, value: object) -> None:
         task.request = None
         try:
-            result = task.greenlet.switch(value)
+            task.greenlet.switch(value)
         except StepError:
             raise InterleavingError from None
         if task.request is None:
-            task.result = None if task.has_lost_transaction else result
+            task.greenlet, task.result = None, None if task.has_lost_transaction else task.result
             task.start_time = min(task.start_time, self._time)
             task.trial.needs_rollback |= task.needs_rollback
             is_server_current = task.sent_count == len(task.operations) and not task.needs_rollback

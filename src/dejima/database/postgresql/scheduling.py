@@ -21,6 +21,8 @@ _MAX_ROW_COUNT = 64
 """A larger step runs alone. It may undo many statements, and only then has savepoints on the server."""
 _MAX_INTERLEAVED_RUN_COUNT = 2
 """The second run orders the steps by the locks of the first. Steps that are still invalid run alone."""
+_ESTIMATE_CALL_COUNT = 256
+"""After an unexpected conflict, this many calls estimate the locks of client statements in advance."""
 _PAUSE_CALL_COUNT = 16
 """After an `InterleavingError`, this many calls do not try to interleave."""
 
@@ -57,6 +59,7 @@ class StepScheduler:
         self._executor = executor
         self._can_interleave = backend.is_replay_complete and not step_runner.totals
         self._remaining_pause_count = 0
+        self._remaining_estimate_count = 0
         self._intention_keys = {(table, None) for table in backend.layouts}
 
     def run_independent_trials(self, requests: Mapping[int, TrialRequest]) -> dict[int, Trial]:
@@ -77,6 +80,8 @@ class StepScheduler:
                 if len(remaining.pop(index).steps) == len(trial.steps) and number not in conflicting:
                     self._executor.add_intention_locks(trial.locks)
                     trials[index] = trial
+                else:
+                    self._remaining_estimate_count = _ESTIMATE_CALL_COUNT
             if len(finished) == 1:  # All others conflict with it, and so probably with each other.
                 break
         return trials
@@ -126,12 +131,15 @@ class StepScheduler:
             _merge_locks(sequence.tasks[: len(valid_results)], self._executor.locks)
             results += valid_results
             expected_locks = [task.locks for task in sequence.tasks[len(valid_results) :]]
+            if expected_locks:
+                self._remaining_estimate_count = _ESTIMATE_CALL_COUNT
             if not has_finished or len(expected_locks) < 2:
                 break
         return results
 
     def _should_interleave(self) -> bool:
         self._remaining_pause_count = max(self._remaining_pause_count - 1, 0)
+        self._remaining_estimate_count = max(self._remaining_estimate_count - 1, 0)
         return self._can_interleave and not self._remaining_pause_count
 
     def _run_batch(self, batch: InterleavedBatch) -> list[TaskSequence]:
@@ -141,20 +149,21 @@ class StepScheduler:
             self._remaining_pause_count = _PAUSE_CALL_COUNT
             return []
 
-    def _run_task(self, task: StepTask) -> StepResult:
+    def _run_task(self, task: StepTask) -> None:
         self._backend.current_state.set(task)
         locks = self._executor.locks = task.locks
-        result = self._run_step(task.step)
+        task.result = self._run_step(task.step)
         if task.undone_operations:
             self._executor.add_operation_locks(task.undone_operations, locks)
         if any(locks[key] & WRITE for key in self._intention_keys.intersection(locks)):
             raise InterleavingError  # It writes a whole table, and the others have no intention locks yet.
-        return result
 
     def _estimate_locks(self, step: Step) -> LockSet:
         """Return keys that `step` shares with the steps that probably write the same rows."""
         locks = (
-            self._executor.estimate_locks(step.statements, self._backend.layouts) if step.statements else {}
+            self._executor.estimate_locks(step.statements, self._backend.layouts)
+            if step.statements and self._remaining_estimate_count
+            else {}
         )
         for _, changes in step.incoming:
             for change in changes:
