@@ -7,7 +7,13 @@ import psycopg
 import pytest
 
 from dejima.database.postgresql.installation import uninstall_objects
-from dejima.errors import ConfigurationError, DatabaseUnavailableError, FormatVersionError, StorageError
+from dejima.errors import (
+    ConfigurationError,
+    DatabaseUnavailableError,
+    DejimaError,
+    FormatVersionError,
+    StorageError,
+)
 from dejima.tools import postgresql
 from dejima.transactions import RefusalError, Status
 from tests.database.members import define_share, have_conflict
@@ -258,3 +264,22 @@ def test_view_column_must_have_the_shared_type(open_member, database_url, shared
     url = f"{database_url}?options=-cTimeZone%3DEurope/Berlin"
     with pytest.raises(ConfigurationError, match=cause):
         open_member("CREATE TABLE t (id int PRIMARY KEY, at timestamp)", share, url=url)
+
+
+def test_text_that_is_not_utf8_is_refused_at_the_first_start(open_member, database_url):
+    name = database_url.rpartition("/")[2]
+    postgresql.run_script(database_url, f"CREATE DATABASE {name}_ascii ENCODING SQL_ASCII TEMPLATE template0")
+    with pytest.raises(DejimaError, match="table cab has text that is not valid UTF-8"):
+        open_member(f"{CAB_SCHEMA} UPDATE cab SET plate = chr(233) WHERE id = 1", url=f"{database_url}_ascii")
+
+
+def test_only_a_role_that_can_read_all_tables_can_dump_the_peers_tables(member, connect_directly):
+    connection = connect_directly()
+    role, dump = connection.info.dbname, [postgresql.get_program_path("pg_dump"), member.url]
+    connection.execute(f"CREATE ROLE {role}; GRANT SELECT ON ALL TABLES IN SCHEMA public TO {role}")
+    member.restart()
+    assert b"COPY dejima_internal.commits" in subprocess.check_output([*dump, f"--role={role}"])
+    connection.execute(f"REVOKE SELECT ON cab FROM {role}")
+    member.restart()
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        connection.execute(f"SET ROLE {role}; TABLE dejima_internal.commits")

@@ -39,6 +39,10 @@ def parse_sql(sql: str, dialect: str, *, keeps_text: bool = False) -> exp.Expr:
             if token.start in parameters:
                 token.text, token.end = parameters[token.start]
                 token.token_type = TokenType.PARAMETER
+        texts = [token.text.upper() for token in parser_tokens]
+        for index in reversed(range(len(texts))):
+            if texts[index : index + 3] == ["OVERRIDING", "SYSTEM", "VALUE"]:  # sqlglot lacks this clause.
+                del parser_tokens[index : index + 3]
         trees = list(filter(None, parser_class(dialect=grammar).parse(parser_tokens, text)))
     except (SqlglotError, RecursionError) as error:
         if "maximum recursion depth" in str(error).lower():

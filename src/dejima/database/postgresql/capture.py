@@ -95,6 +95,8 @@ class _ChangeDecoder:
         )
         try:
             return self._functions[change[0]](fields)
+        except UnicodeError:
+            raise StepError("invalid_value", "a row has text that is not valid UTF-8") from None
         except (ValueError, LookupError):
             raise build_schema_error() from None
 

@@ -12,10 +12,13 @@ from collections.abc import Iterator
 from hashlib import sha256
 from typing import NamedTuple
 
+import psycopg
+
 from dejima.database.postgresql.connection import Session
 from dejima.database.postgresql.queries import OWN_SCHEMA
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.tables import StoredTable
+from dejima.errors import DejimaError
 from dejima.sql.text import quote_text
 
 ROW_NOTICE, VIEW_NOTICE, CONFIRMATION_NOTICE = NOTICE_CODES = b"DJ001", b"DJ002", b"DJ003"
@@ -133,8 +136,23 @@ def install_triggers(session: Session, schema: MemberSchema, peer: str) -> None:
         _create_functions(session, peer)
         session.execute(_DEFERRALS_SQL)
         installed.clear()
+        _check_encoding(session, schema)
     for trigger in (trigger for key, trigger in expected.items() if key not in installed):
         session.execute(";".join(trigger.list_statements()))
+
+
+def _check_encoding(session: Session, schema: MemberSchema) -> None:
+    """Raise `DejimaError` for a row that could not be captured. Only SQL_ASCII lets a database store one."""
+    if session.info.parameter_status("server_encoding") == "SQL_ASCII":
+        for table in schema.tables.values():
+            try:
+                session.execute(
+                    f"SELECT count(convert_to(ROW(t.*)::text, 'UTF8')) FROM {table.sql_name} AS t"
+                )
+            except psycopg.errors.CharacterNotInRepertoire:
+                raise DejimaError(
+                    f"table {table.name} has text that is not valid UTF-8: convert it"
+                ) from None
 
 
 def _create_functions(session: Session, peer: str) -> None:

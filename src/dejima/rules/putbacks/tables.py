@@ -62,6 +62,12 @@ class BaseTable:
     def build_insert(self, values: dict[str, str], conditions: Sequence[str] = ()) -> str:
         items = ", ".join(values.values())
         rows = f"SELECT {items}{format_where(conditions)}" if conditions else f"VALUES ({items})"
+        has_sequence = any(
+            column.name in values and (column.default_sql or "").startswith("nextval(")
+            for column in self._catalog.tables[self.name].columns
+        )
+        if has_sequence:  # The column may be GENERATED ALWAYS AS IDENTITY.
+            rows = f"OVERRIDING SYSTEM VALUE {rows}"
         return f"INSERT INTO {self.sql_name} ({', '.join(map(quote_name, values))}) {rows}"
 
     def build_update(self, values: dict[str, str], conditions: Sequence[str]) -> str:
