@@ -1,5 +1,6 @@
 """Creates and removes the peer's own schema and its triggers."""
 
+import re
 from contextlib import closing
 
 import psycopg
@@ -17,6 +18,8 @@ from dejima.errors import ConfigurationError, DatabaseUnavailableError, DejimaEr
 FORMAT_VERSION = 1
 WRITER_LOCK_KEY = int.from_bytes(b"deji")
 
+_RESTRICTION_PATTERN = re.compile(r"^\\(un)?restrict \w+\r?$", re.MULTILINE)
+"""pg_dump encloses its output in these psql commands."""
 _WRITER_LOCK_TIMEOUT = "2s"
 _METADATA_SQL = f"CREATE TABLE {OWN_SCHEMA}.metadata (name text PRIMARY KEY, value bytea NOT NULL)"
 _TABLES_SQL = f"""
@@ -64,7 +67,7 @@ def create_schema(session: Session, url: str, config: PeerConfig) -> None:
         return
     try:
         with closing(Connection(url)) as connection, connection.open_session() as script_session:
-            script_session.execute(config.schema_sql)
+            script_session.execute(_RESTRICTION_PATTERN.sub("", config.schema_sql))
         if names := [row.sql_name for row in session.execute(queries.RELATIONS) if row.relkind == "r"]:
             session.execute(f"VACUUM ANALYZE {', '.join(names)}")
     except psycopg.Error as error:
