@@ -238,3 +238,20 @@ def test_shared_table_stores_text_exactly_and_compares_it_by_value(open_member):
     assert member.select_rows("SELECT * FROM g_t WHERE fare > 10") == [row]
     result = member.reader.execute_query(Statement("SELECT id, starts_at FROM g_t ORDER BY starts_at"), 60)
     assert ([row[0] for row in result.rows], result.column_types) == ([1, 2], ["integer", "timestamptz"])
+
+
+@pytest.mark.parametrize("database_url", ["sqlite"], indirect=True)
+def test_rules_keep_all_digits_of_a_decimal(open_member):
+    options = {
+        "on_update": "UPDATE job SET fare = coalesce(iif(new.fare > 9, new.fare, NULL), 0) WHERE id = old.id",
+        "reject": (RejectRule("new.fare < old.fare", "reduced"),),
+    }
+    member = open_member(
+        JOB_SCHEMA.format("text"), define_share("g.t", JOB_COLUMNS, "SELECT * FROM job", **options)
+    )
+    member.commit_statements("INSERT INTO job VALUES (1, '12345678901234567.85', NULL)")
+    lower, old, higher = ((1, f"12345678901234567.8{digit}", None) for digit in "159")
+    [reduced], [raised] = (
+        member.run_incoming(("g", [("t", (1,), old, new)])).steps for new in (lower, higher)
+    )
+    assert (reduced.refusal.message, raised.refusal) == ("reduced", None)

@@ -68,19 +68,31 @@ def test_deletion_does_not_cascade_to_a_reparented_row(open_pair, on_update, new
     assert receiver.select_rows("SELECT * FROM item ORDER BY id") == expected_rows
 
 
-@pytest.mark.parametrize("view", [ITEM_VIEW, f"{ITEM_VIEW} WHERE id > (SELECT 0)"])
+@pytest.mark.parametrize("view", [ITEM_VIEW, f"{ITEM_VIEW} WHERE id >= (SELECT 0)"])
 @pytest.mark.parametrize(
     ("sql", "expected_rows"),
     [
         ("UPDATE item SET id = 3 WHERE id = 1", [(3, "x", 50), (2, "y", 60)]),
         ("UPDATE item SET id = id + 10, note = 'z'", [(11, "z", 50), (12, "z", 60)]),
+        ("UPDATE item SET id = id - 1", [(0, "x", 50), (1, "y", 60)]),
+        ("UPDATE item SET id = id - 1, note = 'x'", [(0, "x", 50), (1, "x", 60)]),
+        ("UPDATE item SET id = -id; UPDATE item SET id = 1 - id", [(2, "x", 50), (3, "y", 60)]),
+        ("DELETE FROM item WHERE id = 1; UPDATE item SET id = 1", [(1, "y", 60)]),
         ("UPDATE g_t SET id = 3 WHERE id = 1", [(3, "x", 50), (2, "y", 60)]),
     ],
 )
 def test_key_update_keeps_private_columns_and_rows(open_pair, view, sql, expected_rows):
-    origin, receiver = open_pair([ITEM_SCHEMA, REPAIR_SCHEMA], "id, note:text", view)
-    assert submit_statements(origin, receiver, sql) is None
+    origin, receiver = open_pair(
+        [ITEM_SCHEMA, REPAIR_SCHEMA], "id, note:text", view, policy={"delete": "remove"}
+    )
+    assert submit_statements(origin, receiver, *sql.split(";")) is None
     assert receiver.select_rows(REPAIR_QUERY) == expected_rows
+
+
+def test_exchange_of_keys_does_not_exchange_private_data(open_pair):
+    origin, receiver = open_pair([ITEM_SCHEMA, REPAIR_SCHEMA], "id, note:text", ITEM_VIEW)
+    statements = ["UPDATE item SET id = -id", "UPDATE item SET id = id + 3"]
+    assert submit_statements(origin, receiver, *statements).code == "unique_violation"
 
 
 def test_deletion_and_unrelated_insertion_are_no_key_update(open_pair):
@@ -94,7 +106,7 @@ def test_deletion_and_unrelated_insertion_are_no_key_update(open_pair):
     ("options", "offset", "expected_code"),
     [
         ({"on_delete": WRITTEN_DELETE}, 10, "putback_rejected"),
-        ({}, -1, "putback_rejected"),
+        ({"on_delete": WRITTEN_DELETE}, -1, "putback_rejected"),
         ({"on_delete": WRITTEN_DELETE, "policy": {"key_update": "replace"}}, 10, None),
     ],
 )

@@ -8,7 +8,7 @@ from typing import Any
 
 from msgspec import msgpack
 
-from dejima.changes import RowChange
+from dejima.changes import RowChange, is_key_update_marker
 from dejima.config.model import Settings
 from dejima.database.backend import Operation
 from dejima.database.interface import Commit, Operations, Step
@@ -34,12 +34,26 @@ class ChunkList:
 
     def add_rows(self, rows: Sequence[Any]) -> None:
         for start in range(0, len(rows), self.rows_per_chunk):
-            encoded = msgpack.encode(rows[start : start + self.rows_per_chunk])
-            self.chunks.append(zlib.compress(encoded, zlib.Z_BEST_SPEED))
-            self._byte_count += len(self.chunks[-1])
-            if max(self._byte_count, len(encoded)) > MAX_PACKED_BYTES:
-                message = f"the changed rows exceed the limit of {MAX_PACKED_BYTES} compressed bytes"
-                raise StepError(TRANSACTION_TOO_LARGE, message, status=Status.INVALID)
+            self.add_chunk(rows[start : start + self.rows_per_chunk])
+
+    def add_changes(self, changes: Sequence[RowChange]) -> None:
+        """Like `add_rows`, but keep a key update's marker with the two changes before it."""
+        start = 0
+        while start < len(changes):
+            end = start + self.rows_per_chunk
+            end += next(
+                (n for n, each in enumerate(changes[end : end + 2], 1) if is_key_update_marker(each)), 0
+            )
+            self.add_chunk(changes[start:end])
+            start = end
+
+    def add_chunk(self, rows: Sequence[Any]) -> None:
+        encoded = msgpack.encode(rows)
+        self.chunks.append(zlib.compress(encoded, zlib.Z_BEST_SPEED))
+        self._byte_count += len(self.chunks[-1])
+        if max(self._byte_count, len(encoded)) > MAX_PACKED_BYTES:
+            message = f"the changed rows exceed the limit of {MAX_PACKED_BYTES} compressed bytes"
+            raise StepError(TRANSACTION_TOO_LARGE, message, status=Status.INVALID)
         self.row_count += len(rows)
 
     def move_full_chunks(self, rows: list[Any]) -> None:
@@ -70,7 +84,7 @@ class PackedEffects:
                 continue
             told = set(incoming.get(group, ()))
             if untold := [each for each in changes if each not in told] if told else changes:
-                self.changes[group].add_rows(untold)
+                self.changes[group].add_changes(untold)
 
     def exceeds_row_limit(self) -> bool:
         return self.operations.row_count > self._settings.max_changed_rows

@@ -11,15 +11,13 @@ from dejima.config.model import ColumnType
 from dejima.database.backend import Operation, SupportsForeignKeyDeferral, ViewWrite
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import PUTBACK_MISMATCH
-from dejima.database.key_updates import Markers, combine_key_updates
+from dejima.database.key_updates import Markers, Request, combine_key_updates
 from dejima.database.projections import ViewChanges
 from dejima.database.refusals import FOREIGN_KEY_VIOLATION, StepError
 from dejima.database.shares import SharedView
 from dejima.database.waiting import yield_if_due
 from dejima.rules.putbacks.form import Change, Putback, get_execution_rank
 from dejima.transactions import RefusalError, Status
-
-Request = tuple[SharedView, list[RowChange]]
 
 _MIN_BATCH_ROW_COUNT, _MAX_BATCH_ROW_COUNT = 8, 500
 
@@ -321,6 +319,6 @@ def write_shared_table(
         if old and new and old[0] != new[0]
     ]
     markers.setdefault(view, []).extend(new_markers)
-    run_putbacks([(view, combine_key_updates(view, changes, new_markers))], executor, None)
+    run_putbacks(combine_key_updates([(view, changes)], {view: new_markers}), executor, None)
     for _, key, _, after in changes:
         _check_row(view, key, after)

@@ -11,11 +11,11 @@ from dejima.database.backend import Operation
 from dejima.database.deltas import ViewMaintainer
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import MISPREDICTED, Accepted, Refused, Step, StepResult
-from dejima.database.key_updates import Markers, check_key_updates, combine_key_updates
+from dejima.database.key_updates import Markers, Request, check_key_updates, combine_key_updates
 from dejima.database.partial_inputs import PartialInputAnalysis
 from dejima.database.prediction import Predictor
 from dejima.database.projections import ViewChanges, add_group_changes
-from dejima.database.putbacks import Request, check_net_changes, run_putbacks, write_shared_table
+from dejima.database.putbacks import check_net_changes, run_putbacks, write_shared_table
 from dejima.database.refusals import StepError, build_row_limit_error
 from dejima.database.row_rules import RejectCheck
 from dejima.database.shares import SharedView
@@ -148,10 +148,7 @@ class StepRunner:
             for view, changes in new_requests:
                 self._check_reject_rules(view.preconditions, changes)
         if markers:
-            new_requests = [
-                (view, combine_key_updates(view, changes, markers.get(view, [])))
-                for view, changes in new_requests
-            ]
+            new_requests = combine_key_updates(new_requests, markers)
         run_putbacks(new_requests, self._executor, self._backend.operations[start:])
         self._backend.run_deferred_triggers()
 

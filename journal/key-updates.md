@@ -1,0 +1,37 @@
+# Putbacks and private data
+
+## Key updates
+
+A delta shows a key update as a deletion and an insertion, and the receiver's deletion destroyed private columns and
+cascaded to private rows.
+
+| Option | Result |
+|---|---|
+| The receiver pairs rows with equal other columns | Rejected: it misses `SET id = 2, note = 'z'`, and gives private data to an unrelated row |
+| The receiver refuses any deletion beside an insertion | Rejected: replacing rows is ordinary |
+| The origin refuses key updates | Rejected: most are harmless |
+| One change with both keys | Rejected: a member that deletes and inserts would echo another form of the change |
+| A marker beside the two changes | Chosen. The protocol treats it like any change. |
+
+A receiver checks markers as it checks changes: its own operations must yield them. If they do not, it has replaced the
+row, which is allowed only without private data, and it passes a marker on. That check uses the schema and not the rows,
+so it holds when a chunk boundary separates a marker from its changes.
+
+## Cascading deletions
+
+Running all deletions last protects reparented rows, but breaks a putback whose deletion releases what its update
+claims. So the usual order runs first, row by row, and only an update that finds its row gone causes the other order.
+This costs a lookup and a savepoint per row, in steps that both delete and update where a deletion can cascade.
+
+## Unchanged columns
+
+`SET at = CASE WHEN ... THEN at END` would keep the stored text, but still fire `UPDATE OF at`. So there is one statement
+for each set of changed columns. Deriving it again for each view would take milliseconds, so the derived statement keeps
+its assignments apart and only joins them.
+
+## Partial inputs
+
+A step awaits a group if that group's putback can write a column that hides an outgoing row, and the arrived input does not
+show that column. Taken literally, every booking would await all fleets, since any fleet can reassign a ride. Views with
+the same shown and hiding columns therefore do not await one another. The first version also counted the deletion of a
+joined parent, which made the production dispatcher wait. Under a foreign key, that deletion cannot leave the child unchanged.
