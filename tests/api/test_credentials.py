@@ -1,7 +1,14 @@
 from contextlib import closing
+from pathlib import Path
 
 import psycopg
 import pytest
+from cryptography.hazmat.primitives.serialization import (
+    BestAvailableEncryption,
+    Encoding,
+    PrivateFormat,
+    load_pem_private_key,
+)
 
 from dejima.certificates import create_authority, issue_credentials
 from dejima.client import AuthenticationError, Client
@@ -90,3 +97,16 @@ def test_read_token_cannot_write_over_sql(peer):
         with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
             connection.execute("WITH t AS (SELECT 1) DELETE FROM cab")
     assert peer.requests == []
+
+
+def test_encrypted_key_is_refused_without_a_prompt(tmp_path, capfd):
+    fields = write_credentials(tmp_path / "tls")[1]
+    key_file = Path(fields["client_private_key_file"])
+    key = load_pem_private_key(key_file.read_bytes(), None)
+    key_file.write_bytes(
+        key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, BestAvailableEncryption(b"secret"))
+    )
+
+    with pytest.raises(ConfigurationError, match="unencrypted private key"):
+        StubPeer(**fields)
+    assert "pass phrase" not in capfd.readouterr().err

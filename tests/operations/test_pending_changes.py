@@ -1,8 +1,11 @@
 """What a member does while a change of its files is refused, or waits for the other members."""
 
+from itertools import islice
+
 import psycopg
 import pytest
 
+from dejima.client import Client
 from dejima.errors import DejimaError
 from tests.operations.test_reconfigure import (
     INCREMENT,
@@ -112,3 +115,18 @@ def test_partial_copy_is_never_read(start_alliance, create_postgresql_database, 
     install_files(cluster, "c")
     wait_until_in_effect(cluster, "c")
     assert cluster.query_rows("c", "SELECT * FROM total") == [(9,)]
+
+
+@pytest.mark.parametrize("postgresql_peers", [(), ("a",)], indirect=True, ids=["sqlite", "postgresql"])
+def test_feed_events_keep_the_columns_of_their_time(start_alliance, postgresql_peers):
+    cluster = start_alliance(create_note_alliance("ab"))
+    entry, position = cluster.manifest.peers["a"], cluster.get_status("a")["position"]
+    cluster.commit_transaction("a", "INSERT INTO note VALUES (1, 'text')")
+    script = "ALTER TABLE note DROP COLUMN body; ALTER TABLE note ADD COLUMN size INT"
+    (cluster.directory / "peers/a/migration.sql").write_text(script)
+    assert run_command("reconfigure", cluster.directory).returncode == 0
+    cluster.commit_transaction("a", "INSERT INTO note VALUES (2, 5)")
+
+    with Client(entry.http_url, entry.token) as client:
+        rows = [commit.changes[0].new for commit in islice(client.stream_changes(position), 2)]
+    assert rows == [{"id": 1, "body": "text"}, {"id": 2, "size": 5}]

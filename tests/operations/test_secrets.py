@@ -1,5 +1,6 @@
 import logging
 import os
+import shutil
 
 import pytest
 from psycopg.conninfo import conninfo_to_dict
@@ -9,8 +10,9 @@ from dejima.config.peer import load_peer
 from dejima.errors import ConfigurationError
 from dejima.server.logs import MAX_REPEAT_COUNT, REPEAT_INTERVAL_SECONDS, RepeatFilter
 from dejima.tools import credentials
-from tests.support.alliances import create_item_alliance
-from tests.support.deployments import DeployedAlliance
+from tests.support.alliances import create_item_alliance, create_note_alliance
+from tests.support.clusters import wait_until
+from tests.support.deployments import MIRROR_PROCESS, DeployedAlliance, invoke_command
 
 
 def load_database_url(directory, url):
@@ -92,3 +94,19 @@ def test_repeated_warning_is_logged_at_a_bounded_rate():
 
     assert sum(is_logged("evicted", 1) for _ in range(100)) == MAX_REPEAT_COUNT
     assert is_logged("expired", 1) and is_logged("evicted", REPEAT_INTERVAL_SECONDS)
+
+
+def test_mirror_process_disconnects_a_revoked_key(start_alliance):
+    cluster = start_alliance(create_note_alliance("ab", mirror=MIRROR_PROCESS), deployed=True)
+    cluster.alliance.document["peers"]["a"]["generation"] = 2
+    cluster.write_configuration("a")
+    cluster.issue_certificate("a")
+    for name in ("alliance.toml", "peers/a/node.pem"):
+        shutil.copy(cluster.directory / "a" / name, cluster.directory / "a.mirror" / name)
+
+    invoke_command("reconfigure", cluster.directory / "a.mirror")
+
+    wait_until(lambda: cluster.get_status("a")["state"] == "mirror_unavailable")
+    assert any("revoked generation=1" in entry.get("cause", "") for entry in cluster.read_log("a.mirror"))
+    invoke_command("reconfigure", cluster.directory / "a")
+    cluster.commit_when_available("a", "UPDATE item SET value = 1")
