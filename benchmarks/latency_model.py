@@ -66,6 +66,9 @@ class CountingDatabase:
         self._work.update(apply=1, operation=sum(len(commit.operations) for commit in commits))
         self._adapter.apply_commits(commits, position, now)
 
+    def sync_commits(self):
+        self._work.update(sync=1)
+
     def close(self):
         """The contents are in memory, and must outlive a reopening."""
 
@@ -74,6 +77,7 @@ class Machine:
     def __init__(self, name, model):
         self.name, self.node = name, None
         self.work = Counter()
+        self.link_seconds = 0.0
         self.busy_seconds = 0.0
         self.sync_seconds = SYNC_SECONDS
         self._model, self._scheduler = model, model.scheduler
@@ -162,7 +166,7 @@ class Model:
             lambda function: self.scheduler.schedule(0, machine.add_event, lambda now: function()),
         )
         machine.database, recovered = database, RecoveredState()
-        peer = Peer(storage.files, database, scans, recovered, self.random, START_TIME)
+        peer = Peer(storage.files, database, scans, recovered, b"secret", self.random, START_TIME)
         database.run_procedure(peer.install_files(storage.files, recovered))
         return peer
 
@@ -174,7 +178,7 @@ class Model:
         now, machine = self.scheduler.now, self.machines[receiver]
         arrival_time = self._arrival_times[sender, receiver] = max(
             self._arrival_times[sender, receiver] + 1e-7,
-            now + ONE_WAY_SECONDS + self.draw_delay(JITTER_SECONDS),
+            now + ONE_WAY_SECONDS + machine.link_seconds + self.machines[sender].link_seconds + self.draw_delay(JITTER_SECONDS),
         )
         self.scheduler.schedule(
             arrival_time - now, machine.add_event, partial(machine.receive_frame, sender, messages)
@@ -190,7 +194,8 @@ def run_load(model, workload, rate, duration):
         if outcome.status is Status.COMMITTED:
             workload.handle_commit(operation, scheduler.now)
         else:
-            assert workload.handle_refusal(operation, outcome.error.message, scheduler.now), outcome
+            is_warranted = workload.handle_refusal(operation, outcome.error.message, scheduler.now)
+            assert is_warranted, outcome
         if arrival_time >= start_time:
             is_slowed = any(model.machines[peer].sync_seconds > SYNC_SECONDS for peer in operation.route)
             name = f"slowed {operation.latency_class}" if is_slowed else operation.latency_class
@@ -217,13 +222,16 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--slow-node", help="a node whose syncs take --slow-sync-ms")
     parser.add_argument("--slow-sync-ms", type=float, default=30)
+    parser.add_argument("--slow-link-ms", type=float, default=0, help="added to the slow node's round trips")
+    parser.add_argument("--no-delegation", action="store_true")
     arguments = parser.parse_args()
-    parameters = GimletParameters(scale=0.005)
+    parameters = GimletParameters(scale=0.005, delegation=not arguments.no_delegation)
     with TemporaryDirectory() as name:
         generate_directory(parameters, Path(name))
         model = Model(Path(name), arguments.seed)
     if arguments.slow_node:
         model.machines[arguments.slow_node].sync_seconds = arguments.slow_sync_ms / 1000
+        model.machines[arguments.slow_node].link_seconds = arguments.slow_link_ms / 2000
     latencies = run_load(
         model, create_workload(parameters, Shard(0, 1), arguments.seed), arguments.rate, arguments.duration
     )
@@ -232,6 +240,10 @@ def main():
         print(
             f"{name:16}p50 {percentiles[49]:6.1f}  p90 {percentiles[89]:6.1f}  p99 {percentiles[98]:6.1f} ms"
         )
+    counters = Counter()
+    for machine in model.machines.values():
+        counters.update(machine.node.get_status(0).counters if isinstance(machine.node, Peer) else {})
+    print(dict(counters))
     busiest = sorted(model.machines.values(), key=lambda machine: -machine.busy_seconds)[:4]
     seconds = WARMUP_SECONDS + arguments.duration
     print("busy:", *(f"{machine.name} {machine.busy_seconds / seconds:.0%}" for machine in busiest))
