@@ -178,7 +178,11 @@ class Model:
         now, machine = self.scheduler.now, self.machines[receiver]
         arrival_time = self._arrival_times[sender, receiver] = max(
             self._arrival_times[sender, receiver] + 1e-7,
-            now + ONE_WAY_SECONDS + machine.link_seconds + self.machines[sender].link_seconds + self.draw_delay(JITTER_SECONDS),
+            now
+            + ONE_WAY_SECONDS
+            + machine.link_seconds
+            + self.machines[sender].link_seconds
+            + self.draw_delay(JITTER_SECONDS),
         )
         self.scheduler.schedule(
             arrival_time - now, machine.add_event, partial(machine.receive_frame, sender, messages)

@@ -68,3 +68,6 @@ P1 on SQLite adds one sync of the database between the apply and the confirmatio
 - The first lanes resumed inside libuv's socket callback, and PostgreSQL peers crashed within seconds on CPython 3.14.
   `uv__io_poll` publishes a pointer to its stack, the greenlet had overwritten that, and `remove_reader` followed it. Moving only that
   call out of the lane would have left every other close or timer exposed, so lanes resume from `call_soon`.
+- Eight of 6,000 seeds lost an update. An interactive commit joined a batch behind a one-shot write of the same row. The steps of
+  an attempt share their locks, so nothing conflicted, and the replay overwrote the earlier step. Interactive steps now come
+  first. A change that returns to one of them could do the same to the next, so such a batch is divided.

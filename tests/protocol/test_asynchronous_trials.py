@@ -178,6 +178,45 @@ def test_interactive_commits_share_an_attempt_and_survive_the_rejection_of_one()
     assert len(scenario.list_messages(Accept, receiver="w1")) == 2
 
 
+def test_no_step_of_a_batch_changes_what_an_interactive_one_has_read():
+    scenario = create_scenario()
+    hidden_update = SqlAction("UPDATE item SET value = value + 10 WHERE id + 0 = 1")
+    scenario.submit_transaction("a", hidden_update)
+    scenario.wait_until_idle()
+    commit_sessions(scenario, add_value(1))
+    session = NativeSession(scenario)
+    session.execute_action(add_value(1))
+    one_shot = scenario.clients.create_transaction("a", [hidden_update])
+    one_shot.idempotency_key = None
+    scenario.clients.submit_transaction(one_shot)
+    session.commit_work()
+
+    scenario.wait_until_idle()
+    assert scenario.get_counter("coalesced_writes") == 2
+    assert get_value(scenario) == 22
+    assert scenario.get_counter("aborted_attempts") == 0
+
+
+def test_change_that_returns_to_one_interactive_step_is_not_overwritten_by_the_next():
+    total = "CREATE TABLE total (id INTEGER PRIMARY KEY, value INTEGER, note INTEGER);"
+    total += "INSERT INTO total VALUES (1, 0, 0);"
+    trigger = "CREATE TRIGGER t AFTER UPDATE ON item WHEN new.id = 2 BEGIN UPDATE total SET value = 7; END"
+    shares = MEMBER[1], Share("back", "entry", "SELECT id, value FROM total")
+    scenario = create_rule_scenario(a=(SCHEMA + total, *shares), b=(SCHEMA + total + trigger, *shares))
+
+    def copy_total(item_id):
+        return SqlAction(f"UPDATE item SET value = 1 + (SELECT value FROM total) WHERE id = {item_id}")
+
+    commit_sessions(scenario, copy_total(1))
+    statuses = commit_sessions(scenario, copy_total(2), copy_total(3))
+
+    assert scenario.get_counter("coalesced_writes") == 2
+    commit_ids = [
+        commit.transaction_id for commit in scenario.nodes["a"].database.history if commit.operations
+    ]
+    assert len(commit_ids) == 1 + statuses.count(Status.COMMITTED) > 1
+
+
 def test_interactive_commit_of_a_hot_row_takes_a_turn():
     scenario = create_scenario()
     for _ in range(3):

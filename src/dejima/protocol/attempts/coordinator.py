@@ -108,7 +108,12 @@ class Coordinator:
     def create_attempt(
         self, transactions: list[Transaction], priority: int, policy: BatchPolicy, batch: Batch | None = None
     ) -> CoordinatorState:
-        """Open a private attempt with one step for each of `transactions`, without evaluating it."""
+        """Open a private attempt with one step for each of `transactions`, without evaluating it.
+
+        Interactive transactions come first, because no earlier step may change what they have read.
+        """
+        if len(transactions) > 1:
+            transactions = sorted(transactions, key=lambda transaction: transaction.session is None)
         self._private_count += 1
         number = self._fencing.boot << BOOT_SHIFT | PRIVATE_BIT | self._private_count
         header = Header(

@@ -12,7 +12,7 @@ from dejima.protocol.attempts.cascade import Results
 from dejima.protocol.attempts.large_trials import LargeTrials
 from dejima.protocol.attempts.participant_state import Execution, Failure, ParticipantState, Phase
 from dejima.protocol.attempts.propagation import Propagator
-from dejima.protocol.attempts.steps import StepBuilder, may_become_large
+from dejima.protocol.attempts.steps import StepBuilder, Steps, may_become_large
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.attempts.trials import AttemptTrials, TrialRun
 from dejima.protocol.clock import Clock
@@ -115,6 +115,8 @@ class Executor:
                 yield Wait.POLL
                 continue
             steps, start_time = self._steps.build_steps(participation), self._clock.now
+            if batch is not None and cascade.input_count and self._unbatch_sessions(participation, steps):
+                return None
             if (run := (yield from self._trials.run_steps(participation, steps, predecessors))) is None:
                 continue
             refusal = run.results[0].refusal if batch is None else None
@@ -145,6 +147,19 @@ class Executor:
                 yield from _wait_for_blockers(participation, may_follow)
             else:
                 yield wait
+
+    def _unbatch_sessions(self, participation: ParticipantState, steps: Steps) -> bool:
+        """Fail the attempt and return True if a change has returned to a step before an interactive one.
+
+        Its putback could change what that transaction has read, and an attempt's steps share their locks.
+        """
+        sessions = [entry for entry in participation.transactions.values() if entry.session is not None]
+        if not any((step := steps[index]) and step.incoming for index in range(len(sessions) - 1)):
+            return False
+        for transaction in sessions:
+            transaction.may_queue = False
+        self._attempts.fail_attempt(participation, Failure())
+        return True
 
     def _report_contention(self, participation: ParticipantState) -> None:
         """Tell the origin of contention that it cannot see in its own locks."""

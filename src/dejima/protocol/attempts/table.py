@@ -6,7 +6,7 @@ from itertools import takewhile
 
 import msgspec
 
-from dejima.database.interface import Accepted, Commit, Refused
+from dejima.database.interface import MISPREDICTED, Accepted, Commit, Refused
 from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
 from dejima.protocol.attempts.participant_state import Execution, Failure, ParticipantState, Phase, Revision
@@ -255,7 +255,7 @@ class AttemptTable:
     def _report_local(self, participation: ParticipantState, execution: Execution) -> None:
         del self.participations[participation.attempt_id]
         for index, transaction in participation.transactions.items():
-            if index in execution.refusals:
+            if index in execution.refusals and execution.refusals[index].code != MISPREDICTED:
                 self._transactions.refuse_transaction(transaction, execution.refusals[index])
             elif transaction.outcome is None:
                 self._transactions.schedule_unbatched(transaction)

@@ -97,8 +97,11 @@ class Scheduler(BatchPolicy):
 
     def handle_commit(self, attempt: CoordinatorState) -> None:
         transaction = attempt.participation.transactions[0]
+        needs_own_attempt = transaction.hints or (
+            transaction.session and attempt.participation.cascade.input_count
+        )
         self._transactions.shared_templates.put(
-            transaction.get_template(), None if transaction.hints else True
+            transaction.get_template(), None if needs_own_attempt else True
         )
 
     def handle_abort(self, attempt: CoordinatorState, reason: AbortReason) -> None:

@@ -105,7 +105,7 @@ class TurnQueue(BatchPolicy):
             if transaction.outcome is None:
                 if transactions and transactions[-1].is_probe:
                     transaction.is_probe = True  # Ahead of the probes, it could void them in every turn.
-                if transaction.is_probe and transaction.session is not None:
+                if transaction.session is not None and (transaction.is_probe or not transaction.may_queue):
                     self._transactions.schedule_unbatched(transaction)  # A probe would lose its locks.
                 else:
                     transactions.append(transaction)
