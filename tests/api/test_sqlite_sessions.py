@@ -62,6 +62,7 @@ def test_prepared_statement_has_the_declared_types(cluster):
         connection = await asyncpg.connect(cluster.manifest.peers["a"].sql_url)
         sql = "UPDATE trip SET pickup_at = $1, opens_at = $2 RETURNING pickup_at, opens_at, seats, details"
         row = await connection.fetchrow(sql, *times)
+        assert await connection.fetchval("INSERT INTO audit VALUES ($1) RETURNING id", 2**50) == 2**50
         await connection.close()
         return tuple(row)
 

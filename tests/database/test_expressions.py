@@ -237,7 +237,7 @@ def test_shared_table_stores_text_exactly_and_compares_it_by_value(open_member):
     member.commit_statements("INSERT INTO job VALUES (2, '9', '2026-03-15 10:00:00.120 +01:00')")
     assert member.select_rows("SELECT * FROM g_t WHERE fare > 10") == [row]
     result = member.reader.execute_query(Statement("SELECT id, starts_at FROM g_t ORDER BY starts_at"), 60)
-    assert ([row[0] for row in result.rows], result.column_types) == ([1, 2], ["integer", "timestamptz"])
+    assert ([row[0] for row in result.rows], result.column_types) == ([1, 2], ["int", "timestamptz"])
 
 
 @pytest.mark.parametrize("database_url", ["sqlite"], indirect=True)

@@ -30,7 +30,7 @@ TYPES = {
     "bytes": ("BLOB", "bytea", st.binary(), None),
     "date": ("DATE", "date", st.dates(), date.fromisoformat),
     "timestamp": (
-        "TIMESTAMP",
+        "TIMESTAMPTZ",
         "timestamptz",
         st.datetimes(datetime(1, 1, 3), datetime(9999, 12, 29), timezones=zones),
         datetime.fromisoformat,
@@ -72,7 +72,9 @@ def cluster(start_module_alliance, create_postgresql_database):
 
 def parse_row(row):
     parsers = (types[3] for types in TYPES.values())
-    return [parse(value) if type(value) is str else value for parse, value in zip(parsers, row, strict=True)]
+    row = [parse(value) if type(value) is str else value for parse, value in zip(parsers, row, strict=True)]
+    # In Python, a time in a repeated hour equals no time of another zone.
+    return [value - datetime(2000, 1, 1, tzinfo=UTC) if type(value) is datetime else value for value in row]
 
 
 @pytest.fixture
@@ -97,7 +99,8 @@ def executors(cluster, request):
         for protocol in ("text", "binary"):
 
             def execute_over_sql_port(sql, values, connection=connection, protocol=protocol):
-                text = sql.format(", ".join([f"%{protocol[0]}"] * len(values)))
+                cast = "::jsonb" if protocol == "binary" else ""  # psycopg declares a binary str as text.
+                text = sql.format(", ".join([f"%{protocol[0]}"] * len(values)) + cast)
                 return connection.execute(text, values, binary=protocol == "binary").fetchall()
 
             found[peer, protocol] = execute_over_sql_port

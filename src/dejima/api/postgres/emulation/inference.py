@@ -61,7 +61,9 @@ def describe_statement(reader: Reader, sql: str) -> Description:
                 declared_type or resolver.get_type(output)
                 for declared_type, output in zip(column_types, outputs, strict=True)
             ]
-    return Description(parameter_types, result.columns, [inferred or "text" for inferred in column_types])
+    # INTEGER is also SQLite's own name for 64 bits, and no value is known yet.
+    type_names = ["bigint" if name == "integer" else name or "text" for name in column_types]
+    return Description(parameter_types, result.columns, type_names)
 
 
 def _get_outputs(statement: exp.Expr) -> list[exp.Expr]:

@@ -53,7 +53,7 @@ class PreparedStatement:
             description = await fetch_description(transactions, self.translation.sql)
         for index, oid in enumerate(self.parameter_oids):
             type_name = description.parameter_types.get(syntax.get_parameter_name(index), "text")
-            is_integer = type_name in ("smallint", "integer")  # Every SQLite column takes 64 bits.
+            is_integer = type_name in values.NARROW_INTEGER_TYPES  # Every SQLite column takes 64 bits.
             self.parameter_oids[index] = oid or values.get_type_oid("bigint" if is_integer else type_name)
         self.description = description
         return description

@@ -215,6 +215,7 @@ class ResultType(NamedTuple):
 
 RESULT_TYPES = {
     "smallint": ResultType("smallint", ColumnType.INTEGER, struct.Struct("!h").pack, str),
+    "int": ResultType("integer", ColumnType.INTEGER, struct.Struct("!i").pack, str),
     "integer": ResultType("integer", ColumnType.INTEGER, struct.Struct("!i").pack, str),
     "bigint": ResultType("bigint", ColumnType.INTEGER, struct.Struct("!q").pack, str),
     "float": ResultType("float8", ColumnType.FLOAT, struct.Struct("!d").pack),
@@ -244,6 +245,7 @@ RESULT_TYPES = {
     "jsonb": ResultType("jsonb", ColumnType.JSON, lambda text: b"\x01" + text.encode(), str),
 }
 """By the names in `StatementResult.column_types`."""
+NARROW_INTEGER_TYPES = ("smallint", "int", "integer")
 VERBATIM_TYPES = {ColumnType.TEXT, ColumnType.DECIMAL, ColumnType.JSON}
 """Sent as stored: the canonical form would drop a decimal's scale and reorder JSON keys."""
 VALUE_TYPES: dict[type, str] = {bool: "boolean", int: "bigint", float: "float", str: "text", bytes: "bytes"}
@@ -274,7 +276,7 @@ def encode_value(value: Any, type_name: str, is_binary: bool) -> bytes | None:
 
 def select_result_type(declared_type: str | None, values: Iterable[Any], is_binary: bool) -> str:
     """Return `declared_type`, unless there is none or a driver could not read one of its integers exactly."""
-    if declared_type in ("smallint", "integer"):
+    if declared_type in NARROW_INTEGER_TYPES:
         limit = 2**53 if not is_binary else 2**15 if declared_type == "smallint" else 2**31
         is_wide = any(type(value) is int and not -limit <= value < limit for value in values)
         return "bigint" if is_wide else declared_type
