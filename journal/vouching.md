@@ -16,7 +16,7 @@
 | **Chosen:** the position, encrypted with a key in the peer's log, behind a clear (boot, time) prefix | Others keep the latest by comparing bytes, and learn only a time. The check stays the exact one of `model/fencing.pml`. |
 
 Every peer sends it each 0.4 s, idle or not, to its witnesses and to one neighbor. A witness syncs these at most five times
-a second. It cannot compare, so a registration takes a second round trip: the witness returns its position, and approves
+a second, and a neighbor with its own heartbeat. It cannot compare, so a registration takes a second round trip: the witness returns its position, and approves
 once the peer has checked it. Approving at once would record the boot of an old copy, and the current disk would be fenced when it
 was found later.
 

@@ -22,7 +22,7 @@ LAYERS = [
     {"history", "simulation"},
     {"tools"},
     {"server", "client", "proofs"},
-    {"api"},
+    {"api", "replication"},
     {"runtime"},
     {"storage", "certificates"},
     {"protocol"},

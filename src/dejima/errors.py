@@ -37,6 +37,10 @@ class LogGapError(StorageError):
     """The database is older than the oldest retained log record, so it needs a base snapshot."""
 
 
+class ReplacedError(DejimaError):
+    """This replica is no longer the primary, and continues as a standby."""
+
+
 class DatabaseUnavailableError(StorageError):
     """A database server cannot be reached, or its connection was lost. The last commit may have succeeded."""
 

@@ -5,6 +5,7 @@ import random
 import socket
 import types
 import typing
+from collections.abc import Mapping
 from contextlib import suppress
 
 import pytest
@@ -32,7 +33,7 @@ def generate_value(value_type, generator):
     origin, arguments = typing.get_origin(value_type), typing.get_args(value_type)
     if origin in (types.UnionType, typing.Union):
         return generate_value(generator.choice(arguments), generator)
-    if origin is dict:
+    if origin in (dict, Mapping):
         return dict(generate_value(list[tuple[arguments]], generator))
     if origin is tuple and ... not in arguments:
         return tuple(generate_value(argument, generator) for argument in arguments)

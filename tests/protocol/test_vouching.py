@@ -55,8 +55,8 @@ def test_lost_private_write_is_detected_after_one_second(crashed_nodes):
     backup = peer.create_backup()
     commit_write(scenario, "b", IncrementCounter())
     scenario.run_for(1.0)
-    for witness in WITNESSES:
-        scenario.restart_node(witness)
+    for name in ("a", *WITNESSES):
+        scenario.restart_node(name)
     crash_nodes(scenario, *crashed_nodes)
 
     peer.restore_database_and_log(backup)

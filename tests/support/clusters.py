@@ -60,8 +60,8 @@ class RunningCluster:
 
     def send_request(self, peer, method, path, headers=(), **options):
         """Return the response. Log a refusal, which pytest shows if the test fails."""
-        entry = self.manifest.peers[peer]
-        headers = {"Authorization": f"Bearer {entry.token}", **dict(headers)}
+        entry, token = self.manifest.nodes[peer], self.manifest.peers[peer.partition(".")[0]].token
+        headers = {"Authorization": f"Bearer {token}", **dict(headers)}
         # A pool that threads share can close a connection that one of them has just taken.
         with httpx.Client(verify=self._tls_context, timeout=2 * TIMEOUT_SECONDS, trust_env=False) as http:
             response = http.request(method, entry.http_url + path, headers=headers, **options)

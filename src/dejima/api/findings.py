@@ -17,6 +17,8 @@ def list_problems(peer: str, status: PeerStatus) -> Iterator[str]:
         yield f"{peer} is {status.state}: {status.fence_reason}".removesuffix(": ")
     if status.database_problem:
         yield f"{peer}: the database takes no writes: {status.database_problem}"
+    if status.replicas and all(replica.role != "in_sync" for replica in status.replicas):
+        yield f"{peer} has no standby that could take over"
     for group, reason in status.groups.items():
         if reason:
             yield f"{peer}: group {group} takes no writes: {reason}"
@@ -35,6 +37,8 @@ def list_notices(peer: str, status: PeerStatus) -> Iterator[str]:
         yield f"{peer}: the certificate expires on {datetime.fromtimestamp(expiry_time, UTC):%F at %R} UTC"
     for node, seconds in status.slow_nodes.items():
         yield f"{peer}: {node} is slow, with a round trip of {1000 * seconds:.0f} ms"
+    for index, replica in enumerate(status.replicas):
+        yield f"{peer}: replica {index} is {replica.role}, with frame_lag={replica.frame_lag}"
     for transaction_id, holders in status.lock_waits:
         yield f"{peer}: {transaction_id} waits for a lock held by {', '.join(holders)}"
     for key, host in status.hot_keys:

@@ -19,7 +19,7 @@ from msgspec import Struct
 
 from dejima.api import limits
 from dejima.database.interface import Reader
-from dejima.runtime.service import DataService
+from dejima.runtime.service import DataService, create_not_primary_refusal
 from dejima.transactions import Refusal, RefusalError, Statement, StatementResult, Status
 
 if TYPE_CHECKING:
@@ -86,11 +86,15 @@ class QueryExecutor:
         self._is_closed = False
         self.not_ready = Refusal(Status.UNAVAILABLE, "not_ready", "the peer is not ready", service.name)
         self.counts = QueryCounts()
+        self.confirm_epoch: Callable[[Callable[[bool], None]], None] | None = None
+        """Set at a primary with standbys. See `Primary.confirm_epoch`."""
 
     def execute_query(
         self, statement: Statement, timeout_seconds: float, reply: Callable[[StatementResult | Refusal], None]
     ) -> Callable[[], None] | None:
         """Return a function that cancels the query, unless it has already finished."""
+        if self.confirm_epoch is not None:
+            reply = partial(self._confirm_result, reply)
         if (result := self._execute_inline(statement)) is not None:
             reply(result)
             return None
@@ -122,6 +126,13 @@ class QueryExecutor:
         self._close_pipeline()
         while reader := self._pop_idle_reader():
             reader.close()
+
+    def _confirm_result(self, reply: Callable[[T | Refusal], None], result: T | Refusal) -> None:
+        assert self.confirm_epoch is not None
+        name = self._service.name
+        self.confirm_epoch(
+            lambda is_confirmed: reply(result if is_confirmed else create_not_primary_refusal(name))
+        )
 
     def _get_pipeline(self) -> "QueryPipeline":
         if self._pipeline is None or self._pipeline[1] != self._service.rules_version:

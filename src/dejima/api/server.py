@@ -22,8 +22,8 @@ class ClientApis:
     async def start(self, launch: PeerLaunch) -> None:
         """Bind the ports. With `http_workers`, the caller has `http_sockets` served."""
         tls_context = self.context.certificate.tls_context
-        http_address = _parse_client_address(launch, launch.http_address)
-        sql_address = _parse_client_address(launch, launch.sql_address) if launch.sql_address else None
+        http_address = parse_client_address(launch, launch.http_address)
+        sql_address = parse_client_address(launch, launch.sql_address) if launch.sql_address else None
         self.http_sockets = await open_listening_sockets(*http_address)
         if not launch.http_workers:
             create_http_connection = partial(HttpConnection, self.router.handle_request)
@@ -52,7 +52,7 @@ async def start_client_apis(service: PeerService, launch: PeerLaunch) -> ClientA
     return apis
 
 
-def _parse_client_address(launch: PeerLaunch, address: str) -> tuple[str, int]:
+def parse_client_address(launch: PeerLaunch, address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
     host = host.strip("[]")
     if launch.client_certificate_file is None and not _is_loopback(host):

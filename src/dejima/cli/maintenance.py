@@ -67,6 +67,15 @@ def resynchronize_peer(
     )
 
 
+def switch_primary(directory: AllianceDirectory, name: NodeName) -> None:
+    """Move the primary role of a peer to one of its standbys."""
+    from dejima.tools import switchover
+    from dejima.tools.endpoints import find_peer_launch
+
+    address = switchover.switch_primary(find_peer_launch(directory, name))
+    typer.echo(f"The replica at {address} is now the primary of {name}.")
+
+
 def uninstall_peer(
     directory: AllianceDirectory, name: NodeName, data_directory: DataDirectory = None
 ) -> None:

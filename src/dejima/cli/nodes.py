@@ -28,9 +28,12 @@ def run_peer(
     name: NodeName,
     listen: ListenAddress = None,
     data_directory: DataDirectory = None,
+    standby: Annotated[
+        int, typer.Option(envvar="DEJIMA_STANDBY", help="Run at this one of the standby_addresses, from 1.")
+    ] = 0,
 ) -> None:
     """Run a peer. SIGHUP reloads its files, and SIGTERM drains it."""
-    _run_node("peer", directory, name, listen, data_directory)
+    _run_node("peer", directory, name, listen, data_directory, standby)
 
 
 @witness_app.command("run")
@@ -55,8 +58,15 @@ def run_mirror(
     _run_node("mirror", directory, name, listen, data_directory)
 
 
-def _run_node(role: str, directory: Path, name: str, listen: str | None, data_directory: Path | None) -> None:
+def _run_node(
+    role: str,
+    directory: Path,
+    name: str,
+    listen: str | None,
+    data_directory: Path | None,
+    replica_index: int = 0,
+) -> None:
     from dejima.tools.deployed_node import execute_node
     from dejima.tools.deployment import Deployment
 
-    execute_node(role, Deployment(directory, name, listen, data_directory))
+    execute_node(role, Deployment(directory, name, listen, data_directory, replica_index))

@@ -18,20 +18,14 @@ class AsyncClient:
 
     def __init__(
         self,
-        url: str,
+        url: str | Sequence[str],
         token: str,
         *,
         authority_file: str | None = None,
         timeout_seconds: float = operations.DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
-        self._pools = operations.ConnectionPools(
-            httpx.AsyncClient, operations.create_http_options(url, token, authority_file)
-        )
+        self._pools = operations.ConnectionPools(httpx.AsyncClient, url, token, authority_file)
         self._timeout_seconds = timeout_seconds
-
-    @property
-    def _http(self) -> httpx.AsyncClient:
-        return self._pools.get_client()
 
     async def execute_statement(
         self,
@@ -60,8 +54,9 @@ class AsyncClient:
     async def stream_changes(self, cursor: int | str | None = None) -> AsyncGenerator[Commit, None]:
         subscription = operations.Subscription(cursor, self._timeout_seconds)
         while True:
+            http = self._pools.get_client()
             try:
-                response = await self._http.send(subscription.build_request(self._http), stream=True)
+                response = await http.send(subscription.build_request(http), stream=True)
                 async with aclosing(response):
                     if not response.is_success:
                         await response.aread()
@@ -71,10 +66,12 @@ class AsyncClient:
                             yield commit
                 raise httpx.ReadError("the change feed ended")
             except (httpx.TransportError, ClientError) as error:
+                self._pools.report_failure(http, error)
                 await asyncio.sleep(subscription.get_retry_delay(error))
 
     async def close(self) -> None:
-        await self._http.aclose()
+        for http in self._pools.list_clients():
+            await http.aclose()
 
     async def __aenter__(self) -> Self:
         return self
@@ -83,8 +80,11 @@ class AsyncClient:
         await self.close()
 
     async def _run_operation(self, operation: operations.Operation[operations.T]) -> operations.T:
+        operation.max_attempt_seconds = self._pools.max_attempt_seconds
         while True:
+            http = self._pools.get_client()
             try:
-                return operation.parse_response(await self._http.send(operation.build_request(self._http)))
+                return operation.parse_response(await http.send(operation.build_request(http)))
             except (httpx.TransportError, ClientError) as error:
+                self._pools.report_failure(http, error)
                 await asyncio.sleep(operation.get_retry_delay(error))

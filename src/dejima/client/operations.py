@@ -28,6 +28,8 @@ POOL_SIZE = 100
 DEFAULT_TIMEOUT_SECONDS = 10.0
 RESPONSE_MARGIN_SECONDS = 2.0
 """How long after its own timeout the peer's answer may arrive."""
+MAX_REPLICA_ATTEMPT_SECONDS = 1.0
+"""With several URLs, the timeout of a call's first request. It doubles after each timeout."""
 MIN_BACKOFF_SECONDS = 0.02
 MAX_BACKOFF_SECONDS = 1.0
 FEED_READ_TIMEOUT_SECONDS = 45.0
@@ -54,21 +56,51 @@ ERROR_TYPES_BY_CODE: dict[str, type[errors.RefusedError]] = {
 
 
 class ConnectionPools(Generic[HttpClientT]):
-    """One HTTP client per process. A fork that used an inherited socket would read others' responses."""
+    """One HTTP client per URL and process, because a fork must not use an inherited socket."""
 
-    def __init__(self, create_client: Callable[..., HttpClientT], options: dict[str, Any]) -> None:
-        self._create_client: Callable[[], HttpClientT] = lambda: create_client(**options)
-        self._current: tuple[int, HttpClientT] = os.getpid(), self._create_client()
+    def __init__(
+        self,
+        create_client: Callable[..., HttpClientT],
+        urls: str | Sequence[str],
+        token: str,
+        authority_file: str | None,
+    ) -> None:
+        self._urls = [urls] if isinstance(urls, str) else list(urls)
+        if not self._urls:
+            raise errors.InvalidError("invalid_url", "the list of URLs is empty")
+        self._url_index = 0
+        options = create_http_options("", token, authority_file)
+        self._create_clients: Callable[[], list[HttpClientT]] = lambda: [
+            create_client(**options | {"base_url": url}) for url in self._urls
+        ]
+        self._current: tuple[int, list[HttpClientT]] = os.getpid(), self._create_clients()
         self._inherited_clients: list[HttpClientT] = []
         """Kept open: closing a TLS or asyncio connection would also end it for the parent."""
 
-    def get_client(self) -> HttpClientT:
-        pid, client = self._current
+    def list_clients(self) -> list[HttpClientT]:
+        pid, clients = self._current
         if pid != os.getpid():
-            self._inherited_clients.append(client)
-            client = self._create_client()
-            self._current = os.getpid(), client
-        return client
+            self._inherited_clients += clients
+            clients = self._create_clients()
+            self._current = os.getpid(), clients
+        return clients
+
+    def get_client(self) -> HttpClientT:
+        return self.list_clients()[self._url_index]
+
+    def report_failure(self, client: HttpClientT, error: Exception) -> None:
+        """Continue at the next replica unless `error` is the answer of a primary."""
+        if not isinstance(error, errors.ClientError) or error.code in (
+            "not_primary",
+            "not_ready",
+            "draining",
+        ):
+            self._url_index = (self.list_clients().index(client) + 1) % len(self._urls)
+
+    @property
+    def max_attempt_seconds(self) -> float:
+        """A paused replica must not use up the time in which another could answer."""
+        return MAX_REPLICA_ATTEMPT_SECONDS if len(self._urls) > 1 else MAX_TIMEOUT_MS / 1000
 
 
 class RetryPolicy:
@@ -77,6 +109,7 @@ class RetryPolicy:
     def __init__(self, timeout_seconds: float) -> None:
         self._deadline = time.monotonic() + timeout_seconds
         self._backoff_seconds = MIN_BACKOFF_SECONDS
+        self.max_attempt_seconds = timeout_seconds
 
     def get_remaining_seconds(self) -> float:
         return max(0.001, self._deadline - time.monotonic())
@@ -87,6 +120,10 @@ class RetryPolicy:
         self._backoff_seconds = min(2 * self._backoff_seconds, MAX_BACKOFF_SECONDS)
         if isinstance(error, httpx.UnsupportedProtocol):
             raise errors.InvalidError("invalid_url", str(error)) from None
+        is_timeout = isinstance(error, errors.ClientError) and error.code in ("timeout", "query_timeout")
+        if is_timeout and self.max_attempt_seconds < self.get_remaining_seconds():
+            self.max_attempt_seconds *= 2
+            return 0.0
         if isinstance(error, RETRYABLE_ERRORS) and 2 * delay < self.get_remaining_seconds():
             return delay
         if isinstance(error, httpx.TransportError):
@@ -106,7 +143,7 @@ class Operation(RetryPolicy, Generic[T]):
     def _build_post(
         self, http: HttpClient, path: str, body: dict[str, Any], *headers: tuple[bytes, bytes]
     ) -> httpx.Request:
-        seconds = min(self.get_remaining_seconds(), MAX_TIMEOUT_MS / 1000)
+        seconds = min(self.get_remaining_seconds(), self.max_attempt_seconds, MAX_TIMEOUT_MS / 1000)
         return http.build_request(
             "POST",
             path,

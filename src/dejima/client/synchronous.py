@@ -17,25 +17,20 @@ class Client:
     """A connection pool to one peer, which threads and forked processes may share.
 
     Each call retries for up to `timeout_seconds` and then raises a `ClientError`. `authority_file` is the
-    PEM certificate to trust for an https `url`, in place of the system's authorities.
+    PEM certificate to trust for an https `url`, in place of the system's authorities. For a peer with
+    standbys, `url` lists all replicas, and the client finds the primary.
     """
 
     def __init__(
         self,
-        url: str,
+        url: str | Sequence[str],
         token: str,
         *,
         authority_file: str | None = None,
         timeout_seconds: float = operations.DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
-        self._pools = operations.ConnectionPools(
-            httpx.Client, operations.create_http_options(url, token, authority_file)
-        )
+        self._pools = operations.ConnectionPools(httpx.Client, url, token, authority_file)
         self._timeout_seconds = timeout_seconds
-
-    @property
-    def _http(self) -> httpx.Client:
-        return self._pools.get_client()
 
     def execute_statement(
         self,
@@ -71,10 +66,9 @@ class Client:
         """
         subscription = operations.Subscription(cursor, self._timeout_seconds)
         while True:
+            http = self._pools.get_client()
             try:
-                with closing(
-                    self._http.send(subscription.build_request(self._http), stream=True)
-                ) as response:
+                with closing(http.send(subscription.build_request(http), stream=True)) as response:
                     if not response.is_success:
                         response.read()
                         operations.check_response(response)
@@ -82,10 +76,12 @@ class Client:
                         yield from subscription.parse_chunk(chunk)
                 raise httpx.ReadError("the change feed ended")
             except (httpx.TransportError, ClientError) as error:
+                self._pools.report_failure(http, error)
                 time.sleep(subscription.get_retry_delay(error))
 
     def close(self) -> None:
-        self._http.close()
+        for http in self._pools.list_clients():
+            http.close()
 
     def __enter__(self) -> Self:
         return self
@@ -94,8 +90,11 @@ class Client:
         self.close()
 
     def _run_operation(self, operation: operations.Operation[operations.T]) -> operations.T:
+        operation.max_attempt_seconds = self._pools.max_attempt_seconds
         while True:
+            http = self._pools.get_client()
             try:
-                return operation.parse_response(self._http.send(operation.build_request(self._http)))
+                return operation.parse_response(http.send(operation.build_request(http)))
             except (httpx.TransportError, ClientError) as error:
+                self._pools.report_failure(http, error)
                 time.sleep(operation.get_retry_delay(error))

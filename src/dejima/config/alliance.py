@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Collection
 from pathlib import Path
 
-from dejima.config.document import Section, load_document, suggest_name
+from dejima.config.document import Section, load_document, split_address, suggest_name
 from dejima.config.model import Alliance, ColumnType, Group, Settings, SharedTable
 from dejima.config.templates import PLACEHOLDER, MemberSets, expand_template
 
@@ -13,6 +13,7 @@ ALLIANCE_FILE_NAME = "alliance.toml"
 DEFAULT_WITNESS_SET = "default"
 DEFAULT_WITNESSES = ("witness_1", "witness_2", "witness_3")
 WITNESS_SET_SIZES = (3, 5)
+MAX_STANDBY_COUNT = 4
 MAX_NAME_LENGTH = 63
 """PostgreSQL truncates longer identifiers."""
 RESERVED_PREFIXES = ("dejima_", "sqlite_", "pg_")
@@ -34,7 +35,7 @@ def load_alliance(directory: Path) -> Alliance:
         raise document.create_error("peers", "the alliance has no peers", "add [peers.NAME] for each member")
     witnesses = _get_named_sections(document, "witnesses")
     for peer in peers.values():
-        peer.check_keys(("address", "generation", "witness_set"))
+        peer.check_keys(("address", "generation", "witness_set", "standby_addresses", "standby_count"))
     for witness in witnesses.values():
         witness.check_keys(("address", "generation"))
 
@@ -48,6 +49,7 @@ def load_alliance(directory: Path) -> Alliance:
         groups=_load_groups(document, peers, member_sets),
         member_sets=member_sets,
         addresses=_load_addresses(peers | witnesses),
+        standby_addresses=_load_standby_addresses(peers, _load_addresses(peers | witnesses).values()),
         settings=_load_settings(document.get_section("settings")),
         generations={
             name: _get_generation(node)
@@ -140,6 +142,27 @@ def _load_addresses(nodes: dict[str, Section]) -> dict[str, str]:
                 "address", f"{owners[address]!r} also has the address {address}", "use another port"
             )
     return {name: address for address, name in owners.items()}
+
+
+def _load_standby_addresses(
+    peers: dict[str, Section], node_addresses: Collection[str]
+) -> dict[str, tuple[str, ...]]:
+    standby_addresses, used_addresses = {}, set(node_addresses)
+    for name, peer in peers.items():
+        addresses: tuple[str, ...] = peer.get_value("standby_addresses", tuple[str, ...], ())
+        standby_count = peer.get_value("standby_count", int, len(addresses))
+        if not 0 <= standby_count <= MAX_STANDBY_COUNT or len(addresses) not in (0, standby_count):
+            key = "standby_count" if "standby_count" in peer.values else "standby_addresses"
+            fix = f"give up to {MAX_STANDBY_COUNT} standbys, by either standby_addresses or standby_count"
+            raise peer.create_error(key, f"{standby_count=} with {len(addresses)} addresses", fix)
+        for address in addresses:
+            if split_address(address) is None or address in used_addresses:
+                cause = f"{address!r} is not a host:port that no other node has"
+                raise peer.create_error("standby_addresses", cause, 'write ["b.example.com:7400", ...]')
+            used_addresses.add(address)
+        if standby_count:
+            standby_addresses[name] = addresses or ("",) * standby_count
+    return standby_addresses
 
 
 def _get_generation(node: Section) -> int:

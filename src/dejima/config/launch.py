@@ -39,6 +39,16 @@ class PeerLaunch(NodeLaunch, frozen=True, kw_only=True):
     client_private_key_file: str | None = None
     core_count: int = 1
     """The cores that this peer need not share with other nodes."""
+    replica_index: int = 0
+    """0 for the process at the peer's `address`, and from 1 for those at its `standby_addresses`."""
+
+    @property
+    def replica_count(self) -> int:
+        return 1 + len(self.alliance.standby_addresses.get(self.name, ()))
+
+    @property
+    def min_log_copies(self) -> int:
+        return self.peer.min_log_copies or 2
 
     @property
     def http_workers(self) -> int:

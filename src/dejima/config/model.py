@@ -6,6 +6,9 @@ from typing import Literal
 
 from msgspec import Struct, field
 
+FAILOVER_TIMEOUT_SECONDS = 3.0
+"""A peer with standbys may be silent this much longer before others refuse the writes that need it."""
+
 
 class ColumnType(StrEnum):
     INTEGER = "integer"
@@ -75,6 +78,12 @@ class Alliance(Struct, frozen=True, dict=True):
     """The lowest certificate generation that is accepted from each node. The default is 1."""
     member_sets: dict[str, tuple[str, ...]] = {}
     """For the `for_each` of shares. `groups` is already expanded."""
+    standby_addresses: dict[str, tuple[str, ...]] = {}
+    """Of each peer that has standbys. An address is "" until `cluster up` chooses it."""
+
+    def list_addresses(self, node: str) -> list[str]:
+        """Return the address of each replica of `node`, or none for an unknown node."""
+        return [self.addresses[node], *self.standby_addresses.get(node, ())] if node in self.addresses else []
 
     @cached_property
     def witness_locations(self) -> dict[str, tuple[str, int]]:
@@ -143,3 +152,5 @@ class PeerConfig(Struct, frozen=True):
     sql_address: str | None = None
     client_certificate_file: str | None = None
     client_private_key_file: str | None = None
+    min_log_copies: int | None = None
+    """The in-sync replicas, the primary included, without which the peer takes no writes."""

@@ -62,7 +62,7 @@ def load_peer(directory: Path, alliance: Alliance, name: str) -> PeerConfig:
     if not 0 <= (worker_count := document.get_value("http_workers", int, 0)) <= MAX_HTTP_WORKERS:
         fix = f"set it to an integer from 0 to {MAX_HTTP_WORKERS}"
         raise document.create_error("http_workers", f"{worker_count} is out of range", fix)
-    return document.convert_to(
+    config = document.convert_to(
         PeerConfig,
         shares=_load_shares(document, alliance, name),
         database=_load_database(document),
@@ -71,6 +71,26 @@ def load_peer(directory: Path, alliance: Alliance, name: str) -> PeerConfig:
         client_private_key_file=document.get_path("client_private_key_file"),
         **implied,
     )
+    _check_replication(document, config, len(alliance.standby_addresses.get(name, ())))
+    return config
+
+
+def _check_replication(document: Section, config: PeerConfig, standby_count: int) -> None:
+    if standby_count:
+        allowed_counts = list(range(1, standby_count + 2))
+    else:
+        allowed_counts = [1 if config.mirror == NO_MIRROR else 2]
+    if config.min_log_copies not in (None, *allowed_counts):
+        cause = f"{config.min_log_copies} does not fit this peer's mirror and its {standby_count} standbys"
+        raise document.create_error("min_log_copies", cause, f"use one of {allowed_counts}")
+    if standby_count == 1 and config.min_log_copies is None:
+        fix = "set it to 1 to keep writing without the other replica, or to 2 to keep every write on both"
+        raise document.create_error("min_log_copies", "a peer with one standby requires this key", fix)
+    if standby_count and config.mirror not in (None, NO_MIRROR):
+        raise document.create_error("mirror", "the standbys are this peer's mirrors", "remove the key")
+    if standby_count and config.exempt_tables and not (config.database or "").startswith("postgres"):
+        cause = "a SQLite standby would take over without the writes to these tables"
+        raise document.create_error("exempt_tables", cause, "move them to another file, or manage them")
 
 
 def _load_database(document: Section) -> str | None:

@@ -87,6 +87,13 @@ class Node(Protocol):
     def is_ready(self) -> bool: ...
 
 
+class ReplicaStatus(Struct):
+    role: str
+    """"primary", "in_sync", "catching_up" or "unreachable"."""
+    frame_lag: int
+    """The log frames of the primary that this replica is not known to have."""
+
+
 class PeerStatus(Struct):
     """A snapshot for operators. It holds only what this member may know."""
 
@@ -115,5 +122,7 @@ class PeerStatus(Struct):
     """The seconds that each node with a slow link, disk or database adds to a write that needs it."""
     database_problem: str = ""
     """Why the database takes no writes or applies no commits, or ""."""
+    replicas: list[ReplicaStatus] = []
+    """Of a peer with standbys, in the order of its addresses."""
     certificate_expiry_time: float | None = None
     """The Unix time at which the certificate of this peer expires."""

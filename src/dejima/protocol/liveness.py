@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+from dejima.config.model import FAILOVER_TIMEOUT_SECONDS
 from dejima.protocol.clock import TICK_SECONDS, Clock
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.membership.roster import Roster
@@ -10,6 +11,7 @@ from dejima.protocol.messages import Ping, Pong
 from dejima.protocol.outbox import Outbox
 
 _PING_INTERVAL_TICKS = 5
+_FAILOVER_TICKS = round(FAILOVER_TIMEOUT_SECONDS / TICK_SECONDS)
 _PROBE_LIFETIME_TICKS = 1500
 _EVICTED_PROBE_LIFETIME_TICKS = 50
 """An evicted peer never answers, so its probe only has to outlast the interval between two demands."""
@@ -106,7 +108,8 @@ class FailureDetector:
                     self._unprobed.add(node)
                 continue
             silence_ticks = tick - probe.first_ping_tick
-            if silence_ticks >= self.timeout_ticks + self._clock.slack_ticks:
+            failover_ticks = _FAILOVER_TICKS if node in self._roster.alliance.standby_addresses else 0
+            if silence_ticks >= self.timeout_ticks + self._clock.slack_ticks + failover_ticks:
                 self.unreachable.setdefault(node, False)
             if silence_ticks % (_PING_INTERVAL_TICKS + self._clock.slack_ticks // 4) == 0:
                 self._outbox.send(node, Ping(self._clock.now))

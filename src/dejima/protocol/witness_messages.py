@@ -94,6 +94,24 @@ class Register(_Message, tag=48):
     is_resynchronizing: bool
 
 
+class ReplicaConfiguration(Struct, array_like=True, frozen=True):
+    """Replicas are indexes into a peer's addresses."""
+
+    epoch: int = 0
+    """Grows with each promotion."""
+    primary: int = 0
+    in_sync: tuple[int, ...] = (0,)
+    """The replicas that have every durable frame, and so may be promoted. It includes `primary`."""
+
+
+class ReplicaRegister(Struct, array_like=True, frozen=True):
+    """A witness's Paxos state for the replica configuration of one peer."""
+
+    promised: int = 0
+    accepted: int = 0
+    configuration: ReplicaConfiguration = ReplicaConfiguration()
+
+
 class PeerMark(_Message):
     """The latest evidence that a witness has of one peer's log."""
 
@@ -103,6 +121,9 @@ class PeerMark(_Message):
     position: bytes | int = b""
     witness_sets: tuple[str, ...] = ()
     """The other sets whose coordinators the peer has voted for."""
+    reserved: int = 0
+    """Logs of release 0.1.0 have another value in this position."""
+    replicas: ReplicaRegister | None = None
 
 
 class RegisterReply(_Message, tag=49):
@@ -129,6 +150,20 @@ class Heartbeat(_Message, tag=52):
     """The sender's log and mirror hold its commits up to `position`. One neighbor receives it too."""
 
     position: bytes
+
+
+class ReplicaRequest(_Message, tag=53):
+    """Promise `ballot`, and accept `configuration` at it if one is given. Ballot 0 only reads."""
+
+    nonce: int
+    ballot: int
+    configuration: ReplicaConfiguration | None
+
+
+class ReplicaReply(_Message, tag=54):
+    nonce: int
+    stamp: IncarnationVector
+    register: ReplicaRegister
 
 
 # Between witnesses.
@@ -176,6 +211,8 @@ WitnessMessage = (
     | Enlist
     | Enlisted
     | Heartbeat
+    | ReplicaRequest
+    | ReplicaReply
     | Recover
     | RecoverReply
 )

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol, cast
 
 from dejima.protocol.interface import ProtocolViolationError
-from dejima.runtime.framing import FrameDecoder, check_greeting, encode_frame
+from dejima.runtime.framing import FrameDecoder, Origin, check_greeting, encode_frame
 from dejima.runtime.sockets import configure_socket
 from dejima.runtime.tls import Certificate, TlsIdentity, read_certificate
 from dejima.runtime.tls_stream import TlsStream
@@ -54,6 +54,9 @@ class Connection(TlsStream):
         self.node = node
         self.is_outbound = is_outbound
         self.is_established = False
+        self.origin = Origin()
+        self.address = ""
+        """Where an outbound connection leads."""
         self._identity = identity
         self._expiry_timer: asyncio.TimerHandle | None = None
         self._handler = handler
@@ -130,7 +133,7 @@ class Connection(TlsStream):
             self.abort(str(error) or type(error).__name__)
 
     def _handle_greeting(self, greeting: bytes) -> None:
-        check_greeting(greeting, self._greeting)
+        self.origin = check_greeting(greeting, self._greeting.partition(b" ")[0])
         self._end_handshake_limits()
         self.is_established = True
         self._handler.handle_established(self)

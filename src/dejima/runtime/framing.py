@@ -1,8 +1,9 @@
 """Length-prefixed frames, and the greeting that is the first frame in each direction."""
 
+import re
 import struct
 from collections.abc import Callable
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from dejima.protocol.interface import ProtocolViolationError
 
@@ -13,6 +14,18 @@ MAX_FRAME_BYTES = 256 << 20
 
 _LENGTH = struct.Struct(">I")
 _Decoded = TypeVar("_Decoded")
+
+
+class Origin(NamedTuple):
+    """What a replica of a peer with standbys appends to its greeting."""
+
+    epoch: int = 0
+    """Of a primary."""
+    replica_index: int = -1
+    """Set on the connections over which a replica reads and changes the replica configuration."""
+
+    def extend_greeting(self, greeting: bytes) -> bytes:
+        return greeting if self == Origin() else b"%b %d %d" % (greeting, *self)
 
 
 def encode_frame(payload: bytes) -> bytes:
@@ -27,11 +40,13 @@ def decode_payload(decode: Callable[[bytes], _Decoded], payload: bytes) -> _Deco
         raise ProtocolViolationError(f"malformed frame: {type(error).__name__}") from error
 
 
-def check_greeting(greeting: bytes, expected_greeting: bytes) -> None:
-    if greeting != expected_greeting:
+def check_greeting(greeting: bytes, expected_greeting: bytes) -> Origin:
+    match = re.fullmatch(re.escape(expected_greeting) + rb"(?: (\d{1,19}) (-1|\d))?", greeting)
+    if match is None:
         raise ProtocolViolationError(
             f"unsupported wire protocol {greeting[:32]!r}; this node supports {expected_greeting!r}"
         )
+    return Origin(int(match[1]), int(match[2])) if match[1] else Origin()
 
 
 class FrameDecoder:

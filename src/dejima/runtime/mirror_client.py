@@ -9,7 +9,7 @@ from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
-from msgspec import msgpack
+from msgspec import Struct, msgpack
 
 from dejima.database.sqlite.snapshots import copy_database
 from dejima.protocol.interface import ProtocolViolationError
@@ -30,10 +30,11 @@ RECOVERY_TIMEOUT_SECONDS = 300.0
 class RemoteMirror:
     """Implements `Mirror`. Every method except `close` may raise `MirrorUnavailableError`."""
 
-    def __init__(self, address: str, identity: TlsIdentity, data_directory: Path) -> None:
+    def __init__(self, address: str, identity: TlsIdentity, upload_path: Path) -> None:
+        """`upload_path` is for the temporary copy of a database."""
         self._address = address
         self._identity = identity
-        self._upload_path = data_directory / "snapshot.upload"
+        self._upload_path = upload_path
         self._socket: ssl.SSLSocket | None = None
         self._decoder = FrameDecoder()
 
@@ -104,8 +105,8 @@ class RemoteMirror:
             with suppress(OSError):
                 socket.socket.shutdown(connection, socket.SHUT_RDWR)
 
-    def _execute(self, request: requests.MirrorRequest) -> bytes:
-        return wait_for_reply(self._send_request(request), RECOVERY_TIMEOUT_SECONDS)
+    def _execute(self, request: Struct, timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS) -> bytes:
+        return wait_for_reply(self._send_request(request), timeout_seconds)
 
     def _read_chunks(self, create_request: Callable[[int], requests.MirrorRequest]) -> Iterator[bytes]:
         offset = 0
@@ -113,7 +114,7 @@ class RemoteMirror:
             offset += len(chunk)
             yield chunk
 
-    def _send_request(self, request: requests.MirrorRequest) -> Exchange[bytes]:
+    def _send_request(self, request: Struct) -> Exchange[bytes]:
         for payload in requests.split_request(request):
             reply = yield from self._exchange_frames(payload)
         return reply

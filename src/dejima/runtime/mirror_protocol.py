@@ -103,7 +103,7 @@ class RequestChunk(_Request, tag=11):
     is_last: bool
 
 
-def split_request(request: MirrorRequest) -> Iterator[bytes]:
+def split_request(request: Struct) -> Iterator[bytes]:
     """Yield the payloads to send for `request`, each after the reply to the one before."""
     payload = msgpack.encode(request)
     if len(payload) <= 2 * CHUNK_BYTES:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from typing import Any
 
 from msgspec import msgpack
 
@@ -44,9 +45,11 @@ class MirrorServer:
         self._connection, self._request_chunks = connection, []
 
     def handle_frame(self, connection: Connection, payload: bytes) -> None:
+        self._handle_request(connection, decode_payload(self._decoder.decode, payload))
+
+    def _handle_request(self, connection: Connection, request: Any) -> None:
         if connection is not self._connection or self._failure.done():
             raise ProtocolViolationError("the connection is no longer served")
-        request = decode_payload(self._decoder.decode, payload)
         if isinstance(request, RequestChunk):
             self._request_chunks.append(request.chunk)
             if not request.is_last:

@@ -10,10 +10,15 @@ from dejima.database.comparison import TableReport
 from dejima.database.interface import Reader
 from dejima.database.timelines import TimelineHistory
 from dejima.protocol.interface import Captured, PeerStatus, ReplyCallback
-from dejima.transactions import Outcome, Refusal, Statement, TransactionRequest
+from dejima.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
 
 if TYPE_CHECKING:
     from dejima.database.postgresql.sessions.database import SessionDatabase
+
+
+def create_not_primary_refusal(peer: str) -> Refusal:
+    message = f"this replica of peer {peer} is a standby, or cannot confirm that it is the primary"
+    return Refusal(Status.UNAVAILABLE, "not_primary", message, peer)
 
 
 class DataService(Protocol):

@@ -2,22 +2,25 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, Protocol
 
 from msgspec import msgpack
 
-from dejima.config.model import Alliance
+from dejima.config.model import FAILOVER_TIMEOUT_SECONDS, Alliance
 from dejima.config.publication import PUBLISHER_NAME
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.runtime.connection import MAX_SEND_BUFFER_BYTES, Connection
-from dejima.runtime.framing import MAX_FRAME_BYTES, NODE_GREETING, decode_payload
+from dejima.runtime.framing import MAX_FRAME_BYTES, NODE_GREETING, Origin, decode_payload
 from dejima.runtime.gossip import GOSSIP_PREFIX, Gossip
 from dejima.runtime.sockets import CONNECT_TIMEOUT_SECONDS, parse_address, start_listener
 from dejima.runtime.tls import TlsIdentity
 
 MIN_CONNECT_INTERVAL_SECONDS = 0.05
+MIN_SEARCH_INTERVAL_SECONDS = 1.0
+"""Each search for a primary costs its standbys a handshake."""
 MAX_CONNECTIONS_PER_NODE = 4
 
 logger = logging.getLogger(__name__)
@@ -35,8 +38,11 @@ class _Route:
     """Established, oldest first. Sending uses the newest, since an older one may be half-open."""
     queued_payloads: list[bytes] = field(default_factory=list)
     queued_bytes: int = 0
-    connect_task: asyncio.Task[None] | None = None
-    """Set until the outbound connection is established or has failed."""
+    queue_start_time: float = 0.0
+    epoch: int = 0
+    """Of the node's latest primary."""
+    connect_tasks: dict[str, asyncio.Task[None]] = field(default_factory=dict)
+    """By address, until the outbound connection is established or has failed."""
     next_connect_time: float = 0.0
     last_failure: str = ""
 
@@ -49,8 +55,14 @@ class Transport:
     """Opens connections on demand and uses each in both directions."""
 
     def __init__(
-        self, alliance: Alliance, identity: TlsIdentity, decode_messages: Callable[[bytes], list[Any]]
+        self,
+        alliance: Alliance,
+        identity: TlsIdentity,
+        decode_messages: Callable[[bytes], list[Any]],
+        origin: Origin | None = None,
     ) -> None:
+        self._greeting = origin.extend_greeting(NODE_GREETING) if origin else NODE_GREETING
+        self._listener: asyncio.Server | None = None
         self.sent_frame_count = 0
         self.gossip: Gossip | None = None
         self._alliance = alliance
@@ -60,26 +72,28 @@ class Transport:
         self._routes: dict[str, _Route] = {}
         self._is_closed = False
 
-    async def start(self, listen_address: str, receiver: Receiver) -> None:
+    async def start(self, listen_address: str | None, receiver: Receiver) -> None:
         self._receiver = receiver
-        self._listener = await start_listener(
-            lambda: Connection(self, self._identity, NODE_GREETING), listen_address
-        )
+        if listen_address is not None:
+            self._listener = await start_listener(
+                lambda: Connection(self, self._identity, self._greeting), listen_address
+            )
 
     def reload_alliance(self, alliance: Alliance) -> None:
         """Use the addresses of `alliance`, and close the connections with nodes that have moved."""
         previous, self._alliance = self._alliance, alliance
         for node, route in self._routes.items():
-            if alliance.addresses.get(node) != previous.addresses.get(node):
+            if alliance.list_addresses(node) != previous.list_addresses(node):
                 for connection in route.connections.copy():
                     connection.abort()
 
     def close(self) -> None:
         self._is_closed = True
-        self._listener.close()
+        if self._listener is not None:
+            self._listener.close()
         for route in self._routes.values():
-            if route.connect_task is not None:
-                route.connect_task.cancel()
+            for task in route.connect_tasks.values():
+                task.cancel()
             for connection in route.connections:
                 connection.abort()
 
@@ -94,20 +108,29 @@ class Transport:
         if route.connections:
             route.connections[-1].send_frame(payload)
             return
+        if not route.queued_payloads:
+            route.queue_start_time = time.monotonic()
         if route.queued_bytes < MAX_SEND_BUFFER_BYTES:
             route.queued_payloads.append(payload)
             route.queued_bytes += len(payload)
-        self._start_connect(node, route)
+        self.connect_node(node)
 
     def handle_established(self, connection: Connection) -> None:
         if self._is_closed:
             connection.abort()
-        route = self._routes.setdefault(connection.node, _Route())
+        route = self._routes.setdefault(_get_route_name(connection), _Route())
+        if connection.origin.epoch < route.epoch and connection.node in self._alliance.standby_addresses:
+            connection.is_established = False
+            raise ProtocolViolationError(f"the primary of epoch={connection.origin.epoch} has been replaced")
+        if connection.origin.epoch > route.epoch:
+            route.epoch = connection.origin.epoch
+            for older_connection in route.connections.copy():
+                older_connection.abort()
         route.connections.append(connection)
         for older_connection in route.connections[:-MAX_CONNECTIONS_PER_NODE]:
             older_connection.abort()
         if connection.is_outbound:
-            route.connect_task = None
+            del route.connect_tasks[connection.address]
         if route.last_failure:
             route.last_failure = ""
             logger.info("connected", extra={"remote": connection.node})
@@ -121,25 +144,30 @@ class Transport:
             return self.gossip.handle_frame(connection, payload)
         if connection.node == PUBLISHER_NAME:
             raise ProtocolViolationError("the publisher sent a protocol message")
-        self._receiver.handle_messages(connection.node, decode_payload(self._decode_messages, payload))
+        self._deliver_messages(_get_route_name(connection), decode_payload(self._decode_messages, payload))
+
+    def _deliver_messages(self, sender: str, received: list[Any]) -> None:
+        self._receiver.handle_messages(sender, received)
 
     def handle_closed(self, connection: Connection) -> None:
         if self._is_closed:
             return
         if connection.is_outbound and not connection.is_established:
-            self._fail_connect(connection.node, connection.violation or "closed during the handshake")
+            self._fail_connect(
+                connection.node, connection.address, connection.violation or "closed during the handshake"
+            )
             return
         if connection.violation:
             logger.warning(
                 "connection_closed", extra={"remote": connection.node, "cause": connection.violation}
             )
         if connection.is_established:
-            route = self._routes[connection.node]
+            route = self._routes[node := _get_route_name(connection)]
             route.connections.remove(connection)
             if self.gossip is not None:
                 self.gossip.connections.discard(connection)
             if not (route.connections or connection.violation or connection.node == PUBLISHER_NAME):
-                self._start_connect(connection.node, route)  # A refusal detects a crash without a timeout.
+                self.connect_node(node)  # A refusal detects a crash without a timeout.
 
     def _split_frame(self, node: str, messages: list[Any]) -> None:
         if len(messages) == 1:
@@ -148,39 +176,61 @@ class Transport:
         for message in messages:
             self.send_messages(node, [message])
 
-    def _start_connect(self, node: str, route: _Route) -> None:
-        if route.connect_task is None and not self._is_closed:
-            route.connect_task = asyncio.create_task(self._connect(node, route))
-
-    async def _connect(self, node: str, route: _Route) -> None:
-        loop = asyncio.get_running_loop()
-        await asyncio.sleep(route.next_connect_time - loop.time())
-        route.next_connect_time = loop.time() + MIN_CONNECT_INTERVAL_SECONDS
-        if node not in self._alliance.addresses:
-            self._fail_connect(node, "alliance.toml does not list it")
+    def connect_node(self, node: str) -> None:
+        """Try every address of `node`. Only its primary accepts, and a new one connects by itself."""
+        route = self._routes.setdefault(node, _Route())
+        addresses = self._alliance.list_addresses(node) or [""]
+        new_addresses = [address for address in addresses if address not in route.connect_tasks]
+        if self._is_closed or route.connections or "/" in node or not new_addresses:
             return
-        host, port = parse_address(self._alliance.addresses[node])
+        now = asyncio.get_running_loop().time()
+        connect_time = max(now, route.next_connect_time)
+        for address in new_addresses:
+            route.connect_tasks[address] = asyncio.create_task(
+                self._connect(node, address, connect_time - now)
+            )
+
+    async def _connect(self, node: str, address: str, delay_seconds: float) -> None:
+        loop = asyncio.get_running_loop()
+        await asyncio.sleep(delay_seconds)
+        has_standbys = node in self._alliance.standby_addresses
+        interval_seconds = MIN_SEARCH_INTERVAL_SECONDS if has_standbys else MIN_CONNECT_INTERVAL_SECONDS
+        self._routes[node].next_connect_time = loop.time() + interval_seconds
+        if not address:
+            self._fail_connect(node, address, "alliance.toml does not list it")
+            return
+        host, port = parse_address(address)
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
                 # The placeholder protocol keeps a timeout from also being reported by `handle_closed`.
                 stream, _ = await loop.create_connection(asyncio.Protocol, host, port)
         except OSError as error:
-            self._fail_connect(node, error.strerror or type(error).__name__)
+            self._fail_connect(node, address, error.strerror or type(error).__name__)
             return
         if stream.is_closing():
-            self._fail_connect(node, "closed during the handshake")
+            self._fail_connect(node, address, "closed during the handshake")
             return
-        connection = Connection(self, self._identity, NODE_GREETING, node, is_outbound=True)
+        connection = Connection(self, self._identity, self._greeting, node, is_outbound=True)
+        connection.address = address
         stream.set_protocol(connection)
         connection.connection_made(stream)
 
-    def _fail_connect(self, node: str, cause: str) -> None:
+    def _fail_connect(self, node: str, address: str, cause: str) -> None:
+        """Messages to a peer with standbys wait for its next primary."""
         route = self._routes[node]
-        route.connect_task = None
-        if route.connections:
+        del route.connect_tasks[address]
+        is_failing_over = node in self._alliance.standby_addresses and (
+            not route.queued_payloads or time.monotonic() < route.queue_start_time + FAILOVER_TIMEOUT_SECONDS
+        )
+        if route.connections or is_failing_over:
             return
         route.take_queued_payloads()
         if cause != route.last_failure:
             route.last_failure = cause
             logger.warning("connect_failed", extra={"remote": node, "cause": cause})
         self._receiver.handle_unreachable(node)
+
+
+def _get_route_name(connection: Connection) -> str:
+    index = connection.origin.replica_index
+    return connection.node if index < 0 else f"{connection.node}/{index}"

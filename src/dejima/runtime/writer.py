@@ -25,21 +25,29 @@ SyncCallback = Callable[[BaseException | None], None]
 logger = logging.getLogger(__name__)
 
 
-class _RemoteCopy(Protocol):
+class RemoteCopy(Protocol):
     def start_write(self, frame: LogFrame) -> asyncio.Future[Any]: ...
 
+
+class _RemoteMirror(RemoteCopy, Protocol):
     def start_ping(self) -> asyncio.Future[Any]: ...
 
 
 class LogWriter:
-    def __init__(self, log: Log, resynchronize_mirror: Callable[[], None] | None = None) -> None:
+    def __init__(
+        self,
+        log: Log,
+        resynchronize_mirror: Callable[[], None] | None = None,
+        standbys: RemoteCopy | None = None,
+    ) -> None:
         """`resynchronize_mirror` is given for a mirror process. It blocks until that has the local log."""
         self.log = log
         self.is_mirror_available = True
         self.sync_count = 0
         self._resynchronize_mirror = resynchronize_mirror
         self._directories = [copy for copy in log.copies if isinstance(copy, LogDirectory)]
-        self._remote_copy = None if log.copies == self._directories else cast(_RemoteCopy, log.copies[-1])
+        self._mirror = None if log.copies == self._directories else cast(_RemoteMirror, log.copies[-1])
+        self._remote_copy = self._mirror or standbys
         self._executor = ThreadPoolExecutor(1, "mirror-resynchronization")
         self._resynchronization: asyncio.Task[None] | None = None
         self._running_sync: Iterator[None] | None = None
@@ -49,7 +57,7 @@ class LogWriter:
         self._loop.add_reader(self._queue.event_descriptor, self._handle_event)
         self._ping: asyncio.Task[None] | None = None
         self._ping_timer: asyncio.TimerHandle | None = None
-        if self._remote_copy is not None:
+        if self._mirror is not None:
             self._schedule_ping()
 
     def start_sync(self, on_finished: SyncCallback) -> None:
@@ -148,9 +156,9 @@ class LogWriter:
             self._ping = asyncio.create_task(self._ping_mirror())
 
     async def _ping_mirror(self) -> None:
-        assert self._remote_copy is not None
+        assert self._mirror is not None
         try:
-            await asyncio.shield(self._remote_copy.start_ping())
+            await asyncio.shield(self._mirror.start_ping())
         except MirrorUnavailableError as error:
             await self._wait_for_mirror(error)
 

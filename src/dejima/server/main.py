@@ -14,7 +14,7 @@ import msgspec
 import uvloop
 
 from dejima.config.launch import Launch, PeerLaunch, WitnessLaunch
-from dejima.errors import DatabaseUnavailableError, DejimaError, StorageError
+from dejima.errors import DatabaseUnavailableError, DejimaError, ReplacedError, StorageError
 from dejima.runtime.descriptors import raise_descriptor_limit
 from dejima.runtime.memory import compact_heap, compact_heap_when_idle, retain_free_memory
 from dejima.server.logs import configure_logging
@@ -71,13 +71,19 @@ async def _serve(launch: Launch, reload_launch: Callable[[], Launch]) -> None:
             return await process.run_until_stopped(reload_launch)
         except DatabaseUnavailableError:
             logger.warning("database_connection_lost")
+        except ReplacedError as error:
+            logger.warning("demoted", extra={"cause": str(error)})
     # The server may come back without its last commits, so recover exactly as after a crash.
     os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
 
 
 async def _start_role(process: NodeProcess, launch: Launch) -> None:
     """Import only the role's own modules: a witness needs no database."""
-    if isinstance(launch, PeerLaunch):
+    if isinstance(launch, PeerLaunch) and launch.replica_count > 1:
+        from dejima.server.replica import start_replica
+
+        await start_replica(process, launch)
+    elif isinstance(launch, PeerLaunch):
         from dejima.server.peer import start_peer
 
         await start_peer(process, launch)

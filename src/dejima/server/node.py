@@ -1,5 +1,7 @@
 """Connects the state machine of a peer or a witness to its log and to the network."""
 
+from collections.abc import Callable
+
 from msgspec import msgpack
 
 from dejima.database.managed import ManagedDatabase
@@ -13,9 +15,15 @@ from dejima.server.process import NodeProcess
 
 
 async def start_driver(
-    process: NodeProcess, node: Node, writer: LogWriter, database: ManagedDatabase | None = None
+    process: NodeProcess,
+    node: Node,
+    writer: LogWriter,
+    database: ManagedDatabase | None = None,
+    create_transport: Callable[..., Transport] = Transport,
 ) -> Driver:
-    transport = Transport(process.launch.alliance, process.identity, msgpack.Decoder(list[Message]).decode)
+    transport = create_transport(
+        process.launch.alliance, process.identity, msgpack.Decoder(list[Message]).decode
+    )
     driver = Driver(node, writer, transport, process.failure)
     if database is not None:
         driver.job_runner = JobRunner(database, driver.report_failure)

@@ -3,17 +3,24 @@
 import asyncio
 import time
 from contextlib import closing
+from functools import partial
+from importlib import import_module
 from pathlib import Path
 from random import Random
 
-from dejima.api.server import start_client_apis
+from dejima.api.server import ClientApis
 from dejima.config.idempotency_secret import read_idempotency_secret
 from dejima.config.launch import Launch, PeerLaunch
+from dejima.database.connect import get_sqlite_path
 from dejima.protocol.membership.plan import Files
 from dejima.protocol.peer import Peer
+from dejima.replication.primary import Primary
+from dejima.replication.transport import PrimaryTransport
 from dejima.runtime.mirror_client import RemoteMirror
+from dejima.runtime.transport import Transport
 from dejima.server.node import start_driver
 from dejima.server.peer_storage import PeerStorage
+from dejima.server.primary_service import PrimaryService
 from dejima.server.process import NodeProcess
 from dejima.server.reloads import Activation
 from dejima.server.scans import ChildScanRunner
@@ -21,10 +28,24 @@ from dejima.server.service import RunningPeer
 from dejima.server.workers.pool import WorkerPool
 
 
-async def start_peer(process: NodeProcess, launch: PeerLaunch) -> None:
+def import_peer_modules(launch: PeerLaunch) -> None:
+    """Load what `start_peer` would import lazily, so that a promotion does not wait for it."""
+    dialect = "sqlite" if get_sqlite_path(launch.database_url) else "postgresql"
+    import_module(f"dejima.database.{dialect}.database")
+    if launch.sql_address:
+        import_module("dejima.api.postgres.server")
+
+
+async def start_peer(process: NodeProcess, launch: PeerLaunch, primary: Primary | None = None) -> None:
+    """`primary` is given if the peer has standbys."""
     resources = process.resources
     storage = resources.enter_context(closing(PeerStorage(launch, process.identity)))
-    recovery = await storage.retry_while_unavailable(storage.recover_database)
+    if primary is not None:
+        resources.push_async_callback(primary.close)
+        await primary.replicate_log(storage.local)
+    recovery = await storage.retry_while_unavailable(
+        partial(storage.recover_database, takes_over=primary is not None)
+    )
     managed_database = resources.enter_context(closing(storage.managed_database))
     scans = resources.enter_context(closing(ChildScanRunner(launch.database_url, managed_database)))
 
@@ -32,14 +53,25 @@ async def start_peer(process: NodeProcess, launch: PeerLaunch) -> None:
     secret = read_idempotency_secret(Path(launch.private_key_file))
     peer = Peer(files, managed_database, scans, recovery.state, secret, Random(), time.time())
     managed_database.run_procedure(peer.install_files(files, recovery.state))
-    driver = await start_driver(process, peer, await storage.start_writer(recovery), managed_database)
+    if primary is not None:
+        primary.has_database.set()
+    writer = await storage.start_writer(recovery, primary)
+    create_transport = Transport if primary is None else partial(PrimaryTransport, primary)
+    driver = await start_driver(process, peer, writer, managed_database, create_transport)
     if isinstance(storage.mirror, RemoteMirror):
         resources.callback(storage.mirror.close)  # Interrupts a request that the driver would wait for.
     scans.schedule_poll, scans.job_runner = driver.schedule_poll, driver.job_runner
 
-    service = RunningPeer(launch, peer, managed_database, driver, storage.history)
+    create_service = RunningPeer if primary is None else partial(PrimaryService, primary)
+    service = create_service(launch, peer, managed_database, driver, storage.history)
     resources.callback(asyncio.create_task(service.watch_database()).cancel)
-    apis = await start_client_apis(service, launch)
+    apis = ClientApis(service, launch)
+    if primary is not None:
+        assert isinstance(driver.transport, PrimaryTransport)
+        primary.is_vouched, apis.context.queries.confirm_epoch = peer.is_ready, primary.confirm_epoch
+        primary.availability_listeners.append(partial(setattr, writer, "is_mirror_available"))
+        resources.callback(asyncio.create_task(driver.transport.announce_epoch(peer.is_ready)).cancel)
+    await apis.start(launch)
     workers = WorkerPool(launch, apis, driver, storage.local.lock_descriptor) if launch.http_workers else None
     if workers is not None:
         resources.push_async_callback(workers.close)

@@ -23,7 +23,7 @@ from dejima.protocol.records import LogHeader
 from dejima.protocol.upgrade import upgrade_peer_state
 from dejima.runtime.mirror_client import RemoteMirror
 from dejima.runtime.tls import TlsIdentity
-from dejima.runtime.writer import MIRROR_RETRY_SECONDS, LogWriter
+from dejima.runtime.writer import MIRROR_RETRY_SECONDS, LogWriter, RemoteCopy
 from dejima.server.process import get_directory_owner
 from dejima.storage.directory import LogDirectory
 from dejima.storage.interface import Mirror, MirrorUnavailableError
@@ -61,10 +61,14 @@ class PeerStorage:
                 resources.enter_context(closing(self.mirror))
             self.close = resources.pop_all().close
 
-    def recover_database(self) -> Recovery:
-        """See `dejima.storage.recovery.recover_database`."""
+    def recover_database(self, *, takes_over: bool = False) -> Recovery:
+        """See `dejima.storage.recovery.recover_database`. `takes_over` is for a promoted standby."""
         if isinstance(self.mirror, RemoteMirror):
             self.mirror.connect()
+        if self._database_path is None and takes_over:
+            from dejima.database.postgresql.takeover import end_other_writers
+
+            end_other_writers(self._launch.database_url)
         copies = [self.local] if self.mirror is None else [self.local, self.mirror]
         if any(copy.describe_log().next_sequence for copy in copies) and self._is_uninstalled():
             raise LogGapError(
@@ -85,7 +89,7 @@ class PeerStorage:
         state.is_vouched_by_mirror = is_confirmed and state.identity.is_vouched
         return recovery
 
-    async def start_writer(self, recovery: Recovery) -> LogWriter:
+    async def start_writer(self, recovery: Recovery, standbys: RemoteCopy | None = None) -> LogWriter:
         """Begin a timeline in the log and then in the database, whose state thus stays one of the log."""
         state, database = recovery.state, recovery.database
         create_header = None
@@ -95,11 +99,20 @@ class PeerStorage:
             if state.header and list_altered_tables(state.header.table_versions, self._table_versions):
                 self.history = replace(self.history, schema_position=state.position)
             create_header = partial(self.create_header, recovery.clock.read_time)
-        self._log = await self.retry_while_unavailable(partial(self._open_log, create_header))
+        if standbys is None:
+            self._log = await self.retry_while_unavailable(partial(self._open_log, create_header))
+            writer = LogWriter(self._log, self._reconnect_mirror)
+        else:
+            self._log = Log(self.local, None, create_header, writes_first_frame=False)
+            writer = LogWriter(self._log, standbys=standbys)
+            failure: asyncio.Future[BaseException | None] = asyncio.get_running_loop().create_future()
+            writer.start_sync(failure.set_result)
+            if error := await asyncio.shield(failure):
+                raise error
         if not state.is_log_stale:
             write_history(database, self.history)
             database.sync_commits()
-        return LogWriter(self._log, self._reconnect_mirror if isinstance(self.mirror, RemoteMirror) else None)
+        return writer
 
     def create_header(self, read_time: Callable[[], float]) -> LogHeader:
         retention_seconds = self._launch.alliance.settings.idempotency_retention_seconds
@@ -161,4 +174,4 @@ def _open_mirror(launch: PeerLaunch, identity: TlsIdentity) -> Mirror | None:
         return DirectoryMirror(
             Path(launch.mirror), get_directory_owner(launch), get_sqlite_path(launch.database_url)
         )
-    return RemoteMirror(launch.mirror, identity, Path(launch.data_directory))
+    return RemoteMirror(launch.mirror, identity, Path(launch.data_directory, "snapshot.upload"))

@@ -67,6 +67,10 @@ class NodeProcess:
         if self.failure.done():
             raise self.failure.result()
 
+    def report_failure(self, error: BaseException) -> None:
+        if not self.failure.done():
+            self.failure.set_result(error)
+
     def get_certificate_expiry_time(self) -> float:
         return self.identity.contexts.own_certificate.expiry_time
 

@@ -92,7 +92,15 @@ def _get_fixed_values(launch: Launch) -> dict[str, object]:
     values["listen_address"] = launch.listen_address
     if isinstance(launch, PeerLaunch):
         values |= {
-            key: getattr(launch, key) for key in ("database_url", "mirror", "http_address", "sql_address")
+            key: getattr(launch, key)
+            for key in (
+                "database_url",
+                "mirror",
+                "replica_count",
+                "min_log_copies",
+                "http_address",
+                "sql_address",
+            )
         }
         values["http_workers"] = launch.peer.http_workers
         values["the presence of client_certificate_file"] = launch.client_certificate_file is not None

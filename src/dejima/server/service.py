@@ -58,6 +58,8 @@ class RunningPeer:
         self._driver = driver
         self._verifier = Verifier(launch, database, peer, driver)
         self._is_draining = False
+        self._has_successor = False
+        """A standby will resolve the attempts that are open when this process stops."""
         self._next_probe_time = 0.0
         self.get_certificate_expiry_time: Callable[[], float | None] = lambda: None
         self._commit_listeners: list[Callable[[], None]] = []
@@ -219,11 +221,12 @@ class RunningPeer:
     async def drain_writes(self) -> None:
         """Refuse new writes, and wait until the accepted ones and all votes have an outcome."""
         self._is_draining = True
-        self._peer.refuse_new_attempts(self._create_refusal("draining", "is shutting down"))
+        if not self._has_successor:
+            self._peer.refuse_new_attempts(self._create_refusal("draining", "is shutting down"))
         deadline = monotonic() + DRAIN_TIMEOUT_SECONDS
         while monotonic() < deadline and not self._driver.is_stopped:
             status = self.get_status()
-            if not (status.open_request_count or status.undecided_attempts):
+            if not (status.open_request_count or (status.undecided_attempts and not self._has_successor)):
                 return
             await asyncio.sleep(DRAIN_CHECK_SECONDS)
 

@@ -3,6 +3,7 @@
 import os
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, wait
+from contextlib import contextmanager
 from pathlib import Path
 from threading import Lock
 
@@ -33,6 +34,7 @@ class LogDirectory:
         self._retained_segment_count = retained_segment_count
         self._segments: dict[int, SegmentEncoder] = {}
         self._segments_lock = Lock()
+        self._pin_count = 0
         self._corruption = ""
         self._tail = SegmentEncoder(0)
         self._tail_descriptor = -1
@@ -42,6 +44,20 @@ class LogDirectory:
         self._spares = SparePool(self._path, MAX_SEGMENT_BYTES)
         self._next_spare: Future[Path] | None = None
         self._load_segments()
+
+    @property
+    def next_sequence(self) -> int:
+        """0 for a corrupt copy."""
+        return self._tail.next_sequence
+
+    @contextmanager
+    def pin_segments(self) -> Iterator[None]:
+        """Release no segment meanwhile, so that another thread can copy the log while it is written."""
+        self._pin_count += 1
+        try:
+            yield
+        finally:
+            self._pin_count -= 1
 
     def write_frame(self, frame: LogFrame) -> None:
         self._run_steps(self.start_segment(frame) if frame.is_checkpoint else [self.append_frame(frame)])
@@ -76,7 +92,9 @@ class LogDirectory:
         return LogSummary(summaries, self._tail.next_sequence)
 
     def read_segment(self, first_sequence: int) -> list[bytes]:
-        return read_segment_file(self.get_segment_path(first_sequence))
+        """Frames that are appended meanwhile are left out, because a partial view of them looks corrupt."""
+        with self.get_segment_path(first_sequence).open("rb") as file:
+            return decode_segment(file.read(self._segments[first_sequence].end_offset), file.name)[0]
 
     def install_segment(self, first_sequence: int, payloads: list[bytes]) -> None:
         self._spares.wait_until_idle()
@@ -147,7 +165,7 @@ class LogDirectory:
             raise StorageError(f"{self._path}: got sequence={frame.sequence}; expected {expected}")
 
     def _apply_retention(self) -> None:
-        closed_segments = self.list_closed_segments()
+        closed_segments = [] if self._pin_count else self.list_closed_segments()
         self.release_segments(closed_segments[: max(0, len(closed_segments) - self._retained_segment_count)])
 
     def _list_segment_files(self) -> list[int]:

@@ -55,7 +55,8 @@ def lock_directory(path: Path, owner: str) -> int:
     try:
         _acquire_lock(descriptor, path)
         _check_owner(path, owner)
-        (path / "ready").unlink(missing_ok=True)  # It holds the pid of an earlier process.
+        if (ready_file := path / "ready").exists() and ready_file.read_bytes() != b"%d" % os.getpid():
+            ready_file.unlink()
     except BaseException:
         os.close(descriptor)
         raise

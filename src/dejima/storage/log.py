@@ -24,6 +24,8 @@ class Log:
         local: LogDirectory,
         mirror: LogCopy | None = None,
         create_header: Callable[[], object] | None = None,
+        *,
+        writes_first_frame: bool = True,
     ) -> None:
         """Continue two reconciled copies. The record from `create_header` begins each run and each segment.
 
@@ -43,7 +45,8 @@ class Log:
         self._next_sequence = local.describe_log().next_sequence
         self._closed_segment = -1
         self._add_frame(self._encode_header(), is_checkpoint=self._next_sequence == 0)
-        self.write_frames()
+        if writes_first_frame:
+            self.write_frames()
 
     def append_records(self, records: list[Any]) -> None:
         """Encode `records` now, so that the caller may change them afterwards."""

@@ -39,10 +39,19 @@ class CompactionError(StorageError):
 class DirectoryMirror(LogDirectory):
     """Implements `Mirror`. `database_path` is the member's SQLite file, if it is on this machine."""
 
-    def __init__(self, path: Path, owner: str, database_path: Path | None = None) -> None:
+    def __init__(
+        self,
+        path: Path,
+        owner: str,
+        database_path: Path | None = None,
+        *,
+        snapshot_path: Path | None = None,
+        compaction_segment_count: int | None = None,
+    ) -> None:
         super().__init__(path, owner, RETAINED_SEGMENT_COUNT_WITHOUT_SNAPSHOT)
-        self.snapshot_path = path / "snapshot.db"
-        self.staging_path = path / "snapshot.staging"
+        self.snapshot_path = snapshot_path or path / "snapshot.db"
+        self.staging_path = self.snapshot_path.with_suffix(".staging")
+        self._compaction_segment_count = compaction_segment_count or COMPACTION_SEGMENT_COUNT
         self._database_path = database_path
         self._executor = ThreadPoolExecutor(1, "mirror-compaction")
         self._compaction: Future[None] | None = None
@@ -113,7 +122,7 @@ class DirectoryMirror(LogDirectory):
         closed_segments = self.list_closed_segments()
         if self._database_path is None and not self.snapshot_path.exists():
             super()._apply_retention()
-        elif len(closed_segments) >= COMPACTION_SEGMENT_COUNT:
+        elif len(closed_segments) >= self._compaction_segment_count:
             self._compaction = self._executor.submit(
                 self._compact_segments, closed_segments, self._last_checkpoint
             )

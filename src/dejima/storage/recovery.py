@@ -57,7 +57,7 @@ def recover_database(
         _restore_database(mirror, database_path, str(error))
         recovery = _open_and_replay(open_database, mirror or local, state)._replace(is_restored=True)
     try:
-        _refresh_snapshot(mirror, database_path, mirror_frame_lag)
+        refresh_snapshot(mirror, database_path, mirror_frame_lag)
     except BaseException:
         recovery.database.close()
         raise
@@ -70,7 +70,7 @@ def resynchronize_mirror(local: LogCopy, mirror: Mirror, database_path: Path | N
     if mirror_frame_lag < 0:
         raise StorageError("the mirror is ahead of this running peer: another process is using its identity")
     repair_copy(local, mirror, "mirror")
-    _refresh_snapshot(mirror, database_path, mirror_frame_lag)
+    refresh_snapshot(mirror, database_path, mirror_frame_lag)
 
 
 def _reconcile_logs(local: LogCopy, mirror: LogCopy) -> int:
@@ -126,6 +126,8 @@ def replace_database(database_path: Path, write_copy: Callable[[Path], object]) 
     create_directory(database_path.parent)
     staging_path = Path(f"{database_path}.restoring")
     write_copy(staging_path)
+    for suffix in SQLITE_SIDECAR_SUFFIXES if database_path.exists() else ():
+        Path(f"{database_path}.replaced{suffix}").unlink(missing_ok=True)
     for suffix in ("", *SQLITE_SIDECAR_SUFFIXES):
         path, replaced_path = Path(f"{database_path}{suffix}"), Path(f"{database_path}.replaced{suffix}")
         if path.exists():
@@ -134,7 +136,7 @@ def replace_database(database_path: Path, write_copy: Callable[[Path], object]) 
     replace_file(staging_path, database_path)
 
 
-def _refresh_snapshot(mirror: Mirror | None, database_path: Path | None, mirror_frame_lag: int) -> None:
+def refresh_snapshot(mirror: Mirror | None, database_path: Path | None, mirror_frame_lag: int = 0) -> None:
     """A crash leaves the mirror at most one frame behind. One that lacked more was detached or replaced."""
     if mirror is None or database_path is None:
         return

@@ -55,7 +55,8 @@ def replay_records(records: Iterable[Record], database: CommitStore, now: float)
         header = state.header
         commit = state.add_record(record)
         if commit is not None and state.position == position + 1:
-            if not batches or batches[-1][0] is not header:
+            # A session of an earlier process may still commit the first one. Its own position row stops that.
+            if position - stored_position < 2 or batches[-1][0] is not header:
                 batches.append((header, []))
             batches[-1][1].append(commit)
             position += 1

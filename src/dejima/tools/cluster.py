@@ -22,7 +22,15 @@ from dejima.tools.manifest import (
     read_manifest,
     write_generated_file,
 )
-from dejima.tools.plan import LOCAL_HOST, Plan, create_local_plan, create_manifest, read_plan, write_plan
+from dejima.tools.plan import (
+    LOCAL_HOST,
+    Plan,
+    create_local_plan,
+    create_manifest,
+    list_standbys,
+    read_plan,
+    write_plan,
+)
 from dejima.tools.processes import get_running_pid, stop_processes
 from dejima.tools.readiness import READY_TIMEOUT_SECONDS, REMOTE_TIMEOUT_SECONDS, wait_until_ready
 
@@ -125,7 +133,7 @@ def stop_cluster(directory: Path, signal_number: int = signal.SIGTERM) -> None:
         return
     manifest = read_manifest(directory)
     _stop_removed_nodes(directory, manifest, signal_number)
-    _stop_nodes(directory, manifest.peers, signal_number)
+    _stop_nodes(directory, [*manifest.peers, *manifest.standbys], signal_number)
     _stop_nodes(directory, manifest.nodes, signal_number)
     stop_unused_postgresql(directory)
 
@@ -142,7 +150,8 @@ def _check_node_name(directory: Path, name: str) -> None:
 
 def _write_launches(directory: Path, alliance: Alliance, plan: Plan, names: list[str]) -> Manifest:
     """Write the launch files of `names` and their entries in cluster.json. The caller holds the lock."""
-    if unplaced := [name for name in list_nodes(alliance) if name not in plan.nodes]:
+    standbys = [name for peer in alliance.standby_addresses for name in list_standbys(alliance, peer)]
+    if unplaced := [name for name in list_nodes(alliance) + standbys if name not in plan.nodes]:
         command = "place" if plan.has_inventory else "up"
         raise ClusterError(
             f"alliance.toml has new nodes ({', '.join(unplaced)}); run `dejima cluster {command}`"
@@ -157,7 +166,9 @@ def _write_launches(directory: Path, alliance: Alliance, plan: Plan, names: list
         Path(launch.data_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
         entries[name].data_directory = launch.data_directory
         entries[name].log_file = str(run_directory.get_log_file(name))
-        if isinstance(launch, PeerLaunch):
+        if isinstance(launch, PeerLaunch) and launch.replica_index:
+            manifest.standbys[name].database_url = factory.operator_urls.get(name, launch.database_url)
+        elif isinstance(launch, PeerLaunch):
             manifest.peers[name].database_url = factory.operator_urls.get(name, launch.database_url)
             manifest.peers[name].mirror = launch.mirror
     _write_manifest(run_directory, manifest)

@@ -24,16 +24,24 @@ _LAUNCH_FACTORIES: dict[str, Callable[[Deployment], Launch]] = {
 def execute_node(role: str, deployment: Deployment) -> None:
     """Raise `DejimaError` if the node's files are invalid. Otherwise do not return."""
     _LAUNCH_FACTORIES[role](deployment)
-    fields = (deployment.directory, deployment.name, deployment.listen_address, deployment.data_directory)
+    fields = (
+        deployment.directory,
+        deployment.name,
+        deployment.listen_address,
+        deployment.data_directory,
+        deployment.replica_index,
+    )
     arguments = [str(field or "") for field in fields]
     os.execv(sys.executable, [sys.executable, "-P", "-m", __name__, role, *arguments])
 
 
-def _run_node(role: str, directory: str, name: str, listen_address: str, data_directory: str) -> None:
+def _run_node(
+    role: str, directory: str, name: str, listen_address: str, data_directory: str, replica_index: str
+) -> None:
     from dejima.server.main import run_node
 
     data_path = Path(data_directory) if data_directory else None
-    deployment = Deployment(Path(directory), name, listen_address or None, data_path)
+    deployment = Deployment(Path(directory), name, listen_address or None, data_path, int(replica_index or 0))
     create_launch = partial(_LAUNCH_FACTORIES[role], deployment)
     run_node(create_launch(), create_launch)
 

@@ -10,7 +10,7 @@ from dejima.config.alliance import ALLIANCE_FILE_NAME, list_nodes, list_witnesse
 from dejima.config.document import split_address, suggest_name
 from dejima.config.launch import MirrorLaunch, PeerLaunch, WitnessLaunch
 from dejima.config.model import Alliance
-from dejima.config.peer import MANAGED_POSTGRESQL, SQLITE_PREFIX, load_peer
+from dejima.config.peer import MANAGED_POSTGRESQL, NO_MIRROR, SQLITE_PREFIX, load_peer
 from dejima.errors import ConfigurationError, DejimaError
 from dejima.tools.credentials import NodeDirectory, check_file_mode, read_tokens
 from dejima.tools.launches import EMBEDDED_DATABASE_NAME
@@ -26,6 +26,7 @@ class Deployment:
     name: str
     listen_address: str | None = None
     data_directory: Path | None = None
+    replica_index: int = 0
 
     def create_witness_launch(self) -> WitnessLaunch:
         alliance = load_alliance(self.directory)
@@ -50,7 +51,12 @@ class Deployment:
     def create_peer_launch(self) -> PeerLaunch:
         alliance = load_alliance(self.directory)
         peer = load_peer(self.directory, alliance, self.name)
-        if peer.mirror is None:
+        standby_addresses = alliance.standby_addresses.get(self.name, ())
+        if not 0 <= self.replica_index <= len(standby_addresses):
+            raise DejimaError(
+                f"--standby {self.replica_index}: {self.name} has {len(standby_addresses)} standby_addresses"
+            )
+        if peer.mirror is None and not standby_addresses:
             raise ConfigurationError(
                 peer.file,
                 "mirror",
@@ -67,14 +73,15 @@ class Deployment:
             )
         if _PASSWORD_PATTERN.search(peer.database or ""):
             check_file_mode(Path(peer.file))
-        fields = self._create_node_fields(alliance)
+        fields = self._create_node_fields(alliance, (None, *standby_addresses)[self.replica_index])
         if client_key_file := peer.client_private_key_file or peer.client_certificate_file:
             check_file_mode(Path(client_key_file))
         write_tokens, read_only_tokens = self._read_tokens(alliance)
         return PeerLaunch(
             peer=peer,
             database_url=peer.database or self.get_embedded_url(alliance),
-            mirror=peer.mirror,
+            mirror=peer.mirror or NO_MIRROR,
+            replica_index=self.replica_index,
             http_address=peer.http_address,
             sql_address=peer.sql_address,
             write_tokens=write_tokens,
@@ -132,6 +139,12 @@ class Deployment:
 
 
 def check_addresses(directory: Path, alliance: Alliance) -> None:
+    for name, addresses in alliance.standby_addresses.items():
+        if not all(addresses):
+            file, key = str(directory / ALLIANCE_FILE_NAME), f"peers.{name}.standby_count"
+            raise ConfigurationError(
+                file, key, "only `cluster up` chooses addresses", "set standby_addresses"
+            )
     for name in list_nodes(alliance):
         if name not in alliance.addresses:
             table = f"{'peers' if name in alliance.peers else 'witnesses'}.{name}"

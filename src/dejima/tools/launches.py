@@ -10,10 +10,10 @@ from dejima.config.alliance import list_nodes
 from dejima.config.launch import Launch, MirrorLaunch, PeerLaunch, WitnessLaunch
 from dejima.config.model import Alliance, PeerConfig
 from dejima.config.neighbourhood import select_nearby_groups
-from dejima.config.peer import MANAGED_POSTGRESQL, SQLITE_PREFIX, load_peer
+from dejima.config.peer import MANAGED_POSTGRESQL, NO_MIRROR, SQLITE_PREFIX, load_peer
 from dejima.tools.credentials import NodeDirectory, read_tokens
 from dejima.tools.manifest import ClusterError, RunDirectory
-from dejima.tools.plan import MIRROR_SUFFIX, Host, Plan
+from dejima.tools.plan import MIRROR_SUFFIX, Host, Plan, list_standbys
 
 EMBEDDED_DATABASE_NAME = "database.db"
 
@@ -37,11 +37,19 @@ class LaunchFactory:
         self._plan = plan
         self._configured_addresses = {} if plan.has_inventory else alliance.addresses
         addresses = {name: plan.get_address(name) for name in list_nodes(alliance)}
-        self._alliance = msgspec.structs.replace(alliance, addresses=addresses | self._configured_addresses)
+        standby_addresses = {
+            peer: configured
+            if all(configured) and not plan.has_inventory
+            else tuple(map(plan.get_address, list_standbys(alliance, peer)))
+            for peer, configured in alliance.standby_addresses.items()
+        }
+        self._alliance = msgspec.structs.replace(
+            alliance, addresses=addresses | self._configured_addresses, standby_addresses=standby_addresses
+        )
 
     def create_launch(self, name: str) -> Launch:
         """Return the launch of node `name`. This starts the PostgreSQL server that a peer asks for."""
-        identity = name.removesuffix(MIRROR_SUFFIX)
+        identity = name.partition(".")[0]
         host = self._plan.hosts[self._plan.nodes[name].host]
         storage_directory = get_storage_directory(self._directory, host)
         groups = select_nearby_groups(self._alliance, identity)
@@ -57,30 +65,41 @@ class LaunchFactory:
         if identity not in self._alliance.peers:
             return WitnessLaunch(**fields)
         peer = load_peer(self._directory.resolve(), self._alliance, identity)
-        if identity == name:
-            return self._create_peer_launch(peer, storage_directory, fields)
+        if not name.endswith(MIRROR_SUFFIX):
+            return self._create_peer_launch(name, peer, storage_directory, fields)
         fields["listen_address"] = peer.mirror or fields["listen_address"]
         return MirrorLaunch(peer=peer, **fields)
 
     def _create_peer_launch(
-        self, peer: PeerConfig, storage_directory: Path, fields: dict[str, Any]
+        self, replica: str, peer: PeerConfig, storage_directory: Path, fields: dict[str, Any]
     ) -> Launch:
         plan, name = self._plan, peer.name
         database_url = peer.database or f"{SQLITE_PREFIX}{fields['data_directory']}/{EMBEDDED_DATABASE_NAME}"
+        if replica_index := [name, *list_standbys(self._alliance, name)].index(replica):
+            if database_url.startswith(SQLITE_PREFIX):
+                database_url = f"{SQLITE_PREFIX}{fields['data_directory']}/{EMBEDDED_DATABASE_NAME}"
+            if not plan.has_inventory:
+                fields["listen_address"] = self._alliance.list_addresses(name)[replica_index]
+            elif database_url == MANAGED_POSTGRESQL and plan.nodes[replica].host != plan.nodes[name].host:
+                raise ClusterError(
+                    f"{replica} cannot reach the local server of {name}; give `database` a URL"
+                )
         if database_url == MANAGED_POSTGRESQL:
             from dejima.tools.member_roles import SCHEMA_EPILOGUE, create_member_database
 
-            database_url, self.operator_urls[name] = create_member_database(
+            database_url, self.operator_urls[replica] = create_member_database(
                 storage_directory / "postgresql", name, has_schema=bool(peer.schema_sql)
             )
             if peer.schema_sql:
                 peer = msgspec.structs.replace(peer, schema_sql=peer.schema_sql + SCHEMA_EPILOGUE)
-        if name + MIRROR_SUFFIX in plan.nodes:
+        if name in self._alliance.standby_addresses:
+            default_mirror = NO_MIRROR
+        elif name + MIRROR_SUFFIX in plan.nodes:
             default_mirror = plan.get_address(name + MIRROR_SUFFIX)
         else:
             default_mirror = str(storage_directory / "mirrors" / name)
         node = NodeDirectory(self._directory, self._alliance, name)
-        host = plan.nodes[name].host
+        host = plan.nodes[replica].host
         node_count = sum(
             plan.hosts[other.host].address == plan.hosts[host].address and not key.endswith(MIRROR_SUFFIX)
             for key, other in plan.nodes.items()
@@ -90,11 +109,12 @@ class LaunchFactory:
             peer=peer,
             database_url=database_url,
             mirror=peer.mirror or default_mirror,
-            http_address=plan.get_listen_address(name, 1),
-            sql_address=plan.get_listen_address(name, 2),
+            http_address=plan.get_listen_address(replica, 1),
+            sql_address=plan.get_listen_address(replica, 2),
+            replica_index=replica_index,
             write_tokens=(plan.nodes[name].token, *read_tokens(node.write_token_file, {})),
             read_tokens=read_tokens(node.read_token_file, {}),
-            client_certificate_file=fields["certificate_file"] if plan.has_client_tls(name) else None,
-            client_private_key_file=fields["private_key_file"] if plan.has_client_tls(name) else None,
+            client_certificate_file=fields["certificate_file"] if plan.has_client_tls(replica) else None,
+            client_private_key_file=fields["private_key_file"] if plan.has_client_tls(replica) else None,
             **fields,
         )

@@ -25,12 +25,21 @@ class NodeEntry(Struct, kw_only=True):
     log_file: str = ""
 
 
+class StandbyEntry(NodeEntry, kw_only=True):
+    name: str
+    http_url: str
+    sql_url: str
+    database_url: str = ""
+
+
 class PeerEntry(NodeEntry, kw_only=True):
     http_url: str
     token: str
     sql_url: str
     database_url: str = ""
     mirror: str = ""
+    standbys: list[StandbyEntry] = []
+    """These entries and the peer's own describe processes, any of which may be the primary."""
 
 
 class Manifest(Struct):
@@ -43,7 +52,11 @@ class Manifest(Struct):
 
     @property
     def nodes(self) -> dict[str, NodeEntry]:
-        return {**self.witnesses, **self.mirrors, **self.peers}
+        return {**self.witnesses, **self.mirrors, **self.standbys, **self.peers}
+
+    @property
+    def standbys(self) -> dict[str, StandbyEntry]:
+        return {standby.name: standby for peer in self.peers.values() for standby in peer.standbys}
 
 
 class RunDirectory:

@@ -17,6 +17,7 @@ from dejima.tools.plan import (
     Plan,
     create_manifest,
     create_node_plan,
+    list_standbys,
     read_plan,
     write_plan,
 )
@@ -34,6 +35,7 @@ def place_cluster(directory: Path, inventory_file: Path) -> Manifest:
     sections = {name: host_table.get_section(name) for name in host_table.values}
     hosts = {name: _load_host(name, section) for name, section in sections.items()}
     assignment = _assign_nodes(inventory, sections, list_nodes(alliance))
+    assignment |= _assign_standbys(alliance, sections, assignment)
     if inventory.get_value("remote_mirrors", bool, False):
         assignment |= _assign_mirrors(directory, alliance, inventory, assignment)
 
@@ -82,7 +84,7 @@ def _assign_nodes(inventory: Section, hosts: dict[str, Section], names: list[str
             matches = (
                 [pattern] if pattern in names else [name for name in names if fnmatchcase(name, pattern)]
             )
-            if not matches:
+            if not matches and ".standby" not in pattern:
                 raise section.create_error(
                     "nodes", f"{pattern!r} matches no node", suggest_name(pattern, names)
                 )
@@ -98,6 +100,24 @@ def _assign_nodes(inventory: Section, hosts: dict[str, Section], names: list[str
     return {name: matched[name] for name in names}
 
 
+def _assign_standbys(
+    alliance: Alliance, hosts: dict[str, Section], assignment: dict[str, str]
+) -> dict[str, str]:
+    """Put each standby on the host that names it, or else on one of the hosts that follow its peer's."""
+    host_names, standby_hosts = list(hosts), {}
+    patterns = {
+        pattern: host
+        for host, section in hosts.items()
+        for pattern in section.get_value("nodes", tuple[str, ...], ())
+        if ".standby" in pattern
+    }
+    for peer in alliance.standby_addresses:
+        for index, name in enumerate(list_standbys(alliance, peer), host_names.index(assignment[peer]) + 1):
+            named_hosts = (host for pattern, host in patterns.items() if fnmatchcase(name, pattern))
+            standby_hosts[name] = next(named_hosts, host_names[index % len(hosts)])
+    return standby_hosts
+
+
 def _assign_mirrors(
     directory: Path, alliance: Alliance, inventory: Section, assignment: dict[str, str]
 ) -> dict[str, str]:
@@ -109,5 +129,5 @@ def _assign_mirrors(
     return {
         name + MIRROR_SUFFIX: next_hosts[assignment[name]]
         for name in alliance.peers
-        if load_peer(directory, alliance, name).mirror is None
+        if load_peer(directory, alliance, name).mirror is None and name not in alliance.standby_addresses
     }

@@ -16,6 +16,7 @@ from dejima.tools.manifest import (
     NodeEntry,
     PeerEntry,
     RunDirectory,
+    StandbyEntry,
     read_generated_file,
     write_generated_file,
 )
@@ -62,8 +63,13 @@ class Plan(Struct):
         return self.hosts[self.nodes[name].host].address not in LOOPBACK_ADDRESSES
 
 
+def list_standbys(alliance: Alliance, peer: str) -> list[str]:
+    """Return the node names of the standbys of `peer`, in the order of their addresses."""
+    return [f"{peer}.standby{index + 1}" for index in range(len(alliance.standby_addresses.get(peer, ())))]
+
+
 def count_ports(alliance: Alliance, name: str) -> int:
-    return 3 if name in alliance.peers else 1
+    return 3 if name.partition(".standby")[0] in alliance.peers else 1
 
 
 def create_node_plan(
@@ -89,6 +95,7 @@ def create_local_plan(directory: Path, alliance: Alliance, peers: dict[str, Peer
     previous, run_directory = read_plan(directory), RunDirectory(directory)
     names = list_nodes(alliance)
     for name, peer in peers.items():
+        names += list_standbys(alliance, name)
         if (address := split_address(peer.mirror or "")) and address[0] in LOOPBACK_ADDRESSES:
             names.append(name + MIRROR_SUFFIX)
     is_running = any(get_running_pid(run_directory.get_pid_file(name)) for name in previous.nodes)
@@ -121,14 +128,15 @@ def write_plan(directory: Path, alliance: Alliance, plan: Plan) -> None:
     )
     certified = {name: previous.hosts[node.host].address for name, node in previous.nodes.items()}
     for name in list_nodes(alliance):
-        address = plan.hosts[plan.nodes[name].host].address
+        replicas = [name, *list_standbys(alliance, name)]
+        addresses = [plan.hosts[plan.nodes[replica].host].address for replica in replicas]
         certificate_file, generation = (
             run_directory.get_certificate_file(name),
             alliance.generations.get(name, 1),
         )
-        is_certified = certified.get(name) == address and certificate_file.exists()
+        is_certified = set(addresses) <= set(map(certified.get, replicas)) and certificate_file.exists()
         if not is_certified or certificates.get_generation(certificate_file.read_bytes()) < generation:
-            credentials = certificates.issue_credentials(authority, name, [address], generation)
+            credentials = certificates.issue_credentials(authority, name, sorted(set(addresses)), generation)
             key_file = run_directory.get_private_key_file(name)
             if name in alliance.peers and key_file.exists():
                 write_private_file(get_secret_file(key_file), read_idempotency_secret(key_file))
@@ -141,13 +149,17 @@ def create_manifest(directory: Path, plan: Plan) -> Manifest:
     """Return the part of cluster.json that is the same on every host."""
     manifest = Manifest(authority_file=str(RunDirectory(directory).authority_file))
     for name, node in plan.nodes.items():
-        if node.token:
-            manifest.peers[name] = PeerEntry(
-                host=node.host,
-                http_url=f"{'https' if plan.has_client_tls(name) else 'http'}://{plan.get_address(name, 1)}",
-                token=node.token,
-                sql_url=f"postgresql://dejima:{node.token}@{plan.get_address(name, 2)}/{name}",
-            )
+        peer = name.partition(".standby")[0]
+        if token := plan.nodes[peer].token:
+            http_url = f"{'https' if plan.has_client_tls(name) else 'http'}://{plan.get_address(name, 1)}"
+            sql_url = f"postgresql://dejima:{token}@{plan.get_address(name, 2)}/{peer}"
+            if name == peer:
+                manifest.peers[name] = PeerEntry(
+                    host=node.host, http_url=http_url, token=token, sql_url=sql_url
+                )
+            else:
+                standby = StandbyEntry(host=node.host, name=name, http_url=http_url, sql_url=sql_url)
+                manifest.peers[peer].standbys.append(standby)
         else:
             entries = manifest.mirrors if name.endswith(MIRROR_SUFFIX) else manifest.witnesses
             entries[name] = NodeEntry(host=node.host)

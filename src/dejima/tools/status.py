@@ -26,6 +26,7 @@ class Endpoint(NamedTuple):
     """None selects the system's certificate authorities."""
     server_name: str | None = None
     """The host that the certificate must name, if not the one in `url`."""
+    standby_urls: tuple[str, ...] = ()
 
 
 Endpoints = dict[str, Endpoint]
@@ -33,7 +34,12 @@ Endpoints = dict[str, Endpoint]
 
 def get_cluster_endpoints(manifest: Manifest) -> Endpoints:
     return {
-        name: Endpoint(peer.http_url, peer.token, manifest.authority_file)
+        name: Endpoint(
+            peer.http_url,
+            peer.token,
+            manifest.authority_file,
+            standby_urls=tuple(each.http_url for each in peer.standbys),
+        )
         for name, peer in manifest.peers.items()
     }
 
@@ -54,7 +60,12 @@ def fetch_body(path: str, body_type: type[StructT], endpoint: Endpoint, **option
         check_response(response)
         return msgspec.json.decode(response.content, type=body_type)
     except (httpx.HTTPError, httpx.InvalidURL, ClientError, msgspec.DecodeError) as error:
-        return str(error)
+        if not endpoint.standby_urls:
+            return str(error)
+        url, *other_urls = endpoint.standby_urls
+        body = fetch_body(path, body_type, endpoint._replace(url=url, standby_urls=(*other_urls,)), **options)
+        is_from_primary = isinstance(error, ClientError) and error.code != "not_primary"
+        return str(error) if is_from_primary and isinstance(body, str) else body
 
 
 def describe_problems(statuses: Statuses) -> Iterator[str]:

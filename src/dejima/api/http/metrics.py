@@ -77,6 +77,26 @@ class PeerCollector(Collector):
             yield GaugeMetricFamily(f"dejima_{name}", description, value)
 
     def _collect_availability(self, status: PeerStatus) -> Iterator[Metric]:
+        if status.replicas:
+            replicas = {str(index): replica for index, replica in enumerate(status.replicas)}
+            for name, description, values in (
+                (
+                    "replica_primary",
+                    "Whether it is the primary.",
+                    {key: each.role == "primary" for key, each in replicas.items()},
+                ),
+                (
+                    "replica_in_sync",
+                    "Whether it could take over.",
+                    {key: each.role == "in_sync" for key, each in replicas.items()},
+                ),
+                (
+                    "replica_frame_lag",
+                    "Log frames that it lacks.",
+                    {key: each.frame_lag for key, each in replicas.items()},
+                ),
+            ):
+                yield _create_family(GaugeMetricFamily, name, description, "replica", values)
         groups = {group: not reason for group, reason in status.groups.items()}
         yield _create_family(GaugeMetricFamily, "group_writable", "Whether it takes writes.", "group", groups)
         service = self._context.service

@@ -218,7 +218,8 @@ class Fencing:
 
     def verify_revision(self, node: str, revision: int) -> bool:
         """Return whether this peer has, or had, a `revision` that a commit record names. If not, fence."""
-        if any(low < revision < high for low, high in self._list_revision_gaps()):
+        is_of_later_boot = revision > self.last_identifier and not self._request.is_resynchronizing
+        if is_of_later_boot or any(low < revision < high for low, high in self._list_revision_gaps()):
             self.fence_peer(f"{node} has seen a commit of {revision=}, which the log and mirror lack")
         return not self.fence_reason
 

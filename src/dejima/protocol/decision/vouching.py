@@ -12,6 +12,7 @@ from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.outbox import Outbox
+from dejima.protocol.records import Released
 from dejima.protocol.recovery import RECENT_COMMIT_COUNT, RecoveredState
 from dejima.protocol.recovery_messages import VouchReply, VouchRequest
 from dejima.protocol.witness_messages import Heartbeat
@@ -50,7 +51,9 @@ class Vouching:
         self._replies: dict[str, VouchReply] = {}
         self._awaited_attempts: set[AttemptId] | None = None
         """Once the mirror or the neighbors have vouched, the attempts that may have been acknowledged."""
-        self._neighbor_positions: dict[str, bytes] = {}
+        self._neighbor_positions = recovered.retained_positions
+        """Shared with `Delivery`, which puts it into checkpoints."""
+        self._unlogged_positions: dict[str, bytes] = {}
         self._deferred_requests: list[tuple[float, Callable[[], None]]] = []
         self.heartbeat_time = self._clock.now
         self._clock.add_timer(self._handle_tick, lambda: not self.is_started)
@@ -71,7 +74,8 @@ class Vouching:
                 self.defer_request(deadline, handle_request)
 
     def handle_heartbeat(self, sender: str, heartbeat: Heartbeat) -> None:
-        self._neighbor_positions[sender] = max(heartbeat.position, self._neighbor_positions.get(sender, b""))
+        if heartbeat.position > self._neighbor_positions.get(sender, b""):
+            self._neighbor_positions[sender] = self._unlogged_positions[sender] = heartbeat.position
 
     def handle_request(self, sender: str, request: VouchRequest) -> None:
         if self._fencing.is_resynchronizing:
@@ -109,6 +113,10 @@ class Vouching:
     def send_heartbeats(self) -> None:
         """An idle peer sends them too, because their presence would reveal its private writes."""
         self.heartbeat_time = self._clock.now + HEARTBEAT_SECONDS
+        if self._unlogged_positions:
+            self._outbox.log(Released([], self._unlogged_positions))
+            self._outbox.request_sync()
+            self._unlogged_positions = {}
         if self._fencing.is_position_verified:
             heartbeat = Heartbeat(self._fencing.encrypt_position(self._apply_queue.position))
             self._fencing.send_heartbeat(heartbeat)

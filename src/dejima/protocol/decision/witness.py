@@ -90,6 +90,8 @@ class Witness:
         if handler is not None and sender in self._roster.alliance.peers:
             if self.is_serving():
                 handler(sender, message)
+        elif isinstance(message, witness_messages.ReplicaRequest):
+            self._handle_replica_request(sender, message)
         elif sender in self._members and isinstance(message, witness_messages.Recover):
             self._handle_recover(sender, message)
         elif sender in self._members and isinstance(message, witness_messages.RecoverReply):
@@ -199,6 +201,19 @@ class Witness:
     def _handle_heartbeat(self, sender: str, heartbeat: witness_messages.Heartbeat) -> None:
         self._store_record(PeerMarked(sender, PeerMark(position=heartbeat.position)))
         self._has_unsynced_heartbeat = True
+
+    def _handle_replica_request(self, sender: str, request: witness_messages.ReplicaRequest) -> None:
+        """`sender` is PEER/INDEX, because each replica of a peer needs its own replies."""
+        peer = sender.partition("/")[0]
+        if peer not in self._roster.alliance.peers:
+            raise ProtocolViolationError(f"{sender} is not a replica of a peer")
+        register = self.store.marks[peer].replicas or witness_messages.ReplicaRegister()
+        if request.ballot >= max(register.promised, 1) and not self.is_recovering:
+            register = replace(register, promised=request.ballot)
+            if request.configuration is not None:
+                register = replace(register, accepted=request.ballot, configuration=request.configuration)
+            self._store_record(PeerMarked(peer, PeerMark(replicas=register)))
+        self._send_when_durable(sender, witness_messages.ReplicaReply(request.nonce, self._stamp, register))
 
     def _handle_enlist(self, sender: str, request: witness_messages.Enlist) -> None:
         self._store_record(PeerMarked(sender, PeerMark(witness_sets=(request.witness_set,))))

@@ -103,5 +103,9 @@ class WitnessStore:
             mark.boot, mark.nonce = other.boot, other.nonce
         mark.last_revision = max(mark.last_revision, other.last_revision)
         mark.position = max(upgrade_position(mark.position), upgrade_position(other.position))
+        if other.replicas is not None:
+            registers = (other.replicas, mark.replicas or other.replicas)
+            latest = max(registers, key=lambda register: register.accepted)
+            mark.replicas = replace(latest, promised=max(register.promised for register in registers))
         if other.witness_sets:
             mark.witness_sets = tuple(sorted({*mark.witness_sets, *other.witness_sets}))

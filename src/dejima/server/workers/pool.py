@@ -84,7 +84,7 @@ class WorkerPool:
 
     def _handle_poll(self) -> None:
         """Publish a changed state before any response that shows it."""
-        if not self._service.is_ready():
+        if not self._service.is_ready() or self._apis.context.queries.confirm_epoch is not None:
             self.revoke_readiness()
         elif self._readiness is None or self._rules_version != self._service.rules_version:
             self.revoke_readiness()

@@ -1,0 +1,38 @@
+# Standbys
+
+## Problem
+
+The loss of a member's machine stopped all its groups until an operator acted, and a mirror process added a second machine that could stop them.
+
+## Design
+
+A standby is a mirror whose snapshot is its own database, and a promotion is an ordinary start on that directory. So
+prepared attempts, locks, keys, timelines and fencing need no second implementation.
+
+The witnesses hold (epoch, primary, in-sync set) as a CASPaxos register in the peer's mark, which their recovery already copies.
+
+| Choice | Rejected option | Reason |
+|---|---|---|
+| Ballots are separate from epochs | The epoch is the ballot, and the primary skips phase 1 | A candidate that died after phase 1 would depose a healthy primary. |
+| A promotion keeps the in-sync set | It starts with the new primary alone | A second failure just then would leave no candidate. |
+| A standby catches up from pinned segments, and then from a queue of frames | Pause the log for the last pass | A slow standby would stall the primary. |
+| A thread sends keep-alives, while the event loop has run within 30 s | The event loop sends them | Compiling rules blocks the loop, so each new primary would be replaced while it starts. |
+| A demoted primary executes itself again | Tear down in place | No state of the old role can survive. |
+| One round trip confirms reads, refusals and reports to other members | A lease | Safety uses no clock. |
+| On PostgreSQL, a promotion ends the older backends and takes the writer's lock | An epoch row that each apply checks | The server's failover can lose that row. An old primary applies only durable commits, and only at the position that it last saw. |
+
+Each replica talks to the witnesses under its own route name. With one name, a standby's connection would have taken the replies meant for the primary.
+
+## What the model found
+
+`model/replicas.pml` failed on the first design. Primary 0 sends a frame, and only replica 2 has it. Replica 2 takes over, removes 0,
+loses its disk, compares its log with replica 1 and takes over again. Replica 1 still follows 0, and acknowledges the frame. Primary 0 now
+has both replies and reports a commit that the new primary then truncates. A comparison therefore carries the epoch, and the
+standby stops following earlier primaries. With that rule the model passes in 392,677 states, and each of its nine mutants fails.
+
+## Left open
+
+- A standby folds a segment only when it closes, and compiles no rules. A promotion takes as long as a restart without its imports.
+- The mirror process shares the server, the repair and the fold with standbys, but has its own retry loop in `LogWriter`.
+- The simulator has no standbys. `tests/generators/failover.py` covers them on real processes, at far fewer schedules.
+- Latency with standbys, and failover at full size on separate machines, are not measured.

@@ -1,0 +1,42 @@
+"""The HTTP port of a standby, which refuses every request. Its SQL port is closed, so libpq moves on."""
+
+from functools import partial
+
+from dejima.api.context import DataContext
+from dejima.api.http.connection import HttpConnection
+from dejima.api.listener import Listener, open_listening_sockets
+from dejima.api.server import parse_client_address
+from dejima.config.launch import PeerLaunch
+from dejima.database.interface import Reader
+from dejima.protocol.interface import ReplyCallback
+from dejima.runtime.service import create_not_primary_refusal
+from dejima.transactions import Outcome, Refusal, RefusalError, Status, TransactionRequest
+
+
+class StandbyService:
+    """Implements `DataService`."""
+
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self.rules_version = 0
+        self.refusal = create_not_primary_refusal(name)
+
+    def submit(self, request: TransactionRequest, reply: ReplyCallback) -> None:
+        reply(Outcome(Status.UNAVAILABLE, error=self.refusal))
+
+    def open_reader(self) -> Reader:
+        raise RefusalError(self.refusal)
+
+    def find_read_refusal(self, sql: str) -> Refusal:
+        return self.refusal
+
+    def is_ready(self) -> bool:
+        return False
+
+
+async def start_standby_api(launch: PeerLaunch) -> Listener:
+    service = StandbyService(launch.name)
+    context = DataContext(service, launch)
+    sockets = await open_listening_sockets(*parse_client_address(launch, launch.http_address))
+    create_connection = partial(HttpConnection, lambda responder, _: responder.send_refusal(service.refusal))
+    return await Listener(context).start(create_connection, sockets, context.certificate.tls_context)

@@ -1,0 +1,100 @@
+"""When and how a standby becomes the primary. Timeouts decide only when it tries (model/replicas.pml)."""
+
+import asyncio
+import logging
+import secrets
+from collections.abc import Callable
+from contextlib import closing, suppress
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from dejima.protocol.witness_messages import ReplicaConfiguration
+from dejima.replication.messages import Inspect, StandbyClient, StandbyState
+from dejima.replication.register import ConfigurationRegister
+from dejima.replication.standby import StandbyServer
+from dejima.storage.interface import MirrorUnavailableError
+
+TICK_SECONDS = 0.05
+STAGGER_SECONDS = 0.02
+"""Standbys that lose their primary at the same moment try in the order of their indexes."""
+REQUEST_TIMEOUT_SECONDS = 2.0
+_EPOCH_RANDOM_BITS = 32
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class Election:
+    _index: int
+    _replica_count: int
+    _server: StandbyServer
+    _register: ConfigurationRegister
+    _create_client: Callable[[int], StandbyClient]
+    _timeout_seconds: float
+
+    async def wait_for_promotion(self) -> ReplicaConfiguration:
+        """Return the chosen configuration. The server then follows no primary, and never will."""
+        server, last_obstacle = self._server, ""
+        while True:
+            await self._wait_for_silence()
+            try:
+                async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
+                    result = await self._campaign()
+            except TimeoutError:
+                result = "no majority of recovered witnesses answers"
+            if isinstance(result, ReplicaConfiguration):
+                return result
+            server.is_campaigning = False
+            if result and result != last_obstacle:
+                logger.warning("promotion_blocked", extra={"cause": result})
+            last_obstacle = result
+            await asyncio.sleep(2 * TICK_SECONDS)
+
+    async def _wait_for_silence(self) -> None:
+        """Count ticks, so that a stall of this process is not blamed on the primary."""
+        server = self._server
+        while server.has_met_primary and server.silent_tick_count * TICK_SECONDS < self._timeout_seconds:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(TICK_SECONDS):
+                    await server.has_lost_primary.wait()
+                    break
+            server.silent_tick_count += 1
+        await asyncio.sleep(0 if server.wants_switchover else STAGGER_SECONDS * (self._index + 1))
+
+    async def _campaign(self) -> ReplicaConfiguration | str:
+        """Return the new configuration, or the obstacle, which is empty if another replica takes over."""
+        server, expected = self._server, await self._register.peek_configuration()
+        is_new_epoch = expected.epoch > server.epoch
+        server.adopt_epoch(expected.epoch)
+        server.epoch = expected.epoch  # It decreases if a later one was proposed but never chosen.
+        if self._index not in expected.in_sync:
+            return f"only replicas {list(expected.in_sync)} are in sync" if expected.epoch else ""
+        if server.is_verified and is_new_epoch and expected.primary != self._index:
+            return ""
+        if not server.is_verified and (obstacle := await self._compare_logs(expected)) is not None:
+            return obstacle
+        server.is_campaigning = True
+        server.close_connection()
+        epoch = (expected.epoch >> _EPOCH_RANDOM_BITS) + 1 << _EPOCH_RANDOM_BITS
+        promoted = replace(expected, epoch=epoch | secrets.randbits(_EPOCH_RANDOM_BITS), primary=self._index)
+        chosen = await self._register.change_configuration(lambda old: promoted if old == expected else old)
+        return chosen if chosen == promoted else ""
+
+    async def _compare_logs(self, configuration: ReplicaConfiguration) -> str | None:
+        """Return None if no in-sync replica is a better candidate than this one, whose disk may be old."""
+        own_state = self._server.describe_state()
+        for index in set(range(self._replica_count)).intersection(configuration.in_sync) - {self._index}:
+            with closing(self._create_client(index)) as client:
+                try:
+                    request = Inspect(configuration.epoch)
+                    state = await asyncio.to_thread(client.send_request, request, REQUEST_TIMEOUT_SECONDS)
+                except MirrorUnavailableError:
+                    return f"after its start, this replica needs the primary or the log of replica {index}"
+            if _rank_candidate(state, index) > _rank_candidate(own_state, self._index):
+                return ""
+        return None if own_state == self._server.describe_state() else ""
+
+
+def _rank_candidate(state: StandbyState, index: int) -> tuple[bool, int, int]:
+    return state.is_verified, state.next_sequence, -index

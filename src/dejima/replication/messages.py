@@ -1,0 +1,52 @@
+"""The requests that a standby serves besides those of a mirror. Each gets a `StandbyState` in reply."""
+
+from msgspec import Struct, msgpack
+
+from dejima.runtime.mirror_client import RemoteMirror
+
+
+class _Message(Struct, array_like=True, gc=False):
+    pass
+
+
+class Follow(_Message, tag=20):
+    """Serve the mirror requests of this connection, and of no other."""
+
+    epoch: int
+
+
+class KeepAlive(_Message, tag=21):
+    """The primary of `epoch` is running. The end of this connection means that it has stopped."""
+
+    epoch: int
+
+
+class Inspect(_Message, tag=22):
+    """Stop following the primaries before `epoch`, so that none of them adds to the reported log."""
+
+    epoch: int
+
+
+class MarkVerified(_Message, tag=23):
+    """The log has every durable frame, and it continues the database."""
+
+
+class RequestSwitchover(_Message, tag=24):
+    """Ask the primary to step down, and be the first to replace it."""
+
+
+StandbyRequest = Follow | KeepAlive | Inspect | MarkVerified | RequestSwitchover
+
+
+class StandbyState(_Message):
+    next_sequence: int
+    is_verified: bool
+    wants_switchover: bool
+
+
+class StandbyClient(RemoteMirror):
+    def send_request(self, request: StandbyRequest, timeout_seconds: float) -> StandbyState:
+        """Connect if necessary, and block until the reply. Raises `MirrorUnavailableError`."""
+        if not self.is_connected:
+            self.connect()
+        return msgpack.decode(self._execute(request, timeout_seconds), type=StandbyState)

@@ -1,0 +1,90 @@
+"""A member's replica configuration, as a compare-and-swap register on its witnesses (CASPaxos)."""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+from random import SystemRandom
+from typing import Any
+
+from dejima.protocol.witness_messages import ReplicaConfiguration, ReplicaReply, ReplicaRequest
+
+RESEND_SECONDS = 0.1
+MAX_BACKOFF_SECONDS = 0.03
+_BALLOT_RANDOM_BITS = 32
+
+Change = Callable[[ReplicaConfiguration], ReplicaConfiguration]
+
+
+class ConfigurationRegister:
+    """Implements `Receiver`. Each operation waits until a majority of recovered witnesses answers."""
+
+    def __init__(self, witnesses: tuple[str, ...], send_messages: Callable[[str, list[Any]], None]) -> None:
+        self._witnesses = witnesses
+        self._send_messages = send_messages
+        self._random = SystemRandom()
+        self._lock = asyncio.Lock()
+        self._ballot = 0
+        self._incarnations = (0,) * len(witnesses)
+        self._nonce = 0
+        self._replies: dict[str, ReplicaReply] = {}
+        self._reply_event = asyncio.Event()
+
+    async def peek_configuration(self) -> ReplicaConfiguration:
+        """Return the latest value of a majority, without disturbing a change. It may not be chosen."""
+        async with self._lock:
+            return _select_latest(await self._ask_majority(0, None))
+
+    async def change_configuration(self, change: Change) -> ReplicaConfiguration:
+        """Replace the value with the result of `change`, and return that once it is chosen.
+
+        After a conflict `change` is called again, possibly with its own earlier result.
+        """
+        async with self._lock:
+            while True:
+                round_number = (self._ballot >> _BALLOT_RANDOM_BITS) + 1
+                ballot = round_number << _BALLOT_RANDOM_BITS | self._random.getrandbits(_BALLOT_RANDOM_BITS)
+                replies = await self._ask_majority(ballot, None)
+                if all(reply.register.promised == ballot for reply in replies):
+                    configuration = change(_select_latest(replies))
+                    replies = await self._ask_majority(ballot, configuration)
+                    if all(reply.register.promised == ballot for reply in replies):
+                        return configuration
+                await asyncio.sleep(self._random.random() * MAX_BACKOFF_SECONDS)
+
+    def handle_messages(self, sender: str, messages: list[Any]) -> None:
+        for reply in messages:
+            if isinstance(reply, ReplicaReply) and reply.nonce == self._nonce and sender in self._witnesses:
+                self._incarnations = tuple(map(max, self._incarnations, reply.stamp.incarnations))
+                self._ballot = max(self._ballot, reply.register.promised)
+                self._replies[sender] = reply
+                self._reply_event.set()
+
+    def handle_unreachable(self, node: str) -> None:
+        """Requests are repeated on a timer."""
+
+    async def _ask_majority(self, ballot: int, value: ReplicaConfiguration | None) -> list[ReplicaReply]:
+        self._nonce, self._replies = self._random.getrandbits(63), {}
+        request = ReplicaRequest(self._nonce, ballot, value)
+        while True:
+            for witness in self._witnesses:
+                self._send_messages(witness, [request])
+            with suppress(TimeoutError):
+                async with asyncio.timeout(RESEND_SECONDS):
+                    while 2 * len(replies := self._list_valid_replies()) <= len(self._witnesses):
+                        self._reply_event.clear()
+                        await self._reply_event.wait()
+                    return replies
+
+    def _list_valid_replies(self) -> list[ReplicaReply]:
+        """A recovering witness may have lost a promise, and a superseded one may have lost its reply."""
+        return [
+            reply
+            for index, witness in enumerate(self._witnesses)
+            if (reply := self._replies.get(witness))
+            and not reply.stamp.is_recovering
+            and reply.stamp.incarnations[index] == self._incarnations[index]
+        ]
+
+
+def _select_latest(replies: list[ReplicaReply]) -> ReplicaConfiguration:
+    return max((reply.register for reply in replies), key=lambda register: register.accepted).configuration

@@ -1,0 +1,202 @@
+"""Real replicas of peer a, which lose their primary under load."""
+
+import itertools
+import shutil
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import partial
+
+import httpx
+import psycopg
+import pytest
+
+from dejima.tools import postgresql
+from dejima.tools.manifest import RunDirectory, StandbyEntry
+from dejima.tools.processes import start_process
+from tests.postgresql.test_server_failures import Servers
+from tests.support.alliances import create_note_alliance
+from tests.support.clusters import run_command, wait_until
+from tests.support.deployments import allocate_address
+from tests.support.replicas import (
+    INCREMENT,
+    REPLICAS,
+    create_replicated_alliance,
+    find_primary,
+    open_client,
+    wait_until_in_sync,
+    write_continuously,
+)
+
+
+@pytest.fixture(scope="module", params=["sqlite", "postgresql"])
+def module_cluster(request, start_module_alliance):
+    keys = {}
+    if request.param == "postgresql":
+        keys["database"] = request.getfixturevalue("create_postgresql_database")()
+    return start_module_alliance(create_replicated_alliance(**keys))
+
+
+@pytest.fixture
+def cluster(module_cluster):
+    module_cluster.start_all_nodes()
+    return module_cluster
+
+
+def test_standbys_replace_killed_primaries_which_rejoin_with_any_disk(cluster, tmp_path):
+    with open_client(cluster) as client:
+        position = cluster.get_status(wait_until_in_sync(cluster))["position"]
+        outcome = client.execute_statement(INCREMENT.format(3), idempotency_key="before")
+        cursor = next(client.stream_changes(position)).cursor
+        client.execute_statement(INCREMENT.format(4))
+        with write_continuously(cluster) as wait_for_writes:
+            for disk in ("current", "empty", "old"):
+                primary = wait_until_in_sync(cluster)
+                cluster.kill_node(primary)
+                directory, old_copy = cluster.manifest.nodes[primary].data_directory, tmp_path / "old"
+                if disk == "current":
+                    shutil.copytree(directory, old_copy)
+                else:
+                    shutil.rmtree(directory)
+                if disk == "old":
+                    shutil.copytree(old_copy, directory)
+                wait_for_writes()
+                cluster.start_node(primary)
+
+        assert client.execute_statement(INCREMENT.format(3), idempotency_key="before") == outcome
+        assert next(client.stream_changes(cursor)).changes[0].new["id"] == 4
+
+
+def test_hazard_55_replaced_primary_answers_no_read_and_commits_no_write(cluster):
+    primary = wait_until_in_sync(cluster)
+    query = "SELECT value FROM item WHERE id = 5"
+    requests = [
+        ("/v1/query", {"sql": query}),
+        ("/v1/transactions", {"statements": [{"sql": query}]}),
+        ("/v1/transactions", {"statements": [{"sql": INCREMENT.format(5)}]}),
+    ]
+
+    def send_request(path, body):
+        with suppress(httpx.TransportError):
+            return cluster.send_request(primary, "POST", path, json=body).status_code
+
+    with ThreadPoolExecutor() as pool:
+        cluster.pause_node(primary)
+        try:
+            cluster.commit_transaction("b", INCREMENT.format(5))
+            responses = [pool.submit(send_request, *request) for request in requests]
+            cluster.commit_transaction("b", INCREMENT.format(5))
+        finally:
+            cluster.resume_node(primary)
+
+    assert 200 not in [response.result() for response in responses]
+    assert cluster.query_rows(wait_until_in_sync(cluster), query) == [(2,)]
+    assert cluster.send_request(primary, "GET", "/health").json()["error"]["code"] == "not_primary"
+
+
+def test_switchover_fails_no_write_and_libpq_finds_the_new_primary(cluster):
+    former_primary = wait_until_in_sync(cluster)
+    with write_continuously(cluster):
+        assert "is now the primary" in run_command("peer", "switchover", cluster.directory, "a").stdout
+
+    assert wait_until_in_sync(cluster) != former_primary
+    ports = [str(httpx.URL(cluster.manifest.nodes[name].sql_url).port) for name in REPLICAS]
+    hosts = {"host": ",".join(["127.0.0.1"] * 3), "port": ",".join(ports)}
+    with psycopg.connect(
+        cluster.manifest.peers["a"].sql_url, target_session_attrs="read-write", **hosts
+    ) as connection:
+        assert connection.execute(INCREMENT.format("6 RETURNING value")).fetchall() == [(1,)]
+
+
+def test_hazards_52_and_54_neither_an_old_disk_nor_a_removed_standby_takes_over(cluster):
+    primary = wait_until_in_sync(cluster)
+    removed, in_sync = (name for name in REPLICAS if name != primary)
+    cluster.pause_node(removed)
+    cluster.commit_transaction(primary, "INSERT INTO note VALUES (-1, 'private')")
+    assert "is unreachable" in run_command("status", cluster.directory).stdout
+    cluster.pause_node(in_sync)
+    for name in (primary, in_sync):
+        cluster.kill_node(name)
+    shutil.rmtree(cluster.manifest.nodes[in_sync].data_directory)
+    event_counts = {name: len(cluster.read_log(name)) for name in (removed, in_sync)}
+
+    cluster.start_node(in_sync, wait=False)
+    cluster.resume_node(removed)
+
+    def list_decisions(name):
+        events = [entry["event"] for entry in cluster.read_log(name)[event_counts[name] :]]
+        return [event for event in events if event.startswith("promot")]
+
+    wait_until(lambda: all(map(list_decisions, event_counts)))
+    assert set(itertools.chain(*map(list_decisions, event_counts))) == {"promotion_blocked"}
+    cluster.start_node(primary)
+    outcome = cluster.commit_transaction(wait_until_in_sync(cluster), "DELETE FROM note WHERE id = -1")
+    assert outcome["results"][0]["row_count"] == 1
+
+
+def test_hazard_51_primary_writes_alone_only_once_the_removal_is_chosen(start_alliance):
+    cluster = start_alliance(create_replicated_alliance(1, min_log_copies=1))
+    assert wait_until_in_sync(cluster, REPLICAS[:2]) == "a"
+    insert = "INSERT INTO note VALUES (1, 'alone')"
+    for witness in cluster.manifest.witnesses:
+        cluster.pause_node(witness)
+    cluster.commit_transaction("a", "INSERT INTO note VALUES (0, 'without witnesses')")
+    cluster.kill_node("a.standby1")
+
+    assert (
+        cluster.submit_transaction("a", insert, idempotency_key="k", timeout_ms=500)["status"] != "committed"
+    )
+    assert cluster.query_database("a", "SELECT id FROM note") == [(0,)]
+
+    for witness in cluster.manifest.witnesses:
+        cluster.resume_node(witness)
+    with open_client(cluster) as client:
+        client.execute_statement(insert, idempotency_key="k")
+    assert "a has no standby that could take over" in run_command("status", cluster.directory).stdout
+
+
+def test_deployed_peer_gains_two_standbys_as_the_manual_says(start_alliance):
+    cluster = start_alliance(create_note_alliance("ab"), deployed=True)
+    cluster.commit_transaction("a", "INSERT INTO note VALUES (0, 'before the standbys')")
+    cluster.stop_all_nodes()
+    cluster.alliance.document["peers"]["a"]["standby_addresses"] = [allocate_address() for _ in range(2)]
+    del cluster.alliance.peers["a"]["mirror"]
+    for name in cluster.manifest.nodes:
+        cluster.write_configuration(name)
+    run_directory = RunDirectory(cluster.directory)
+    for index, name in enumerate(REPLICAS[1:], 1):
+        directory, http_address = cluster.directory / name, allocate_address()
+        shutil.copytree(cluster.directory / "a", directory, ignore=shutil.ignore_patterns("data", "mirror"))
+        cluster.alliance.peers["a"].update(http_address=http_address, sql_address=allocate_address())
+        cluster.alliance.write_directory(directory, peers=["a"])
+        command = [sys.executable, "-m", "dejima", "peer", "run", str(directory), "a", f"--standby={index}"]
+        pid = start_process(command, run_directory.get_pid_file(name), run_directory.get_log_file(name))
+        entry = StandbyEntry(name=name, host="", pid=pid, http_url=f"http://{http_address}", sql_url="")
+        cluster.manifest.peers["a"].standbys.append(entry)
+    cluster.start_all_nodes()
+    assert wait_until_in_sync(cluster) == "a"
+
+    with write_continuously(cluster):
+        cluster.kill_node("a")
+        shutil.rmtree(cluster.directory / "a")
+
+    query = "SELECT body FROM note WHERE id = 0"
+    assert cluster.query_rows(find_primary(cluster), query) == [("before the standbys",)]
+
+
+def test_hazard_56_replaced_primary_applies_nothing_to_a_promoted_server(start_alliance, request, tmp_path):
+    servers = Servers(tmp_path)
+    for directory in (servers.primary, servers.standby):
+        request.addfinalizer(partial(postgresql.stop_server, directory, "immediate"))
+    cluster = start_alliance(create_replicated_alliance(database=servers.create_database("a")))
+    former_primary = wait_until_in_sync(cluster)
+
+    with write_continuously(cluster, allows_refusals=True) as wait_for_writes:
+        servers.copy_primary()
+        cluster.pause_node(former_primary)
+        wait_for_writes()
+        servers.kill_primary()
+        cluster.resume_node(former_primary)
+        postgresql.start_server(servers.standby, servers.standby_port)
+
+    wait_until_in_sync(cluster)
