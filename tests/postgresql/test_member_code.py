@@ -110,6 +110,8 @@ def test_maintenance_does_not_stop_writes(open_member):
     member.commit_statements("INSERT INTO cab VALUES (3, 30)")
     with pytest.raises(psycopg.errors.InsufficientPrivilege, match="cab_3"):
         connection.execute("TRUNCATE cab_3 CASCADE")
+    connection.execute("CREATE UNIQUE INDEX ON cab_3 (fare)")
+    assert member.get_refusal(INCREMENT).code == "schema_changed"
 
 
 @pytest.mark.parametrize(
@@ -142,6 +144,7 @@ def test_next_trial_notices_a_schema_change(open_member, sql, cause):
 
 def test_periodic_check_notices_a_renamed_enum_label(open_member):
     member, connection = open_member(PARTITIONED_SCHEMA)
+    member.database.check_server()
     connection.execute("ALTER TYPE color RENAME VALUE 'red' TO 'green'")
     member.database.check_server()
     assert "an enum label of table cab" in member.database.get_problem()
@@ -151,6 +154,7 @@ def test_new_check_applies_to_updates_of_cached_rows(open_member):
     member, connection = open_member(CAB_SCHEMA)
     update = "pool", [("cab", (1,), (1, 10), (1, 99))]
     assert member.run_incoming(update).operations == member.run_incoming(update).operations != []
+    member.database.check_server()
     connection.execute("ALTER TABLE cab ADD CHECK (fare < 50)")
     member.database.check_server()
     assert member.run_incoming(update).steps[0].refusal.code == "check_violation"
@@ -194,3 +198,10 @@ def test_migration_changes_the_type_of_a_column_that_shared_views_read(open_memb
     member.restart()
     member.commit_statements("UPDATE pool_cab SET fare = 5000000000")
     assert member.select_rows("SELECT max(fare) FROM pool_cab") == [(5000000000,)]
+
+
+def test_second_connection_defines_the_shared_views_once_they_are_used(open_member):
+    member, _ = open_member(CAB_SCHEMA)
+    with member.database.pool.use_connection():
+        assert member.get_refusal("SELECT * FROM pool_cab").code == "database_busy"
+        assert member.get_refusal("SELECT * FROM pool_cab") is None

@@ -133,6 +133,10 @@ class Auditor:
             if self._initial_views is None:
                 self._initial_views = self._code.views
 
+    def has_complex_code(self) -> bool:
+        """Return whether some function can catch errors, or has effects that its text does not show."""
+        return bool(self._code.complex_functions)
+
     def list_trigger_functions(self) -> list[str]:
         """Return the names of all functions that a write can run without naming them."""
         return sorted(self._find_names(self._table_calls, self._table_calls) & self._code.functions.keys())

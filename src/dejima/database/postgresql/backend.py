@@ -15,7 +15,13 @@ from dejima.database.memory import MemoryBudget
 from dejima.database.postgresql.capture import Spill, build_schema_error
 from dejima.database.postgresql.connection import Command, Connection
 from dejima.database.postgresql.deferred import DeferredConstraints
-from dejima.database.postgresql.errors import LOCK_NOT_AVAILABLE, ServerError, translate_error
+from dejima.database.postgresql.errors import (
+    LOCK_NOT_AVAILABLE,
+    UNDEFINED_TABLE,
+    ServerError,
+    build_busy_error,
+    translate_error,
+)
 from dejima.database.postgresql.pool import RunnerPool
 from dejima.database.postgresql.reader import PostgresqlReader
 from dejima.database.postgresql.scans import open_scan_transaction
@@ -174,7 +180,7 @@ class PostgresqlBackend:
                 query, parameters, state.budget.collect_rows if state.budget else None
             )
         except StorageError as error:
-            step_error = translate_error(error, is_client_sql=False)
+            step_error = self._translate_error(error, is_client_sql=False)
             if step_error.code == "invalid_value":
                 self._name_invalid_column(query, parameters, operation_count, step_error)
             raise step_error from None
@@ -189,6 +195,15 @@ class PostgresqlBackend:
             has_run = all(query.has_succeeded for query, _ in calls) and state.execute_batch(calls)
         for query, parameters in () if has_run else calls:
             self.fetch_rows(query, parameters)
+
+    def _translate_error(self, error: StorageError, *, is_client_sql: bool) -> StepError:
+        if (
+            isinstance(error, ServerError)
+            and error.sqlstate == UNDEFINED_TABLE
+            and self._pool.require_shared_views()
+        ):
+            return build_busy_error(str(error))  # The protocol repeats the trial.
+        return translate_error(error, is_client_sql=is_client_sql)
 
     def _fetch_committed_rows(self, statement: Query | str, parameters: Any) -> list[Row]:
         self.begin_trial(())
@@ -226,7 +241,7 @@ class PostgresqlBackend:
                 statement, parameters, collect_result_rows
             )
         except StorageError as error:
-            raise translate_error(error, is_client_sql=True) from None
+            raise self._translate_error(error, is_client_sql=True) from None
         return build_result(command, rows, row_count), view_writes
 
     def set_memory_limit(self, max_bytes: int) -> None:

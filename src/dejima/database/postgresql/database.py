@@ -205,7 +205,8 @@ class PostgresqlDatabase(Engine):
             with suppress(StorageError):  # The next call reconnects, or finds a locked table free.
                 self.pool.auditor.refresh_code(self.store.connection)
                 self.sessions.refresh_definitions()
-                self._check_schema(self.store.connection)
+                if self.pool.monitor.poll_changes(self.store.connection, self.pool.auditor.version):
+                    self._check_schema(self.store.connection)
 
     def _check_schema(self, connection: Connection) -> None:
         self.pool.monitor.check_schema(connection)

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from weakref import WeakSet
 
 from dejima.database.memory import MemoryBudget
 from dejima.database.postgresql.audit import Auditor
@@ -27,6 +28,9 @@ class RunnerPool:
         self.monitor = SchemaMonitor(store.connection, schema, self.auditor.list_trigger_functions())
         self.runners: list[TrialRunner] = []
         self._used_runners: set[TrialRunner] = set()
+        self._runners_without_views: WeakSet[TrialRunner] = WeakSet()
+        """A further connection opens under load, when defining hundreds of unused views would delay it."""
+        self._needs_views = False
         self._view_type_oids: dict[str, list[int]] = {}
         self._url = url
         self._schema = schema
@@ -58,8 +62,22 @@ class RunnerPool:
                 break
         else:
             self.runners.append(runner := self._open_runner())
+            if len(self.runners) > 1:
+                self._runners_without_views.add(runner)
         self._used_runners.add(runner)
+        if runner in self._runners_without_views and (self._needs_views or self.auditor.has_complex_code()):
+            with ExitStack() as cleanup:
+                cleanup.callback(self.release_runner, runner)
+                for name, definition in self.shared_views.items():
+                    create_shared_view(runner.connection, name, *definition)
+                self._runners_without_views.remove(runner)
+                cleanup.pop_all()
         return runner
+
+    def require_shared_views(self) -> bool:
+        """Define the views on each connection from now on. Return whether a used connection lacks them."""
+        self._needs_views = True
+        return any(runner in self._runners_without_views for runner in self._used_runners)
 
     def release_runner(self, runner: TrialRunner) -> None:
         if not runner.connection.is_closed():
@@ -83,10 +101,8 @@ class RunnerPool:
         with ExitStack() as cleanup:
             cleanup.callback(connection.close)
             check_writer_session(connection, self._store.session_key)
-            for name, definition in self.shared_views.items():
-                create_shared_view(connection, name, *definition)
             cleanup.pop_all()
-        transaction = TrialTransaction(connection, self._store.replayer, self.monitor.sentinel_sql)
+        transaction = TrialTransaction(connection, self._store.replayer, self.monitor)
         return TrialRunner(
             connection, transaction, self.create_capture(needs_confirmation=False), self.auditor, self.monitor
         )

@@ -6,12 +6,13 @@ Definitions are compared without names of indexes and constraints, so that maint
 from collections.abc import Collection, Iterable, Sequence
 
 from msgspec import json
+from psycopg import pq
 
 from dejima.changes import Row
-from dejima.database.postgresql.connection import Connection, build_call
+from dejima.database.postgresql.connection import Connection, build_call, build_settings_call
 from dejima.database.postgresql.queries import OWN_SCHEMA
 from dejima.database.postgresql.schema import MemberSchema
-from dejima.database.postgresql.triggers import define_truncate_trigger
+from dejima.database.postgresql.triggers import PLANNING_NOTICE, REPLAY_FLAG, define_truncate_trigger
 
 _DEFINITIONS_SQL = """
 WITH RECURSIVE tree (root, oid) AS (
@@ -72,6 +73,8 @@ FROM pg_class WHERE oid = $1"""
 _TRIGGER_FUNCTIONS_SQL = """SELECT DISTINCT format('%s.%I()', pronamespace::regnamespace, proname)
 FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
 WHERE tgrelid = ANY ($1::oid[]) AND NOT tgisinternal AND has_schema_privilege(pronamespace, 'USAGE')"""
+_ENUM_VERSION_SQL = "SELECT sum(xmin::text::bigint) FROM pg_enum"
+_END_REPLAY_CALL = build_settings_call({REPLAY_FLAG: "off"}, is_local=True)
 _LOCK_TIMEOUT_CALL = build_call("SELECT set_config('lock_timeout', '20ms', true)")
 
 
@@ -95,16 +98,30 @@ class SchemaMonitor:
         label_oids = _format_array(oid for (oid,) in connection.fetch_rows("SELECT oid FROM pg_enum"))
         self._parameters = _format_array(self._tables), label_oids, json.encode(function_names).decode()
         self._definitions = set(connection.fetch_rows(_DEFINITIONS_SQL, *self._parameters))
-        relations = [f"'{relation.oid}'::regclass IS NULL" for relation in schema.guarded_relations]
-        calls = [
-            f"{call} IS NULL"
-            for (call,) in connection.fetch_rows(_TRIGGER_FUNCTIONS_SQL, self._parameters[0])
+        self._trigger_calls = [
+            row[0] for row in connection.fetch_rows(_TRIGGER_FUNCTIONS_SQL, self._parameters[0])
         ]
-        self.sentinel_sql = (
-            f"SELECT WHERE {' AND '.join([f'NOT {OWN_SCHEMA}.dejima_report_planning()', *relations, *calls])}"
-        )
+        self._version: object = None
+        self.sentinel_sql = self._build_sentinel_sql()
         """Sends `PLANNING_NOTICE` when the server plans it, which it does again after any change of a
         table or function that it names. Otherwise it does nothing, and it locks no table."""
+
+    def _build_sentinel_sql(self) -> str:
+        partitions = sorted(oid for _, kind, oid in self._definitions if kind == _PARTITION)
+        operands = [*(f"'{oid}'::regclass" for oid in (*self._tables, *partitions)), *self._trigger_calls]
+        conditions = "".join(f" AND {operand} IS NULL" for operand in operands)
+        return f"SELECT WHERE NOT {OWN_SCHEMA}.dejima_report_planning(){conditions}"
+
+    def handle_notice(self, notice: pq.abc.PGresult) -> None:
+        self.notice_count += notice.error_field(pq.DiagnosticField.SQLSTATE) == PLANNING_NOTICE
+
+    def poll_changes(self, connection: Connection, code_version: object) -> bool:
+        """Return whether `check_schema` could find anything new. That takes 0.1 ms per table."""
+        connection.libpq.notice_handler = self.handle_notice
+        connection.queue += [_END_REPLAY_CALL, connection.bind_values(self.sentinel_sql)]
+        version, self._version = self._version, (code_version, connection.fetch_rows(_ENUM_VERSION_SQL))
+        self.notice_count += version != self._version
+        return self.notice_count != self.checked_notice_count or bool(self.problem)
 
     def check_schema(self, connection: Connection) -> None:
         """Update `problem` and `tables_with_new_checks`. No transaction may be open."""
@@ -123,7 +140,7 @@ class SchemaMonitor:
                 self.tables_with_new_checks.add(self._tables[oid].name)
         remedy = "undo that or restart the peer, and run `dejima verify` if shared rows may have changed"
         self.problem = f"another connection changed {changes[0]}: {remedy}" if changes else ""
-        self.checked_notice_count = notice_count
+        self.checked_notice_count, self.sentinel_sql = notice_count, self._build_sentinel_sql()
 
     def _accept_partition(self, connection: Connection, definition: Row, is_new: bool) -> bool:
         """Return whether the change leaves all shared rows as they were. Guard a new partition."""

@@ -7,6 +7,7 @@ they are queued in front of the next statement.
 from dejima.database.backend import Operation
 from dejima.database.postgresql.connection import Call, Connection, build_call, build_settings_call
 from dejima.database.postgresql.replay import Replayer
+from dejima.database.postgresql.schema_monitor import SchemaMonitor
 from dejima.database.postgresql.triggers import REPLAY_FLAG, REPLAY_SETTINGS
 
 ROLLBACK, _BEGIN, _SAVE, _RELEASE, _RESTORE = map(
@@ -18,8 +19,7 @@ _END_REPLAY = build_call(f"SET LOCAL {REPLAY_FLAG} = off")
 
 
 class TrialTransaction:
-    def __init__(self, connection: Connection, replayer: Replayer, sentinel_sql: str) -> None:
-        """`sentinel_sql` reports a possible schema change. See `SchemaMonitor`."""
+    def __init__(self, connection: Connection, replayer: Replayer, monitor: SchemaMonitor) -> None:
         self.operations: list[Operation] = []
         self.savepoints: list[int] = []
         """The length of `operations` at each of the engine's savepoints."""
@@ -33,7 +33,7 @@ class TrialTransaction:
         self._connection = connection
         self._queue = connection.queue
         self._replayer = replayer
-        self._sentinel_sql = sentinel_sql
+        self._monitor = monitor
 
     def queue_state(self) -> None:
         """Queue the commands after which the server holds all `operations` and `savepoints`."""
@@ -54,7 +54,7 @@ class TrialTransaction:
         self._queue_replay(len(self.operations))
 
     def _get_sentinel_call(self) -> Call:
-        return self._connection.get_command(self._sentinel_sql), None
+        return self._connection.get_command(self._monitor.sentinel_sql), None
 
     def _queue_replay(self, operation_count: int) -> None:
         """Triggers stay on unless they interfere, because switching them expires all cached plans."""

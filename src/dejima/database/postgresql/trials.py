@@ -26,7 +26,7 @@ from dejima.database.postgresql.errors import QUERY_CANCELED, ServerError, build
 from dejima.database.postgresql.schema_monitor import SchemaMonitor
 from dejima.database.postgresql.statements import Query
 from dejima.database.postgresql.transaction import ROLLBACK, TrialTransaction
-from dejima.database.postgresql.triggers import CAPTURE_SETTINGS, PLANNING_NOTICE
+from dejima.database.postgresql.triggers import CAPTURE_SETTINGS
 from dejima.database.postgresql.values import encode_parameters
 from dejima.database.refusals import StepError
 
@@ -141,7 +141,7 @@ class TrialRunner(TrialState):
 
     def _handle_notice(self, notice: pq.abc.PGresult) -> None:
         if not (self._is_capturing and self._capture.handle_notice(notice)):
-            self._monitor.notice_count += notice.error_field(pq.DiagnosticField.SQLSTATE) == PLANNING_NOTICE
+            self._monitor.handle_notice(notice)
 
     def extend_timeout(self) -> None:
         """Until `end_trial`, let the time limit of a statement grow with the rows that it changes."""
