@@ -28,6 +28,32 @@ in [postgresql-round-trips.md](postgresql-round-trips.md)).
   out a key twice. Advancing a sequence to the largest recovered key would push it into another member's key range. An
   inserted image therefore carries the sequence's own last value.
 
+## Making it transactional
+
+The counter above was enough for trials. A client's own connection can reset it, roll back to a savepoint, forge notices and
+commit by itself.
+
+| Option | Outcome |
+|---|---|
+| Rows in a temporary or unlogged table | Not built: every rolled-back trial leaves dead rows, and a failed statement loses the rows that its locks need. |
+| Images in a transaction-local setting | Not built: appending is quadratic, and a client can set it. |
+| Ask `pg_xact_status` about each row's `xmin` or `xmax` | Not built: `xmax` may be a multixact, and notices stay forgeable. |
+| A held cursor that fails at commit, as the guard | Not built: `CLOSE ALL` removes it. |
+| **Make the trigger a deferred constraint trigger** | Chosen. The server's event queue is transactional, in memory and closed to clients. The notices give images and order, the events confirm them, and a pending event stops a commit. |
+
+Server time in us, the median of nine interleaved runs:
+
+| | One-row update, 32 per round trip | Per row of a 3,000-row update |
+|---|---|---|
+| No capture | 24.7 | 5.4 |
+| Notices alone | 39.7 | 16.0 |
+| With the queued event | 40.5 | 16.9 |
+| With fixed output settings too | 46.2 to 48.6 | 21.3 to 22.0 |
+
+A row was first identified by table, `ctid` and `xmin`. A row that is routed to a partition has no `xmin` in a WHEN
+condition, so insertions omit it. `session_replication_role = replica` is answered by an `ENABLE REPLICA` trigger, which only a
+table's owner can create. No way was found to refuse or detect such a write without ownership.
+
 ## Deferred constraints
 
 `SET CONSTRAINTS ALL IMMEDIATE` checks only events that were queued, and replay with triggers off queues none. The commit
@@ -38,6 +64,10 @@ captured keys. Constraint triggers cannot be, so they fire when the client's sta
 
 Reconnecting in place would need a second recovery path, for a commit of unknown outcome and for a server that returns with
 fewer commits. The peer replaces its process instead, and crash recovery covers both. That costs one start-up.
+
+It also closed all ports for each terminated backend, so the peer now reconnects in place in the simple case: the same server
+has the last known position, or that of the commit in flight. The position row's key makes a repeated apply fail. Any other
+state still replaces the process.
 
 Apply first ran with `synchronous_commit = off`, since the peer's log is durable. The history checker then saw a direct read
 lack an acknowledged write after a server crash: the server accepts readers before the peer has replayed its log. Apply now

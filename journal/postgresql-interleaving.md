@@ -1,0 +1,63 @@
+# Sharing PostgreSQL round trips between steps
+
+## Problem
+
+The lookahead of [postgresql-throughput.md](postgresql-throughput.md) guessed a step's statements, so it restated the step
+runner. It could not guess a statement that depends on a result, such as the lookup of the vehicle that a claim has picked,
+and any function with an exception handler switched it off. It is in befe0ab.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A compiled statement plan per share | Not built. Retries, PutGet checks, predictions and lock lookups branch on results, so the plan would again be a second step runner. |
+| Learn each step shape's statements, and where their parameters come from | Not built. It fails on the same claims, and a miss wastes the rest of a batch. |
+| Run the step runner on guessed results until the guesses hold | Not built. Each step's Python code would run at least twice. |
+| A greenlet per trial, each in its own transaction in every round | Not built. Every round would replay the trial's earlier writes. |
+| **A greenlet per step, all in one transaction, validated by lock sets** | Chosen. Lock sets already say when two executions commute. |
+
+A step waits for the earlier steps with which it is expected to conflict: those with the same incoming key, or the same
+`FOR UPDATE` range in their first statement. If the predecessor's pending statement usually ends such a step, the successor's
+first statement goes in the same round. A wrong expectation invalidates results, and those steps run again in the order
+that their actual locks demand.
+
+## Result
+
+Round trips for bookings of the `production` profile at a dispatcher. One booking has three statements. Of the 32
+bookings of the ordered dispatcher, nine were in one zone.
+
+| Claim | One after another | 8 trials | 8 steps of a trial | 32 trials | 32 steps |
+|---|---|---|---|---|---|
+| `SKIP LOCKED` | 3 each | 3 | 3 | 3 | 3 |
+| Longest wait first | 3 each | 6 | 5 | 27 | 19 |
+
+The machine had a load average of 15 on 8 cores, so CPU times varied by 2x between runs. With `SKIP LOCKED`, two runs gave
+610 and 1,270 us of server time for a single booking, and 390 us per booking for 32 trials in both.
+
+## What it costs
+
+- **Steps with several statements on one row** take a round trip for all but one of their statements, where the lookahead
+  took one per batch. The airport needs about two per hot write. Relays are unaffected, because they copy cached rows.
+- **CPU time where the lookahead was right.** In `benchmarks.engine chain --database postgresql --batch-size 32`, the five
+  trials of a write took 176 us against 153 us at befe0ab (one pair of runs, which includes other changes of this release).
+  The first version took 330 us against 182 us. It created a greenlet per step (15 us, against 1.7 us for reusing one),
+  estimated the locks of every statement, and validated batches that had run in serial order anyway.
+
+## What went wrong
+
+- The test for a write of a whole table also matched the intention lock of `FOR UPDATE`. Every batch with an ordered claim
+  fell back to single steps: 96 round trips for 32 bookings. Only counting them in a running cluster showed it.
+- Lock sets do not cover session state. Three putbacks that each called `currval` after an insert all got the last value.
+  A rule, default or trigger that calls such a function now runs alone.
+- A step that only replays a session's operations was written to the server to test it. Replay on a table with triggers
+  switches `session_replication_role`, which discards all cached plans, so that test is gone.
+
+## What remains
+
+A trial that continues uncommitted operations still needs that switch: 6% to 10% of the steps at dispatchers and apps in a
+saturated run. A booking's second trial at its app is one. Neutralizing the member's triggers with a last BEFORE trigger would
+keep the plans, but adds a trigger to every write and runs the member's code twice. It was not built.
+
+Unbatched, a shared write of `production` took 5.8 to 7.5 ms of server time in 11.5 round trips over its 4.6 members. A profile
+of the server was flat: 13% in context switches, and no other function above 4%. Statements without a join for one or two rows
+took an apply from 0.76 to 0.67 of a trial's server time.

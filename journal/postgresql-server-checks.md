@@ -1,0 +1,34 @@
+# Letting PostgreSQL check the peer's inferences
+
+## Reads and effects of member code
+
+The peer derived a function's tables from its text. A read through an operator, an aggregate or `EXECUTE` took no lock, and a
+large object or a new table vanished with the trial's rollback.
+
+The server's counters for the transaction, read before and after a statement, show both. `pg_locks` alone forgets a
+subtransaction that rolls back, and scan counts miss a read by `ctid`. The count of fetched blocks covers their combination.
+
+| When to ask | Verdict |
+|---|---|
+| Once per batch | Not built. The answer cannot be attributed to a step, so every scanned table would need a table lock. |
+| Wherever a trigger fires | Not built. That is every write of a real schema. |
+| **Around a statement that calls a function which names a table, or reaches code with `EXECUTE`, a handler, a utility command or a session function** | Chosen. It takes 0.9 ms of server time with 8 tables and 2.9 ms with 200, against 0.03 ms for a trivial trial. No statement of `production` needs it. |
+
+## Schema changes
+
+A digest of object identifiers, compared each second, took `REINDEX CONCURRENTLY` for a change. It missed partitions, enum
+labels, inheritance and everything within that second. The peer now compares definitions without their names.
+
+That comparison took 1.2 ms of server time with 8 tables and 16 ms with 200, on the connection that applies commits. It is too
+slow for each trial, and too slow for each second. Event triggers need a superuser. But the server already invalidates cached
+plans: a prepared statement names every managed table as a `regclass` constant, and calls an `IMMUTABLE` function that sends a
+notice. The notice arrives only when the statement is planned again. It follows each `BEGIN`, and only a notice starts the
+comparison. The periodic check now takes 0.1 and 0.2 ms.
+
+Reloading the schema in place was not built: undecided attempts hold locks and images of the old one.
+
+## Idempotency keys
+
+After a restart, each key took its own lookup on the applying connection until the filter was rebuilt. Rebuilding faster
+does not scale to a day of keys. The keys of one pass now share one lookup on a trial connection. With 700,000 stored keys and
+no filter, it takes 29 us in the peer and 32 us in the server for one key, and 71 and 137 us for 16.
