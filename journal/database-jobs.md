@@ -71,3 +71,4 @@ P1 on SQLite adds one sync of the database between the apply and the confirmatio
 - Eight of 6,000 seeds lost an update. An interactive commit joined a batch behind a one-shot write of the same row. The steps of
   an attempt share their locks, so nothing conflicted, and the replay overwrote the earlier step. Interactive steps now come
   first. A change that returns to one of them could do the same to the next, so such a batch is divided.
+- A trial on predecessor A needed a lock of B, and on B one of A, so it alternated without waiting. It now stops following after three such conflicts.

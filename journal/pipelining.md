@@ -38,3 +38,10 @@ that. `chain` on one row with 768 clients, two alternating runs, in commits/s:
 
 A smaller turn lost too. The guess was wrong: the origins already used 65 to 80% of a core, and answered their clients while
 other peers executed the batch.
+
+## Why 16 origins without `delegate` are slow
+
+`python -m benchmarks.latency_model --no-delegation --duration 1.5` gives a hot p50 of 353 ms, against 105 ms with delegation. Both run about 30
+turns per second. With delegation each turn has the writes of all origins, and without it those of one, so a write waits for up to 16 turns. A turn
+cannot be shorter than the vote, the witness round and the decision of its predecessor, for the slowest of 19 members. The first design's
+model reached a p99 of 131 to 169 ms because option 1 took those three out of the cycle. Closing the gap needs option 1 or 2. Neither is built.

@@ -243,6 +243,30 @@ def test_write_propagates_on_top_of_an_undecided_one_and_runs_again_if_that_abor
     assert get_value(scenario) == 1
 
 
+def test_write_whose_locks_depend_on_its_predecessors_does_not_alternate_between_them():
+    scenario = create_scenario(coalescing=False)
+    votes = scenario.hold_messages(Vote)
+    for item_id in (1, 2):
+        scenario.submit_transaction("a", add_value(1, item_id))
+    scenario.run_for(0.01)
+    adapter, bases = scenario.nodes["a"].database.storage.adapter, []
+    run_trials = adapter.run_trials
+
+    def pick_other_row(requests):
+        for request in requests:
+            bases.append([operation[1][0] for operation in request.base])
+            assert len(bases) < 10
+            request.steps[0].statements = [add_value(1, 2 if bases[-1] == [1] else 1).build_statement(0)]
+        return run_trials(requests)
+
+    adapter.run_trials = pick_other_row
+    transaction = scenario.submit_transaction("a", add_value(1))
+    scenario.run_for(0.01)
+    scenario.release_messages(votes)
+    assert scenario.wait_for_status(transaction) is Status.COMMITTED
+    assert bases[:3] == [[], [1], [2]]
+
+
 def test_ordered_claims_of_several_origins_run_in_batches():
     rides = "CREATE TABLE ride (id INTEGER PRIMARY KEY, value INTEGER);"
     vehicles = """CREATE TABLE vehicle (id INTEGER PRIMARY KEY, ride_id INTEGER);

@@ -35,6 +35,8 @@ from dejima.transactions import Refusal
 
 _MAX_PIPELINED_TRIAL_SECONDS = 0.1
 """A trial delays the apply of its predecessors, so a slower one waits for their locks instead."""
+_MAX_PIPELINED_CONFLICT_COUNT = 3
+"""Each set of predecessors can make a trial need the locks of another set, without end."""
 
 
 @dataclass(eq=False)
@@ -97,7 +99,7 @@ class Executor:
         """Return a valid and locked trial of all inputs so far, or None if the attempt has ended."""
         cascade, batch = participation.cascade, participation.header.batch
         host = batch.host if batch else ""
-        may_follow = self._roster.alliance.settings.pipelining
+        may_follow, conflict_count = self._roster.alliance.settings.pipelining, 0
         while True:
             if cascade.pending_deltas:
                 cascade.consume_deltas(self._roster.alliance.settings.max_transaction_bytes)
@@ -143,6 +145,8 @@ class Executor:
                 self._hot_keys.record_conflict(run.trial.locks, host)
                 if not host and participation.origin is None:
                     self._report_contention(participation)
+                conflict_count += bool(predecessors)
+                may_follow &= conflict_count < _MAX_PIPELINED_CONFLICT_COUNT
                 may_follow &= self._clock.now - start_time < _MAX_PIPELINED_TRIAL_SECONDS
                 yield from _wait_for_blockers(participation, may_follow)
             else:
