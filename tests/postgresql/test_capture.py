@@ -117,3 +117,4 @@ def test_confirmed_transaction_commits(member, session):
     session.confirm_operations()
     session.execute_sql("COMMIT")
     assert member.select_rows("SELECT count(*) FROM trip") == [(1,)]
+    assert not session.connection.execute("TABLE dejima_internal.deferrals").rowcount

@@ -123,6 +123,7 @@ def test_maintenance_does_not_stop_writes(open_member):
             "a partition",
         ),
         ("CREATE TABLE t PARTITION OF cab (UNIQUE (fare)) DEFAULT", "a unique index"),
+        ("CREATE TABLE t (id int REFERENCES cab ON DELETE CASCADE)", "a referencing foreign key"),
         ("CREATE UNIQUE INDEX ON cab_1 (fare)", "a unique index"),
         ("CREATE TABLE t () INHERITS (trip)", "the definition of table trip"),
         ("ALTER TABLE trip DISABLE TRIGGER USER; ALTER TABLE trip ENABLE TRIGGER USER", "a trigger"),

@@ -23,8 +23,7 @@ from dejima.transactions import Status
 
 ACTIVITY_SQL = f"""
 SELECT root::bigint, root::regclass::text, sum(scan_count), sum(block_count), sum(write_count),
-    coalesce(bool_or(has_read_lock), false), count(*) FILTER (WHERE has_ddl_lock OR has_write_lock
-        AND relkind = 'f')
+    coalesce(bool_or(has_read_lock), false), count(*) FILTER (WHERE has_write_lock AND relkind = 'f')
 FROM (
     SELECT oid, relkind, pg_stat_get_xact_numscans(oid) AS scan_count,
         CASE relkind WHEN 'r' THEN pg_stat_get_xact_blocks_fetched(oid) ELSE 0 END AS block_count,
@@ -33,8 +32,7 @@ FROM (
     FROM pg_class WHERE relkind IN ('r', 'p', 'i', 'm', 'f') AND relnamespace <> '{OWN_SCHEMA}'::regnamespace
 ) AS counters LEFT JOIN (
     SELECT relation, bool_or(mode IN ('AccessShareLock', 'RowShareLock')) AS has_read_lock,
-        bool_or(mode = 'RowExclusiveLock') AS has_write_lock,
-            bool_or(mode = 'AccessExclusiveLock') AS has_ddl_lock
+        bool_or(mode = 'RowExclusiveLock') AS has_write_lock
     FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation' GROUP BY relation
 ) AS locks ON relation = oid, LATERAL (
     SELECT coalesce(pg_partition_root(heap)::oid, heap) AS root
@@ -137,9 +135,10 @@ class Auditor:
         """Return whether some function can catch errors, or has effects that its text does not show."""
         return bool(self._code.complex_functions)
 
-    def list_trigger_functions(self) -> list[str]:
-        """Return the names of all functions that a write can run without naming them."""
-        return sorted(self._find_names(self._table_calls, self._table_calls) & self._code.functions.keys())
+    def list_reachable_functions(self, view_sql: str) -> list[str]:
+        """Return the names of all functions that `view_sql`, triggers, defaults and checks can run."""
+        names = self._find_names([*self._table_calls, *split_words(view_sql)], self._table_calls)
+        return sorted(names & self._code.functions.keys())
 
     def get_scope(self, query: Query, connection: Connection) -> AuditScope | None:
         """Like `find_scope`, but cached. New SQL may call a function that was only just created."""
@@ -169,7 +168,7 @@ class Auditor:
         )
         if shared_names := function_words & self._shared_views.keys():
             reachable_tables |= self._find_tables(self._find_names(shared_names, {}))
-        for name in named & code.views.keys():
+        for name in reached & code.views.keys():
             if code.views[name] != (self._initial_views or {}).get(name):
                 reachable_tables |= self._find_tables(self._find_names([name], {}))
         uses_session = not self._system_functions.isdisjoint(

@@ -124,6 +124,8 @@ class Connection:
         self._unread_sync_count = 0
         self._row_count = 0
         self._queued_error: ServerError | None = None
+        if self.libpq.server_version >= 17_00_00:
+            self.queue.append(build_call("SET transaction_timeout = 0"))
         self.change_settings({**_SESSION_SETTINGS, **(settings or {})})
 
     @contextmanager

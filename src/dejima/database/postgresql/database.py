@@ -45,7 +45,8 @@ class PostgresqlDatabase(Engine):
             installation.install_objects(session, schema, config.name)
         settings = alliance.settings
         self.store = PostgresqlStore(url, connection, schema.tables, settings.idempotency_retention_seconds)
-        self.pool = RunnerPool(url, schema, self.store, settings.max_changed_rows)
+        view_sql = "\n".join(share.view or "" for share in config.shares)
+        self.pool = RunnerPool(url, schema, self.store, settings.max_changed_rows, view_sql)
         self.backend = PostgresqlBackend(url, config.name, schema, self.store, self.pool)
         with ExitStack() as cleanup:
             cleanup.callback(self.pool.close_unused_runners)

@@ -17,21 +17,33 @@ from dejima.database.postgresql.transaction import TrialTransaction
 from dejima.database.postgresql.trials import TrialRunner, build_trial_settings
 from dejima.errors import DatabaseUnavailableError
 
+_PINNED_SETTINGS_SQL = (
+    "SELECT name, current_setting(name) FROM unnest('{search_path,TimeZone}'::text[]) AS name"
+)
+"""The compiled rules depend on these, so a later change of the server's defaults must not affect them."""
+
 
 class RunnerPool:
     """Opens a connection when all others are in use or lost."""
 
-    def __init__(self, url: str, schema: MemberSchema, store: PostgresqlStore, max_changed_rows: int) -> None:
+    def __init__(
+        self, url: str, schema: MemberSchema, store: PostgresqlStore, max_changed_rows: int, view_sql: str
+    ) -> None:
+        """`view_sql` is the text of all shared views."""
         self.shared_views: SharedViews = {}
         self.auditor = Auditor(schema, self.shared_views)
         self.auditor.refresh_code(store.connection)
-        self.monitor = SchemaMonitor(store.connection, schema, self.auditor.list_trigger_functions())
+        self.monitor = SchemaMonitor(
+            store.connection, schema, self.auditor.list_reachable_functions(view_sql)
+        )
         self.runners: list[TrialRunner] = []
         self._used_runners: set[TrialRunner] = set()
         self._runners_without_views: WeakSet[TrialRunner] = WeakSet()
         """A further connection opens under load, when defining hundreds of unused views would delay it."""
         self._needs_views = False
         self._view_type_oids: dict[str, list[int]] = {}
+        self._pinned_settings: dict[str, str] = dict(store.connection.fetch_rows(_PINNED_SETTINGS_SQL))
+        store.connection.change_settings(self._pinned_settings)
         self._url = url
         self._schema = schema
         self._store = store
@@ -97,7 +109,7 @@ class RunnerPool:
             self.release_runner(runner)
 
     def _open_runner(self) -> TrialRunner:
-        connection = Connection(self._url, build_trial_settings())
+        connection = Connection(self._url, {**self._pinned_settings, **build_trial_settings()})
         with ExitStack() as cleanup:
             cleanup.callback(connection.close)
             check_writer_session(connection, self._store.session_key)

@@ -49,6 +49,9 @@ SELECT root::bigint, kind, md5(string_agg(DISTINCT item, ',')) FROM (
             condeferred, conexclop, conbin))
     FROM tree JOIN pg_constraint ON conrelid = tree.oid AND contype IN ('c', 'f', 'x')
         AND conparentid = 0 AND coninhcount = 0
+    UNION ALL SELECT root, 'a referencing foreign key', conrelid::text
+    FROM tree JOIN pg_trigger ON tgrelid = tree.oid
+    JOIN pg_constraint AS c ON c.oid = tgconstraint AND confrelid = tgrelid AND conparentid = 0
     UNION ALL SELECT root, 'a default', concat(adnum, refobjid) FROM tree
     JOIN pg_attrdef AS d ON adrelid = root AND tree.oid = root
     JOIN pg_depend ON classid = d.tableoid AND objid = d.oid AND refobjid <> root
@@ -84,7 +87,7 @@ def _format_array(oids: Iterable[object]) -> str:
 
 class SchemaMonitor:
     def __init__(self, connection: Connection, schema: MemberSchema, function_names: Sequence[str]) -> None:
-        """`function_names` are the functions whose text has determined the locks of triggers."""
+        """`function_names` are the functions that triggers and shared views can run."""
         self.problem = ""
         """Names a change after which the peer must not write."""
         self.tables_with_new_checks: set[str] = set()

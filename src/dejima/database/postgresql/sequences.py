@@ -26,7 +26,7 @@ FROM pg_sequence JOIN pg_class ON oid = seqrelid
 WHERE relpersistence <> 't' AND has_schema_privilege(relnamespace, 'USAGE')
     AND has_sequence_privilege(seqrelid, 'UPDATE') AND has_sequence_privilege(seqrelid, 'USAGE, SELECT')"""
 _CALLERS_SQL = """SELECT 1 FROM pg_proc
-WHERE oid >= 16384 AND coalesce(pg_get_function_sqlbody(oid), prosrc) ~* 'nextval' LIMIT 1"""
+WHERE oid >= 16384 AND coalesce(pg_get_function_sqlbody(oid), prosrc) ~* 'nextval|setval' LIMIT 1"""
 _ADVANCE_SQL = """SELECT setval(seqrelid, $2) FROM pg_sequence WHERE seqrelid = to_regclass($1)
 AND coalesce(sign($2::bigint - pg_sequence_last_value(seqrelid)::numeric) = sign(seqincrement), true)"""
 

@@ -41,7 +41,12 @@ _SECONDS_PER_CHANGED_ROW = 0.001
 _MIN_FINAL_COUNT = 3
 """After this many similar steps in a row that it has ended, a statement is presumed to end the next."""
 _MAX_CONTEXT_COUNT = 64
-_RESET_CALLS = list(map(build_call, ("CLOSE ALL", "RESET ROLE", "RESET ALL", "DISCARD SEQUENCES")))
+_RESET_CALLS = list(
+    map(
+        build_call,
+        ("CLOSE ALL", "RESET ROLE", "RESET ALL", "DISCARD SEQUENCES", "SELECT pg_advisory_unlock_all()"),
+    )
+)
 
 
 def build_trial_settings() -> Mapping[str, str]:

@@ -182,6 +182,7 @@ def _create_functions(session: Session, peer: str) -> None:
         DECLARE name text := TG_TABLE_NAME; row_id text; deferral_count int := 0;
         BEGIN
             IF TG_NAME = 'deferrals' THEN
+                DELETE FROM {_DEFERRALS} WHERE ctid = NEW.ctid;
                 name := NEW.name;
                 row_id := NEW.row_id;
                 deferral_count := (NEW.count + 1) * (NEW.statement_time = statement_timestamp())::int;
