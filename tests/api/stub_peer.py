@@ -67,6 +67,7 @@ class StubPeer:
 
     name = "fleet"
     rules_version = 0
+    deferred_reads = None
     alliance = Alliance(
         "test",
         dict.fromkeys(("fleet", "dispatcher", "unrelated_peer"), "default"),

@@ -225,7 +225,8 @@ def test_worker_that_cannot_start_stops_the_peer(start_alliance):
     assert "an HTTP worker of a failed to start" in log_text
 
 
-def test_no_query_uses_the_old_view_on_a_migrated_table(start_alliance):
+@pytest.mark.parametrize("postgresql_peers", [(), ("a",)], indirect=True, ids=["sqlite", "postgresql"])
+def test_no_query_uses_the_old_view_on_a_migrated_table(start_alliance, postgresql_peers):
     cluster = start_alliance(create_note_alliance("ab", http_workers=2), deployed=True)
     cluster.commit_transaction("a", INCREMENT)
     cluster.alliance.get_share("a", "ab")["view"] = "SELECT id, amount AS value FROM item"

@@ -99,7 +99,7 @@ class QueryExecutor:
             reply(result)
             return None
         query = WorkerQuery(statement, timeout_seconds)
-        if self._is_embedded or len(statement.sql) > MAX_INLINE_SQL_LENGTH or self._is_closed:
+        if self._is_embedded or self._needs_thread(statement.sql) or self._is_closed:
             self._start_worker_query(query, reply)
         else:
             finish = partial(self._finish_pipelined_query, query, reply, self._service.rules_version)
@@ -115,6 +115,10 @@ class QueryExecutor:
             return reply(Refusal(Status.OVERLOADED, "too_many_queries", message, self._service.name))
         self.counts.queued_count += 1
         finish = partial(self._finish_read, read, reply, self._service.rules_version)
+        if (
+            self._service.deferred_reads is not None
+        ):  # `finish` will see a later version, and repeat the read.
+            return self._service.deferred_reads.append(partial(finish, self.not_ready))
         self._workers.submit(lambda: self._loop.call_soon_threadsafe(finish, self._call_reader(read)))
 
     def close(self) -> None:
@@ -185,7 +189,7 @@ class QueryExecutor:
         sql = statement.sql
         if refusal := self._service.find_read_refusal(sql):
             return refusal
-        if not self._is_embedded or len(sql) > MAX_INLINE_SQL_LENGTH or sql in self._slow_sql:
+        if not self._is_embedded or self._needs_thread(sql) or sql in self._slow_sql:
             return None
         result = self._call_reader(lambda reader: reader.execute_query(statement, INLINE_TIMEOUT_SECONDS))
         if isinstance(result, Refusal) and result.code == "query_timeout":
@@ -195,6 +199,9 @@ class QueryExecutor:
             return None
         self.counts.inline_count += 1
         return result
+
+    def _needs_thread(self, sql: str) -> bool:
+        return len(sql) > MAX_INLINE_SQL_LENGTH or self._service.deferred_reads is not None
 
     def _finish_query(self, query: WorkerQuery, reply: Callable[[T | Refusal], None], result: T) -> None:
         self._worker_queries.discard(query)

@@ -27,6 +27,8 @@ class DataService(Protocol):
     name: str
     rules_version: int
     """Changes when open readers may have outdated views."""
+    deferred_reads: list[Callable[[], None]] | None
+    """Not None while the database is reopened and may lack its shared views. Each is called afterwards."""
 
     def submit(self, request: TransactionRequest, reply: ReplyCallback) -> None: ...
 

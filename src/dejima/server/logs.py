@@ -10,7 +10,7 @@ from datetime import UTC, datetime
 DEBUG_VARIABLE = "DEJIMA_DEBUG"
 """When set, logs include the text of unexpected exceptions, which may quote row data."""
 
-MAX_REPEAT_COUNT = 5
+MAX_REPEAT_COUNT = 10
 REPEAT_INTERVAL_SECONDS = 60.0
 
 _STANDARD_ATTRIBUTES = {*vars(logging.makeLogRecord({})), "message"}

@@ -65,6 +65,7 @@ async def start_peer(process: NodeProcess, launch: PeerLaunch, primary: Primary 
     create_service = RunningPeer if primary is None else partial(PrimaryService, primary)
     service = create_service(launch, peer, managed_database, driver, storage.history)
     resources.callback(asyncio.create_task(service.watch_database()).cancel)
+    storage.open_listeners.append(service.defer_reads)
     apis = ClientApis(service, launch)
     if primary is not None:
         assert isinstance(driver.transport, PrimaryTransport)

@@ -53,6 +53,7 @@ class RunningPeer:
         self.name = launch.name
         self.alliance = peer.alliance
         self.rules_version = 0
+        self.deferred_reads: list[Callable[[], None]] | None = None
         self._peer = peer
         self._database = database
         self._driver = driver
@@ -107,6 +108,14 @@ class RunningPeer:
         self.alliance = self._peer.alliance
         self.partial_copy_pattern = self._compile_partial_copy_pattern()
         self.rules_version += 1
+        reads, self.deferred_reads = self.deferred_reads, None
+        for read in reads or ():
+            asyncio.get_running_loop().call_soon(read)
+
+    def defer_reads(self) -> None:
+        """Outdate the running reads, and make new ones wait for the end of the reconfiguration."""
+        self.rules_version += 1
+        self.deferred_reads = self.deferred_reads or []
 
     def _compile_partial_copy_pattern(self) -> re.Pattern[str] | None:
         records, adapter = self._peer.reconfiguration.records.values(), self._database.adapter

@@ -95,7 +95,7 @@ class WorkerPool:
             channel.flush_messages()
 
     def _pickle_reader_factory(self) -> bytes | None:
-        if self._service.partial_copy_pattern is not None:
+        if self._service.partial_copy_pattern is not None or self._service.deferred_reads is not None:
             return None
         with closing(self._service.open_reader()) as reader:
             return pickle.dumps(partial(type(reader), *cast(_PortableReader, reader).arguments))

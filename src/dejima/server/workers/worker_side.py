@@ -49,6 +49,7 @@ class Worker(Channel):
     """Implements `DataService`. Its `rules_version` is that of the last `PeerReady`."""
 
     name: str
+    deferred_reads: list[Callable[[], None]] | None = None
     _context: DataContext
 
     def __init__(self, shared_version: memoryview) -> None:
