@@ -33,9 +33,9 @@ from dejima.tools.manifest import read_manifest
 START_DELAY_SECONDS = 0.05
 CONTROL_POLL_SECONDS = 0.05
 AUDIT_NOTIFYING_FRACTION = 0.25
-MIN_SESSION_COUNT = 2
-SESSION_SECONDS = 0.15
-"""A pool of SQL sessions starts with enough of them for transactions of this mean duration."""
+MIN_SESSION_COUNT = 3
+SESSION_SECONDS = 0.3
+"""A pool of SQL sessions has enough of them for transactions of this mean duration."""
 FULL_RATE_PEER_COUNT = 10
 """An audit reads each peer of a larger region less often, so that the generator keeps its schedule."""
 

@@ -20,7 +20,6 @@ SERIALIZATION_FAILURE = "40001"
 CONNECTION_SQLSTATE_PREFIXES = ("08", "57P")
 """A lost connection, an unknown outcome, or a server that is stopping or starting."""
 CLIENT_ERRORS = (OSError, asyncpg.PostgresError, asyncpg.InterfaceError, asyncpg.InternalClientError)
-POOL_GROWTH_FACTOR = 3
 
 _PARAMETER_PATTERN = re.compile(r":(\w+)")
 _DETAIL_PATTERN = re.compile(r"status=(\w+) code=(\w+) peer=(\w*)")
@@ -37,7 +36,7 @@ class SessionPool:
         timeout_seconds: float,
         notifying_fraction: float = 0.0,
     ) -> None:
-        """The pool starts with `size` connections, and grows on demand to `POOL_GROWTH_FACTOR` times that.
+        """`size` is fixed, because the SCRAM exchange of a new connection stalls the load generator.
 
         `notifying_fraction` of the writes also send a NOTIFY, so that they commit in their own backend.
         """
@@ -47,7 +46,7 @@ class SessionPool:
         self._size = size
         self._timeout_seconds = timeout_seconds
         self._idle: list[asyncpg.Connection] = []
-        self._semaphore = asyncio.Semaphore(size * POOL_GROWTH_FACTOR)
+        self._semaphore = asyncio.Semaphore(size)
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def open_connections(self) -> None:
