@@ -23,6 +23,7 @@ class Client:
         self.service = SimpleNamespace(
             name="fleet", rules_version=0, is_ready=lambda: True, open_reader=member.database.open_reader
         )
+        self.service.find_read_refusal = lambda sql: None
         self.loop = uvloop.new_event_loop()
         self.executor = self.loop.run_until_complete(self._create_executor())
 
