@@ -22,8 +22,8 @@ from dejima.tools.member_roles import create_member_database
 REFUSAL_PATTERN = re.compile(r"(?:psycopg\.\S+|ERROR): +(.*)\n.*DETAIL: +status=invalid code=")
 OTHER_ADDRESS_PATTERN = re.compile(r"host|\bport\b|nosuchdb|not_for_real")
 DEFAULT_ARGUMENTS = ["tests", "--ignore=tests/crdb", "--ignore=tests/pool"]
-EXCLUDED_MARKERS = "not (timing or flakey or mypy or dns or proxy)"
-"""These measure time, or need other hosts or programs."""
+EXCLUDED_MARKERS = "not (slow or timing or flakey or mypy or dns or proxy)"
+"""These measure the driver's time or memory, or need other hosts or programs."""
 
 
 def pytest_collection_modifyitems(items):

@@ -187,6 +187,7 @@ SCRIPTS = {
         "INSERT INTO note SELECT id, repeat('é', 200000) FROM item RETURNING body",
         build_extended("UPDATE note SET body = $1 WHERE id = 1", b"x" * 2_000_000) + SYNC,
         "DELETE FROM note WHERE length(body) = 200000",
+        f"SELECT 1; INSERT INTO note VALUES {', '.join(f'({100 + index})' for index in range(2000))}",
     ],
 }
 

@@ -268,3 +268,25 @@ def test_read_only_token_cannot_write_any_table(connect, read_token):
             connection.execute(setup)
             assert get_result(connection, sql) == "25006"
             connection.execute("ROLLBACK")
+
+
+def test_contended_autocommit_writes_share_votes_and_keep_their_results(cluster, connect):
+    sql = "UPDATE item SET value = value + 100 / %s WHERE id = %s RETURNING value, id, 'é'::text"
+
+    def add_values(worker):
+        connection, results = connect(), []
+        for index in range(10):
+            connection.execute(SET_KEY, [f"hot-{worker}-{index}"])
+            row = connection.execute(sql, [1, 1], binary=worker % 2).fetchone()
+            results.append((*row, *connection.execute("SHOW dejima.last_transaction_id").fetchone()))
+        return results
+
+    with ThreadPoolExecutor(6) as pool:
+        first, repeated = (
+            sorted(row for rows in pool.map(add_values, range(6)) for row in rows) for _ in range(2)
+        )
+
+    assert [row[:3] for row in first] == [(100 * (index + 1), 1, "é") for index in range(60)]
+    assert repeated == first
+    assert len({row[3].partition(".")[0] for row in first}) < 60
+    assert (get_result(connect(), sql, [0, 1]), get_values(cluster)) == ("22012", (6000, 6000, 6000))

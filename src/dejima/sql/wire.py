@@ -39,11 +39,22 @@ def build_call(
     They leave the client's statements and portals as they were, also the unnamed ones.
     """
     types = struct.pack(f"!H{len(type_oids)}I", len(type_oids), *type_oids)
-    values = [LENGTH.pack(-1) if value is None else LENGTH.pack(len(value)) + value for value in arguments]
-    bind = b"".join([_CALL_NAME, _CALL_NAME, COUNT.pack(0), COUNT.pack(len(values)), *values, COUNT.pack(0)])
+    bind = b"".join([_CALL_NAME, _CALL_NAME, COUNT.pack(0), pack_values(arguments), COUNT.pack(0)])
     parse = _CALL_NAME + sql + b"\0" + types
     describe = build_message(b"D", b"P" + _CALL_NAME) if describes else b""
     return _START_CALL + build_message(b"P", parse) + build_message(b"B", bind) + describe + _END_CALL
+
+
+def build_description_call(sql: bytes, parameter_types: bytes) -> bytes:
+    """Return messages that only describe `sql`. `parameter_types` is the end of a Parse message, or empty."""
+    parse = build_message(b"P", _CALL_NAME + sql + b"\0" + (parameter_types or COUNT.pack(0)))
+    return _CLOSE_STATEMENT + parse + build_message(b"D", b"S" + _CALL_NAME) + _CLOSE_STATEMENT
+
+
+def pack_values(values: Sequence[bytes | None]) -> bytes:
+    """The inverse of `unpack_values`."""
+    items = (LENGTH.pack(-1) if value is None else LENGTH.pack(len(value)) + value for value in values)
+    return COUNT.pack(len(values)) + b"".join(items)
 
 
 def split_messages(data: bytes) -> list[bytes]:

@@ -11,6 +11,11 @@ await assert.rejects(bookVehicle(13), { code: "23000", message: /out of service/
 await client.query("BEGIN");
 assert.equal((await bookVehicle(2)).rowCount, 1);
 await client.query("COMMIT");
+await client.query("BEGIN");
+await client.query("SELECT status FROM vehicle WHERE id = $1 FOR UPDATE", [13]);
+await bookVehicle(3);
+await bookVehicle(13);
+await assert.rejects(client.query("COMMIT"), { code: "23000", message: /out of service/ });
 
 // node-postgres sends every parameter as untyped text, which SQLite would order after all numbers.
 const { rows } = await client.query("SELECT status FROM vehicle WHERE id + 0 < $1", [2]);

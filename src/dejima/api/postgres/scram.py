@@ -1,6 +1,5 @@
 """The server side of SCRAM-SHA-256 (RFC 5802, RFC 7677), for one user with several valid passwords."""
 
-import hashlib
 import hmac
 import re
 import secrets
@@ -10,6 +9,7 @@ from functools import cache, lru_cache
 
 from dejima.api.postgres import errors
 from dejima.api.postgres.errors import FatalError
+from dejima.sql.scram import compute_scram_proof, derive_scram_keys
 
 MECHANISM = "SCRAM-SHA-256"
 ITERATION_COUNT = 4096
@@ -38,9 +38,7 @@ class ScramExchange:
         transcript = self._transcript + match["bare"]
         for token in tokens:
             client_key, server_key = _derive_keys(token)
-            signature = hmac.digest(hashlib.sha256(client_key).digest(), transcript, "sha256")
-            expected_proof = bytes(left ^ right for left, right in zip(client_key, signature, strict=True))
-            if hmac.compare_digest(expected_proof, b64decode(match["proof"])):
+            if hmac.compare_digest(compute_scram_proof(client_key, transcript), b64decode(match["proof"])):
                 return token, b"v=" + b64encode(hmac.digest(server_key, transcript, "sha256"))
         raise FatalError(errors.INVALID_PASSWORD, "password authentication failed: expected a client token")
 
@@ -53,7 +51,4 @@ def _get_salt() -> bytes:
 
 @lru_cache(maxsize=1024)
 def _derive_keys(token: bytes) -> tuple[bytes, bytes]:
-    salted_token = hashlib.pbkdf2_hmac("sha256", token, _get_salt(), ITERATION_COUNT)
-    return hmac.digest(salted_token, b"Client Key", "sha256"), hmac.digest(
-        salted_token, b"Server Key", "sha256"
-    )
+    return derive_scram_keys(token, _get_salt(), ITERATION_COUNT)

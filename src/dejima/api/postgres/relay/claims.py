@@ -1,8 +1,8 @@
 """Locks the rows that a query with SKIP LOCKED has returned, in place of all that it might have returned."""
 
 from dejima.api.postgres.relay.channel import Channel
-from dejima.api.postgres.relay.commands import Command
-from dejima.api.postgres.relay.values import UNKNOWN_FORMAT, ValueDecoder
+from dejima.api.postgres.relay.commands import Command, get_result_formats
+from dejima.api.postgres.relay.values import ValueDecoder
 from dejima.changes import LockSet
 from dejima.database.postgresql.sessions.planning import SessionPlanner
 from dejima.rules.locks.claims import Claim
@@ -28,18 +28,10 @@ async def add_claim_locks(
         columns = wire.parse_description(descriptions[0]) if rows else []
         decoder, formats = (
             ValueDecoder(planner.enum_oids, channel.backend.codec),
-            _get_result_formats(command),
+            get_result_formats(command),
         )
         values = (decoder.decode_values(row, [column[2] for column in columns], formats) for row in rows)
         for row in values:
             planner.add_row_lock(claim, columns, row, locks)
     else:
         planner.add_table_locks([claim.table.name], locks)
-
-
-def _get_result_formats(command: Command) -> list[int]:
-    """Without a Bind message, the format is unknown. Its code then makes every value opaque."""
-    if command.arguments is None:
-        return [] if command.is_simple else [UNKNOWN_FORMAT]
-    offset = wire.unpack_values(command.arguments, wire.unpack_formats(command.arguments, 0)[1])[1]
-    return wire.unpack_formats(command.arguments, offset)[0]

@@ -3,19 +3,24 @@
 import struct
 from dataclasses import dataclass
 
+from dejima.api import limits
 from dejima.api.postgres import errors
 from dejima.api.postgres.connection import SqlConnection
 from dejima.api.postgres.errors import FatalError
+from dejima.api.postgres.relay.values import UNKNOWN_FORMAT
 from dejima.sql import wire
 from dejima.sql.tokens import is_blank, split_tokens
 
 MAX_NAME_BYTES = 63
 """The server ignores the rest of the name of a statement or a portal."""
+MAX_INLINE_SQL_BYTES = 8192
+"""Longer text is analyzed on a thread, because that can take seconds."""
 MAX_PIPELINE_BYTES = 1024 * 1024
 """A longer pipeline starts to run before its end has arrived."""
 
 _QUERY, _PARSE, _BIND, _DESCRIBE, _EXECUTE, _CLOSE, _SYNC, _FLUSH, _TERMINATE, _FUNCTION_CALL = b"QPBDECSHXF"
 _COPY_TYPES = b"dcf"
+_MAX_SCRIPT_STATEMENT_COUNT = 10 * limits.MAX_STATEMENT_COUNT
 
 
 @dataclass(slots=True, eq=False)
@@ -142,6 +147,7 @@ def split_query(command: Command, codec: str) -> list[Command]:
             query = wire.build_message(b"Q", sql + b"\0")
             commands.append(Command(execution=query, sql=sql, is_simple=True, script_offset=start))
             start, depth, is_empty = end, 0, True
+            errors.check_limit("statement_count", len(commands), _MAX_SCRIPT_STATEMENT_COUNT)
     return commands or [command]
 
 
@@ -159,3 +165,11 @@ def replace_sql(command: Command, sql: bytes) -> None:
 def unpack_type_oids(counted_list: bytes) -> tuple[int, ...]:
     """Decode the end of Parse or of ParameterDescription."""
     return struct.unpack_from(f"!{max(len(counted_list) - 2, 0) // 4}I", counted_list[2:])
+
+
+def get_result_formats(command: Command) -> list[int]:
+    """Without a Bind message, the format is unknown. Its code then makes every value opaque."""
+    if command.arguments is None:
+        return [] if command.is_simple else [UNKNOWN_FORMAT]
+    offset = wire.unpack_values(command.arguments, wire.unpack_formats(command.arguments, 0)[1])[1]
+    return wire.unpack_formats(command.arguments, offset)[0]

@@ -74,7 +74,7 @@ class Committer:
         if stays_open:
             self._is_lent = True
             self._state.database.lend_connection(self._backend, work.operations)
-        outcome = await self._wait_for_outcome(
+        outcome = await self.wait_for_outcome(
             partial(self._context.service.commit_session, locks.take_session(), work, key or None)
         )
         was_replayed = stays_open and await self._reclaim_backend()
@@ -102,9 +102,9 @@ class Committer:
             run_migration = partial(
                 service.run_migration, script, read_locks=migration.read_locks, position=position
             )
-            check_outcome(await self._wait_for_outcome(run_migration))
+            check_outcome(await self.wait_for_outcome(run_migration))
 
-    async def _wait_for_outcome(self, submit: Callable[[ReplyCallback], None]) -> Outcome:
+    async def wait_for_outcome(self, submit: Callable[[ReplyCallback], None]) -> Outcome:
         start_time = time.monotonic()
 
         def record_outcome(reply: ReplyCallback, outcome: Outcome) -> None:

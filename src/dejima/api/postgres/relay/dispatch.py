@@ -5,15 +5,17 @@ Whatever may write runs inside a transaction block, and only a COMMIT that the p
 
 import asyncio
 import math
+import time
 from contextlib import suppress
 
 from dejima.api.context import ApiContext
 from dejima.api.postgres import errors
 from dejima.api.postgres.errors import SqlError, convert_refusal
 from dejima.api.postgres.relay.channel import BackendLostError, Channel, RelayedError
-from dejima.api.postgres.relay.commands import Command, replace_sql
+from dejima.api.postgres.relay.commands import MAX_INLINE_SQL_BYTES, Command, replace_sql
 from dejima.api.postgres.relay.commit import Committer
-from dejima.api.postgres.relay.prepared import Execution, PreparedStatements
+from dejima.api.postgres.relay.hot_rows import HotRowWriter
+from dejima.api.postgres.relay.prepared import Execution, Prepared, PreparedStatements
 from dejima.api.postgres.relay.state import SessionState
 from dejima.api.postgres.relay.transaction import Transaction
 from dejima.api.tokens import WRITE_ACCESS
@@ -23,7 +25,9 @@ from dejima.sql import wire
 
 REOPEN_POLL_SECONDS = 0.01
 
-_COMMIT_COMPLETE = wire.build_message(b"C", b"COMMIT\0")
+_BEGIN_COMPLETE, _COMMIT_COMPLETE, _SET_COMPLETE = (
+    wire.build_message(b"C", tag) for tag in (b"BEGIN\0", b"COMMIT\0", b"SET\0")
+)
 _NO_TRANSACTION_WARNING = wire.build_message(
     b"N", b"SWARNING\0VWARNING\0C25P01\0Mthere is no transaction in progress\0\0"
 )
@@ -38,6 +42,7 @@ class Dispatcher:
         self.transaction: Transaction | None = None
         self.statements = PreparedStatements(channel)
         self.committer = Committer(context, channel, state)
+        self._hot_rows = HotRowWriter(context.service, channel, state, self.statements, self.committer)
         self._context = context
         self._service = context.service
         self._channel = channel
@@ -50,7 +55,10 @@ class Dispatcher:
         state, backend, transaction = self._state, self._backend, self.transaction
         if transaction is None and state.database.is_closed:
             await self.adopt_rules()
-        prepared = self.statements.resolve_command(command, state.database)
+        if command.sql is not None and len(command.sql) > MAX_INLINE_SQL_BYTES:
+            prepared = await asyncio.to_thread(self._analyze_command, command)
+        else:
+            prepared = self.statements.resolve_command(command, state.database)
         statement = prepared.statement
         if transaction is not None and transaction.locks.error is not None:
             transaction.check_abort(statement.kind, executes=bool(command.execution))
@@ -83,6 +91,8 @@ class Dispatcher:
 
     def begin_transaction(self) -> Transaction:
         self.transaction = Transaction(self._service, self._channel, self._state, self.statements)
+        if self._state.database.is_closed:  # Since the command began.
+            self._backend.expire_rules()
         return self.transaction
 
     async def commit_implicitly(self, transaction: Transaction) -> None:
@@ -102,10 +112,18 @@ class Dispatcher:
     async def adopt_rules(self) -> None:
         """Wait while the peer reopens its database under other rules or another schema."""
         while self._state.database.is_closed:
-            if (database := self._service.get_session_database()).is_closed:
+            database = self._service.get_session_database()
+            if database.is_closed or self._service.deferred_reads is not None:
                 await asyncio.sleep(REOPEN_POLL_SECONDS)
             else:
                 self._state.replace_database(database)
+
+    def _analyze_command(self, command: Command) -> Prepared:
+        """Do all work on the text of `command`, so that the event loop finds it cached."""
+        prepared = self.statements.resolve_command(command, self._state.database)
+        if prepared.statement.may_write or self.transaction is not None:
+            self._state.database.planner.plan_statement(prepared.statement, frozenset())
+        return prepared
 
     def _has_safe_access_mode(self) -> bool:
         """Return whether the server will certainly permit no more than the token does."""
@@ -120,7 +138,22 @@ class Dispatcher:
             await self._provide_shared_tables(execution)
         if statement.kind is Kind.BEGIN and command.execution:
             return await self._begin_explicitly(execution)
+        if statement.is_bare and command.is_simple:
+            await state.record_assignments(statement, [])
+            self._backend.output += _SET_COMPLETE
+            return
         transaction, is_bound = self.transaction, command.arguments is not None
+        is_whole_transaction = (
+            is_alone and self._backend.status == wire.IDLE and (is_bound or command.is_simple)
+        )
+        is_single_write = is_whole_transaction and statement.may_write and bool(command.execution)
+        if (
+            is_single_write
+            and transaction is None
+            and self._has_write_token
+            and await self._hot_rows.try_write(execution)
+        ):
+            return
         # The peer ends each request with Sync, so a portal that is used later needs a block too.
         needs_block = (command.execution or is_bound) and (statement.may_write or not is_alone)
         if transaction is None and needs_block and not (statement.forbids_block and command.execution):
@@ -141,6 +174,8 @@ class Dispatcher:
             await self.statements.send_command(command, execution.prepared, execution.calls)
         elif statement.kind is Kind.DATA and self._has_write_token and statement.keyword != "lock":
             await transaction.execute_statement(execution)
+            if is_single_write and transaction.locks.has_waited:
+                state.database.planner.record_contention(statement, time.monotonic())
         else:
             await self._run_control_statement(transaction, execution)
         if command.execution and not statement.is_plain_query:
@@ -212,6 +247,7 @@ class Dispatcher:
             await state.record_assignments(statement, execution.values)
         if statement.changes_objects or (statement.has_effect and statement.may_write):
             state.forget_modes()
+            state.is_customized |= statement.kind is Kind.DATA
         if statement.kind is Kind.UTILITY:
             if statement.prepared_name is not None:
                 self.statements.record_statement(statement, state.database)
@@ -221,6 +257,11 @@ class Dispatcher:
                 self._channel.client.idle_timeout_seconds = math.inf
 
     async def _begin_explicitly(self, execution: Execution) -> None:
+        if self.transaction is None and execution.command.is_simple and execution.statement.is_bare:
+            self.begin_transaction()
+            self._backend.defer_begin()
+            self._backend.output += _BEGIN_COMPLETE
+            return
         transaction = self.transaction or self.begin_transaction()
         transaction.add_command(execution, has_effect=False)
         if modes := execution.statement.transaction_modes:

@@ -109,17 +109,16 @@ class Transcript:
 
 def get_responses(results: list[StatementResult]) -> list[bytes] | None:
     """Return the responses in stored `results`, if a one-shot transaction of the SQL port stored them."""
-    is_transcript = len(results) == 2 and results[0].columns == _COLUMNS
-    return [row[0] for row in results[1].rows] if is_transcript else None
+    return [row[0] for row in results[1].rows] if is_transcript(results) and len(results) == 2 else None
+
+
+def is_transcript(results: list[StatementResult]) -> bool:
+    return bool(results) and results[0].columns == _COLUMNS
 
 
 def _check_digests(own: list[StatementResult], stored: list[StatementResult], width: int) -> None:
     """Raise `StepError` unless the first `width` digests of two transcripts agree."""
-    if (
-        not stored
-        or stored[0].columns != _COLUMNS
-        or tuple(stored[0].rows[0][:width]) != own[0].rows[0][:width]
-    ):
+    if not is_transcript(stored) or tuple(stored[0].rows[0][:width]) != own[0].rows[0][:width]:
         message = (
             "the idempotency key has already committed a transaction with other statements or results; "
             "this one was not applied"

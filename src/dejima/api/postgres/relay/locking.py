@@ -58,7 +58,7 @@ class TransactionLocks:
         self.age_seconds = 0.0
         self.timeout_seconds = math.inf
         self.error: SqlError | None = None
-        self.is_waiting = False
+        self.is_waiting = self.has_waited = False
         self._refusal: Refusal | None = None
         self._service = service
         self._channel = channel
@@ -84,7 +84,7 @@ class TransactionLocks:
 
     def inherit_locks(self, previous: "TransactionLocks", age_seconds: float) -> None:
         """Continue the run `previous`, which lost a conflict."""
-        self.age_seconds, self.inherited = age_seconds, previous.held
+        self.age_seconds, self.inherited, self.has_waited = age_seconds, previous.held, True
         merge_locks(self.inherited, previous.inherited)
 
     async def acquire_locks(self, locks: LockSet, read_position: int | None) -> None:
@@ -97,7 +97,7 @@ class TransactionLocks:
                 self.open_session(), locks, read_position, self._handle_reply, self.timeout_seconds
             )
             if self.is_waiting:
-                self.inherited = locks
+                self.inherited, self.has_waited = locks, True
                 await self._wait_for_grant()
                 self.inherited = {}
             merge_locks(held, locks)

@@ -1,11 +1,22 @@
 """Tracks which statement each of a backend's prepared statements and portals would run."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Any
 
+from msgspec.structs import replace
+
+from dejima.api import limits
+from dejima.api.postgres import errors
+from dejima.api.postgres.errors import SqlError, check_limit
 from dejima.api.postgres.relay.channel import Channel
-from dejima.api.postgres.relay.commands import MAX_NAME_BYTES, Command, replace_sql, unpack_type_oids
+from dejima.api.postgres.relay.commands import (
+    MAX_INLINE_SQL_BYTES,
+    MAX_NAME_BYTES,
+    Command,
+    replace_sql,
+    unpack_type_oids,
+)
 from dejima.api.postgres.relay.values import OPAQUE_VALUE, ValueDecoder
 from dejima.database.postgresql.sessions.database import SessionDatabase
 from dejima.database.postgresql.sessions.guard import build_unsupported_error, check_plain_strings
@@ -59,8 +70,12 @@ class PreparedStatements:
 
     def resolve_command(self, command: Command, database: SessionDatabase) -> Prepared:
         """Return what `command` concerns, or raise `StepError` if a client may not send it."""
+        if command.is_simple:
+            self._statements.pop(b"", None)  # The server forgets it too, unless the peer answers the Query.
         if command.sql is not None:
             return self._classify_text(command, command.sql, database)
+        if command.statement_name == b"" and b"" not in self._statements:
+            raise SqlError(errors.INVALID_SQL_STATEMENT_NAME, "unnamed prepared statement does not exist")
         if command.statement_name is not None:
             return self._find_statement(command.statement_name, database)
         if command.portal_name is not None:
@@ -104,6 +119,10 @@ class PreparedStatements:
             return
         if command.has_parsed and command.statement_name:  # In a run that lost a conflict.
             await self._channel.run_calls(wire.build_message(b"C", b"S%b\0" % command.statement_name))
+        if command.sql is not None and (command.statement_name or command.portal_name):
+            self._check_limits(len(command.sql))
+        elif command.portal_name:
+            check_limit("portal_count", len(self.portals), limits.MAX_STATEMENT_COUNT)
         execution = command.execution if executes else b""
         needs_sync = prepared.statement.is_copy_in and bool(execution)
         messages = command.messages + execution + (wire.FLUSH if needs_sync else wire.SYNC)
@@ -145,6 +164,15 @@ class PreparedStatements:
         prepared.parameter_types = self._backend.descriptions[0][wire.HEADER.size :]
         prepared.is_described = True
         return await self.decode_arguments(command, prepared, database)
+
+    def _check_limits(self, sql_length: int) -> None:
+        """Bound the memory of named statements and portals, before one of `sql_length` is added."""
+        check_limit(
+            "prepared_statement_count", len(self._statements) + len(self.portals), limits.MAX_STATEMENT_COUNT
+        )
+        if sql_length > MAX_INLINE_SQL_BYTES:
+            sql_length += sum(len(each.sql) for each in {*self._statements.values(), *self.portals.values()})
+            check_limit("prepared_sql_length", sql_length, limits.MAX_REQUEST_BYTES)
 
     def _classify_text(self, command: Command, data: bytes, database: SessionDatabase) -> Prepared:
         codec = self._backend.codec

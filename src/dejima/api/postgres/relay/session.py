@@ -1,24 +1,34 @@
 """Serves one authenticated client: its requests, their errors, and reruns of one-shot transactions."""
 
+import asyncio
 import re
 import time
 from dataclasses import dataclass
+from functools import partial
 
 from dejima.api.context import ApiContext
 from dejima.api.postgres import errors
 from dejima.api.postgres.connection import SqlConnection
 from dejima.api.postgres.errors import FatalError, SqlError, convert_refusal
 from dejima.api.postgres.relay.channel import BackendLostError, Channel, RelayedError
-from dejima.api.postgres.relay.commands import Command, Request, read_request, split_query
+from dejima.api.postgres.relay.commands import (
+    MAX_INLINE_SQL_BYTES,
+    Command,
+    Request,
+    read_request,
+    split_query,
+)
 from dejima.api.postgres.relay.dispatch import Dispatcher
 from dejima.api.postgres.relay.idempotency import RepeatedKeyError, get_responses
-from dejima.api.postgres.relay.state import SessionState
+from dejima.api.postgres.relay.state import NEUTRAL_SETTINGS, SessionState
 from dejima.api.tokens import WRITE_ACCESS
 from dejima.database.postgresql.sessions import calls, guard
 from dejima.database.refusals import StepError
 from dejima.sql import wire
 from dejima.transactions import Status
 
+MAX_BEGIN_DELAY_SECONDS = 0.005
+"""BEGIN travels with the next statement, but now() must still be about the time of BEGIN."""
 RETRY_TIMEOUT_SECONDS = 30.0
 """For this long, the peer repeats a transaction that loses conflicts before the client has seen a result."""
 
@@ -57,6 +67,7 @@ class RelaySession:
         try:
             for name, value in settings.items():
                 guard.check_setting(name, value)
+            self._state.is_customized = not NEUTRAL_SETTINGS.issuperset(settings)
             self._state.key.assign_value(settings.pop(guard.IDEMPOTENCY_KEY, ""), is_local=False)
             await self._backend.start_login(database.build_settings(settings, is_read_only=is_read_only))
             await self._channel.wait_until_ready()
@@ -84,6 +95,10 @@ class RelaySession:
                     backend.output += _READY[wire.IDLE if transaction is None else backend.status]
                 if transaction is not None:
                     transaction.end_request()
+                    if backend.has_deferred_begin:
+                        self._client.listener.loop.call_later(
+                            MAX_BEGIN_DELAY_SECONDS, self._send_deferred_begin
+                        )
                 await channel.flush_output()
                 if backend.output or backend.is_closed:
                     channel.handle_event()
@@ -108,6 +123,10 @@ class RelaySession:
             self._dispatcher.transaction.locks.release_locks()
         self._state.database.close_connection(self._backend)
 
+    def _send_deferred_begin(self) -> None:
+        if self._backend.has_deferred_begin and self._channel.is_idle:
+            self._backend.send_calls(())
+
     def _abort_transaction(self, message: str) -> bool:
         """Give the open transaction SQLSTATE 40001. Return False if that cannot release its server locks."""
         transaction = self._dispatcher.transaction
@@ -131,7 +150,14 @@ class RelaySession:
         commands, index, backend, dispatcher = request.commands, 0, self._backend, self._dispatcher
         point = script = None
         if commands and commands[-1].is_simple and (script := commands[-1].sql):
-            commands[-1:] = split_query(commands[-1], backend.codec)
+            split = partial(split_query, commands[-1], backend.codec)
+            try:
+                commands[-1:] = (
+                    await asyncio.to_thread(split) if len(script) > MAX_INLINE_SQL_BYTES else split()
+                )
+            except SqlError as limit_error:
+                await self._report_error(limit_error, commands[-1])
+                return False
         last_index = len(commands) - 1
         while last_index > 0 and commands[last_index].portal_name is None and not script:
             last_index -= 1

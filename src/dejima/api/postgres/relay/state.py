@@ -17,6 +17,7 @@ from dejima.database.postgresql.sessions.statements import (
 )
 from dejima.runtime.service import PeerService
 from dejima.sql import wire
+from dejima.sql.functions import split_names
 
 _MODE_SETTINGS = (
     "all",
@@ -28,6 +29,11 @@ _MODE_SETTINGS = (
     "transaction",
 )
 """The prefixes of the settings that `Modes` depends on."""
+NEUTRAL_SETTINGS = split_names(
+    f"{IDEMPOTENCY_KEY} application_name client_encoding client_min_messages datestyle extra_float_digits "
+    "intervalstyle standard_conforming_strings timezone"
+)
+"""These either change no result, or are reported by the server."""
 _MAX_CACHED_MODES_COUNT = 16
 _SHOW_MODES = wire.build_call(b"""SELECT current_setting('transaction_isolation'),
     current_setting('transaction_read_only'), (1000 * min(nullif(extract(epoch FROM timeout), 0)))::int
@@ -54,6 +60,8 @@ class SessionState:
         self.last_transaction_id = ""
         self.modes_by_options: dict[str, Modes] = {}
         """By the options of BEGIN and SET TRANSACTION."""
+        self.is_customized = False
+        """It may have temporary objects, or settings on which a statement's result can depend."""
         self._has_uncommitted_modes = False
         self._service = service
         self._channel = channel
@@ -127,6 +135,7 @@ class SessionState:
                 guard.check_setting(name, None if None in parts else "".join(map(str, parts)))
             if name == "transaction_read_only" and statement.kind is Kind.DATA and not has_write_token:
                 raise guard.build_forbidden_error(f"a read-only token cannot set {name}")
+            self.is_customized |= name not in NEUTRAL_SETTINGS and assignment.value != "default"
             if name.startswith(_MODE_SETTINGS):
                 self.forget_modes()
             has_effect |= not (assignment.is_local or name == IDEMPOTENCY_KEY)

@@ -15,7 +15,8 @@ OPAQUE_VALUE = object()
 
 UNKNOWN_FORMAT = -1
 
-_INTEGER_OIDS = {types[name].oid for name in ("int2", "int4", "int8")}
+_INTEGER_SIZES = {types[f"int{size}"].oid: size for size in (2, 4, 8)}
+_INTEGER_OIDS = set(_INTEGER_SIZES)
 _TEXT_OIDS = {types[name].oid for name in ("text", "varchar", "bpchar")}
 _UUID_OID, _DATE_OID = types["uuid"].oid, types["date"].oid
 _UNKNOWN_OIDS = {0, 705}
@@ -23,6 +24,24 @@ _LITERAL_OIDS = _INTEGER_OIDS | _TEXT_OIDS | _UNKNOWN_OIDS | {_UUID_OID, _DATE_O
 _ARRAY_OIDS = {types[oid].array_oid for oid in _LITERAL_OIDS - _UNKNOWN_OIDS}
 _ARRAY_HEADER = struct.Struct("!iiIii")
 _EPOCH = date(2000, 1, 1)
+
+ENCODABLE_OIDS = _INTEGER_OIDS | _TEXT_OIDS
+
+
+def encode_row(row: Sequence[Any], type_oids: Sequence[int], formats: list[int]) -> bytes:
+    """Return the DataRow, in UTF-8, of values whose types are in `ENCODABLE_OIDS`."""
+    values: wire.RawRow = []
+    for value, type_oid, is_binary in zip(row, type_oids, _expand_formats(formats, len(row)), strict=True):
+        if is_binary and isinstance(value, int):
+            values.append(value.to_bytes(_INTEGER_SIZES[type_oid], signed=True))
+        else:
+            values.append(None if value is None else str(value).encode())
+    return wire.build_message(b"D", wire.pack_values(values))
+
+
+def _expand_formats(formats: list[int], value_count: int) -> list[int]:
+    """No format code means text, and one applies to all values."""
+    return formats if len(formats) == value_count else (formats[:1] or [0]) * value_count
 
 
 class ValueDecoder:
@@ -39,9 +58,7 @@ class ValueDecoder:
             return []
 
     def decode_values(self, values: wire.RawRow, type_oids: Sequence[int], formats: list[int]) -> list[Any]:
-        """No format code means text, and one applies to all values."""
-        if len(formats) != len(values):
-            formats = (formats[:1] or [0]) * len(values)
+        formats = _expand_formats(formats, len(values))
         if len(type_oids) < len(values):
             type_oids = [*type_oids, *[0] * len(values)]
         return list(map(self._decode_value, values, type_oids, formats))

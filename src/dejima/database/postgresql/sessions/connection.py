@@ -66,7 +66,7 @@ class SessionConnection(asyncio.Protocol):
         """A cancel request in flight. No request may start meanwhile, because it could be canceled."""
         self.ignored_notice_code = b""
         self._endpoint = endpoint
-        self._has_deferred_begin = False
+        self.has_deferred_begin = False
         self._backend_key = b""
         self._authentication: Generator[None, bytes, None] | None = None
         self._partial_message = bytearray()
@@ -91,8 +91,8 @@ class SessionConnection(asyncio.Protocol):
         """
         self.error, self.has_parsed, self.is_running = None, False, not self.is_closed
         self._needs_sync = needs_sync
-        if self._has_deferred_begin:
-            self._has_deferred_begin, calls = False, [_BEGIN, *calls]
+        if self.has_deferred_begin:
+            self.has_deferred_begin, calls = False, [_BEGIN, *calls]
         if calls:
             self.rows = []
             self._hidden_close_count = wire.CLOSE_COUNT_PER_CALL * len(calls)
@@ -105,12 +105,12 @@ class SessionConnection(asyncio.Protocol):
         self.rows, self.descriptions, self._hidden_close_count = [], [], _ALL_HIDDEN
         self._is_simple_query = False
         self._resume_reading()
-        begin, self._has_deferred_begin = _BEGIN if self._has_deferred_begin else b"", False
+        begin, self.has_deferred_begin = _BEGIN if self.has_deferred_begin else b"", False
         self.send_request(b"".join([begin, *calls, SYNC]))
 
     def defer_begin(self) -> None:
         """Open a transaction block with the next request."""
-        self._has_deferred_begin, self.status = True, wire.IN_TRANSACTION
+        self.has_deferred_begin, self.status = True, wire.IN_TRANSACTION
 
     def build_call(self, sql: str, *arguments: str) -> bytes:
         """Like `wire.build_call`, in the client's encoding."""

@@ -27,7 +27,11 @@ from dejima.database.postgresql.sessions.names import MemberNames
 from dejima.database.postgresql.sessions.planning import SessionPlanner
 from dejima.database.postgresql.sessions.recording import SCRIPT_SETTINGS
 from dejima.database.postgresql.sessions.runner import SessionRunner, commit_statements
-from dejima.database.postgresql.sessions.statements import SessionStatement, StatementClassifier
+from dejima.database.postgresql.sessions.statements import (
+    SessionStatement,
+    StatementClassifier,
+    match_key_assignment,
+)
 from dejima.database.postgresql.sessions.views import SharedTables
 from dejima.database.postgresql.store import Statement
 from dejima.database.postgresql.triggers import CAPTURE_SETTINGS
@@ -43,6 +47,7 @@ _SETTINGS_SQL = """SELECT name, current_setting(name) FROM pg_settings
 WHERE context = 'user' AND category ~ '^(Client Connection Defaults|Version and Platform)'
 AND name !~ 'transaction_|^(client_encoding|idle_|local_preload|temp_)'"""
 """The settings on which the result of a rule can depend."""
+_REPORTED_SETTINGS = ("DateStyle", "IntervalStyle", "standard_conforming_strings", "TimeZone")
 _KEEPALIVE_SETTINGS = {
     "tcp_keepalives_idle": "5",
     "tcp_keepalives_interval": "1",
@@ -135,7 +140,7 @@ class SessionDatabase:
     def classify_statement(self, sql: str) -> SessionStatement:
         """Describe one statement, or raise `StepError` if a client may not run it."""
         if len(sql) < LONG_SQL_LENGTH:
-            return self._get_cached_statement(sql)
+            return match_key_assignment(sql) or self._get_cached_statement(sql)
         if len(sql) > MAX_SQL_LENGTH:
             message = f"sql_length={len(sql)} exceeds max_sql_length={MAX_SQL_LENGTH}"
             raise StepError("statement_too_large", message, status=Status.INVALID)
@@ -145,6 +150,33 @@ class SessionDatabase:
         """Return whether a trigger or a default of the changed tables may have done more than change rows."""
         names, tables = self._names.effect_names, self._schema.tables
         return bool(names) and any(tables[operation[0]].relation_name in names for operation in operations)
+
+    def can_run_as_trial(self, statement: SessionStatement, connection: SessionConnection) -> bool:
+        """Return whether a trial would do all that `statement` does in an uncustomized session."""
+        if (
+            statement.has_effect
+            or statement.holds_locks
+            or statement.assignments
+            or not statement.waits_for_locks
+        ):
+            return False
+        if connection.is_read_only_by_default() or connection.parameters[b"client_encoding"] != b"UTF8":
+            return False
+        if any(
+            connection.parameters[name.encode()] != self._settings[name].encode()
+            for name in _REPORTED_SETTINGS
+        ):
+            return False
+        query = self.planner.plan_statement(statement, frozenset())
+        tables = [self._schema.tables[name] for name in query.plan.tables]
+        if "nextval" in statement.names or (
+            "insert" in statement.names and any(table.sequences for table in tables)
+        ):
+            return False  # The session may ask for currval next.
+        names = statement.names.union(table.relation_name for table in tables)
+        return query.audit_scope is None and names.isdisjoint(
+            self._names.effect_names | self._names.notice_names
+        )
 
     def list_replay_sql(self, operations: Sequence[Operation]) -> list[str]:
         """Return statements without parameters that repeat `operations`."""

@@ -9,12 +9,15 @@ import hmac
 import secrets
 import socket
 import ssl
+import stringprep
+import unicodedata
 from base64 import b64decode, b64encode
 from collections.abc import Generator, Mapping
 from pathlib import Path
 
 from psycopg import pq
 
+from dejima.sql.scram import compute_scram_proof, derive_scram_keys
 from dejima.sql.wire import LENGTH, build_message
 
 _PROTOCOL_VERSION = LENGTH.pack(3 << 16)
@@ -22,17 +25,6 @@ _TLS_REQUEST = build_message(b"", LENGTH.pack(80877103))
 _CANCEL_REQUEST_CODE = LENGTH.pack(80877102)
 _OK, _CLEARTEXT, _MD5, _SASL, _SASL_FINAL = (LENGTH.pack(code) for code in (0, 3, 5, 10, 12))
 _SCRAM, _SCRAM_PLUS = b"SCRAM-SHA-256", b"SCRAM-SHA-256-PLUS"
-
-
-def derive_scram_keys(password: bytes, salt: bytes, iteration_count: int) -> tuple[bytes, bytes]:
-    """Return the client key and the server key of RFC 5802."""
-    salted = hashlib.pbkdf2_hmac("sha256", password, salt, iteration_count)
-    return hmac.digest(salted, b"Client Key", "sha256"), hmac.digest(salted, b"Server Key", "sha256")
-
-
-def compute_scram_proof(client_key: bytes, transcript: bytes) -> bytes:
-    signature = hmac.digest(hashlib.sha256(client_key).digest(), transcript, "sha256")
-    return bytes(left ^ right for left, right in zip(client_key, signature, strict=True))
 
 
 class _FirstReply(asyncio.Protocol):
@@ -151,7 +143,7 @@ class Endpoint:
         attributes = {item[:1]: item[2:] for item in server_first.split(b",")}
         derivation = b64decode(attributes[b"s"]), int(attributes[b"i"])
         if derivation not in self._scram_keys:
-            self._scram_keys[derivation] = derive_scram_keys(self._password, *derivation)
+            self._scram_keys[derivation] = derive_scram_keys(_prepare_password(self._password), *derivation)
         client_key, server_key = self._scram_keys[derivation]
         binding = b64encode(header + (_hash_certificate(transport) if is_bound else b""))
         final = b"c=%b,r=%b" % (binding, attributes[b"r"])
@@ -172,6 +164,16 @@ class Endpoint:
             await reply.data
         finally:
             transport.abort()
+
+
+def _prepare_password(password: bytes) -> bytes:
+    """Apply the mapping and the normalization of SASLprep (RFC 4013), as the server did when it stored it."""
+    text = password.decode(errors="surrogateescape")
+    mapped = "".join(
+        " " if stringprep.in_table_c12(each) else each for each in text if not stringprep.in_table_b1(each)
+    )
+    is_allowed = mapped.isprintable() and not any(map(stringprep.in_table_a1, mapped))
+    return unicodedata.normalize("NFKC", mapped).encode() if is_allowed else password
 
 
 def _hash_certificate(transport: asyncio.Transport) -> bytes:

@@ -36,7 +36,7 @@ class MemberNames:
     def __init__(self, connection: Connection) -> None:
         references: dict[str, set[str]] = {}
         table_references: dict[str, set[str]] = {}
-        volatile_names, effect_names = set[str](), set[str]()
+        volatile_names, effect_names, notice_names = set[str](), set[str](), set[str]()
         for kind, name, text, is_volatile, is_readable in connection.fetch_rows(_DEFINITIONS_SQL):
             words = split_words(text or "")
             (table_references if kind == "table" else references).setdefault(name, set()).update(words)
@@ -44,10 +44,13 @@ class MemberNames:
                 volatile_names.add(name)
             if _has_effect(words) if is_readable else is_volatile:
                 effect_names.add(name)
+            if any(("raise", level) in pairwise(words) for level in ("info", "notice", "warning")):
+                notice_names.add(name)
         self.writing_names = _add_referrers(volatile_names, [references])
         """The functions and views through which a query may write."""
         self.effect_names = _add_referrers(effect_names, [references, table_references])
         """The tables, views and functions whose use in a write may do more than change managed rows."""
+        self.notice_names = _add_referrers(notice_names, [references, table_references])
 
 
 def _has_effect(words: list[str]) -> bool:

@@ -1,5 +1,6 @@
 """Derives the locks of a session's statements, and decides which statements the server must report on."""
 
+import math
 from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache, partial
 from typing import Any, NamedTuple
@@ -16,6 +17,8 @@ from dejima.rules.locks.claims import Claim
 from dejima.rules.locks.sessions import SessionPlan
 from dejima.sql.errors import StatementError
 from dejima.sql.templates import CACHE_SIZE
+
+CONTENTION_SECONDS = 10.0
 
 _RELATIONS_SQL = """SELECT oid::bigint, relname, pg_table_is_visible(oid) FROM pg_class
 WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f') AND relpersistence <> 't'
@@ -67,6 +70,7 @@ class SessionPlanner:
             for name in (table.name, key.parent_table)
         )
         self._table_locks: dict[frozenset[str], LockSet] = {}
+        self._contention_times: dict[frozenset[str], float] = {}
         self._managed_names = {name for _, name, _ in relations}
         self._managed_names -= {name for oid, name, _ in relations if oid not in managed_oids}
         self._column_names = {
@@ -93,6 +97,15 @@ class SessionPlanner:
         """Return the recorded table locks. Waiting for them first avoids a conflict afterwards."""
         return dict(self._table_locks.get(statement.names, ()))
 
+    def record_contention(self, statement: SessionStatement, now: float) -> None:
+        if len(self._contention_times) >= CACHE_SIZE:
+            self._contention_times.clear()
+        self._contention_times[statement.names] = now
+
+    def is_contended(self, statement: SessionStatement, now: float) -> bool:
+        """Return whether a statement with the same words has recently waited for a lock."""
+        return now < self._contention_times.get(statement.names, -math.inf) + CONTENTION_SECONDS
+
     def list_named_tables(self, sql: str) -> frozenset[str]:
         return self._planner.plan_opaque_text(sql).tables
 
@@ -112,21 +125,24 @@ class SessionPlanner:
 
     def plan_statement(self, statement: SessionStatement, foreign_names: frozenset[str]) -> PlannedQuery:
         """`foreign_names` stand for other relations in the session than in lock plans."""
-        if not statement.names.isdisjoint(("nextval", "default")):
-            self._sequences.observe_sql(statement.query)
+        if statement.plan is None:
+            if not statement.names.isdisjoint(("nextval", "default")):
+                self._sequences.observe_sql(statement.query)
+            statement.plan = self._planner.plan_statement(statement.query)
         if foreign_names and not foreign_names.isdisjoint(statement.names):
             return PlannedQuery(self._planner.plan_opaque_text(""), {}, self._full_scope)
-        plan, literals = self._planner.plan_statement(statement.query)
+        plan, literals = statement.plan
         if (
             statement.runs_unknown_code
             or not statement.targets - statement.shared_tables <= self._managed_names
         ):
             return PlannedQuery(plan, literals, self._full_scope)
-        if statement.names not in self._scopes:
+        try:
+            scope = self._scopes[statement.names]
+        except KeyError:
             if len(self._scopes) >= CACHE_SIZE:
                 self._scopes.clear()
-            self._scopes[statement.names] = self._auditor.find_scope(statement.query)
-        scope = self._scopes[statement.names]
+            scope = self._scopes[statement.names] = self._auditor.find_scope(statement.query)
         if (
             foreign_names
             and statement.may_write

@@ -1,14 +1,18 @@
 """Classifies a client's statement by its tokens. The server runs the original text."""
 
+import re
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass, field
 from enum import Enum, auto
 from itertools import pairwise
+from typing import Any
+
+from msgspec import Struct, structs
 
 from dejima.database.postgresql.sessions import ddl, guard
 from dejima.database.postgresql.sessions.guard import build_forbidden_error, build_unsupported_error
 from dejima.database.postgresql.sessions.names import MemberNames
 from dejima.sql.functions import split_names
+from dejima.sql.templates import CACHE_SIZE, LONG_SQL_LENGTH
 from dejima.sql.tokens import Tokens, fold_name
 
 OUTCOME_SETTING = "dejima.outcome"
@@ -26,8 +30,7 @@ class Kind(Enum):
     """Reads and writes no rows."""
 
 
-@dataclass(slots=True, eq=False)
-class Assignment:
+class Assignment(Struct, gc=False):
     """SET, RESET or a call of set_config. Each field is a token, or "" for any other expression."""
 
     name: str
@@ -37,8 +40,7 @@ class Assignment:
     """The value may be a list, or be assigned only under a condition."""
 
 
-@dataclass(slots=True, eq=False)
-class SessionStatement:
+class SessionStatement(Struct):
     kind: Kind = Kind.DATA
     keyword: str = ""
     query: str = ""
@@ -61,7 +63,7 @@ class SessionStatement:
     is_repeatable: bool = True
     """A rollback undoes all that it does, apart from advancing sequences."""
     needs_write_token: bool = False
-    assignments: list[Assignment] = field(default_factory=list)
+    assignments: list[Assignment] = []
     transaction_modes: str = ""
     """The text of the isolation level and the access mode that it sets."""
     reads_peer_settings: bool = False
@@ -73,14 +75,18 @@ class SessionStatement:
     """It may create, change or drop temporary objects."""
     changes_schema: bool = False
     """It changes permanent objects, unless it has `ddl_targets` and none of them is permanent."""
-    ddl_targets: list[str] = field(default_factory=list)
+    ddl_targets: list[str] = []
     """The SQL names of the existing relations that it changes."""
+    is_bare: bool = False
+    """BEGIN without options, or SET of the idempotency key to a string. The peer can answer these itself."""
     is_plain_query: bool = False
     """Outside a transaction block, it needs nothing from the peer."""
     prepared_name: str | None = None
     """The statement that PREPARE, EXECUTE or DEALLOCATE names, or "" for all."""
     execute_arguments: list[str] | None = None
     """The token of each argument of EXECUTE, or "" for any other expression."""
+    plan: Any = None
+    """Whatever the planner derived from `query`."""
     outcome_key: str = ""
     """The argument of dejima_outcome."""
 
@@ -108,6 +114,17 @@ _QUERY_KEYWORDS = _WRITE_KEYWORDS | split_names("( select table values with")
 _EFFECT_KEYWORDS = split_names("analyse analyze discard listen notify unlisten")
 _WRITE_TOKEN_KEYWORDS = split_names("analyse analyze do lock notify vacuum")
 _UNREPEATABLE_KEYWORDS = split_names("close copy deallocate discard fetch move prepare")
+_LITERAL_PATTERN = re.compile(
+    r"""["'0-9](?:(?<=")([^"]*+")|(?<=')[^']*+'|(?<=[0-9])(?<![\w$\x80-\U0010ffff].)[0-9]*+)"""
+)
+"""Splitting by it removes strings and integers, and keeps quoted names."""
+_COMPLEX_QUOTING_PATTERN = re.compile(r"\\|--|/\*|\$(?![0-9])")
+_MAX_SET_CONFIG_TOKEN_COUNT = 1_000_000
+"""Bounds the calls times the tokens of a statement, because nested calls take quadratic time."""
+_BARE_PATTERN = re.compile(r"begin;?", re.IGNORECASE | re.ASCII)
+_SET_KEY_PATTERN = re.compile(
+    r"set dejima\.idempotency_key(?: ?= ?| to )('[^'\\]*');?", re.IGNORECASE | re.ASCII
+)
 _SETTING_ALIASES = {"authorization": "session_authorization", "schema": "search_path"}
 
 
@@ -117,6 +134,14 @@ def get_string_value(token: str) -> str | None:
         return token[1:-1].replace("''", "'")
     if token.startswith("$") and (tag_length := token.find("$", 1) + 1):
         return token[tag_length:-tag_length]
+    return None
+
+
+def match_key_assignment(sql: str) -> SessionStatement | None:
+    """Classify the usual SET of the idempotency key. Its text never repeats, so no cache should hold it."""
+    if match := _SET_KEY_PATTERN.fullmatch(sql):
+        assignment = Assignment(f"'{guard.IDEMPOTENCY_KEY}'", match[1], False)
+        return SessionStatement(Kind.UTILITY, "set", assignments=[assignment], is_bare=True)
     return None
 
 
@@ -131,6 +156,7 @@ class StatementClassifier:
         self, names: MemberNames, system_functions: Collection[str], shared_tables: Collection[str]
     ) -> None:
         self._names = names
+        self._statements_by_shape: dict[tuple[str | None, ...], SessionStatement] = {}
         self._shared_tables = frozenset(shared_tables)
         self._forbidden_functions = frozenset(
             name for name in system_functions if not guard.SESSION_FUNCTION_PATTERN.fullmatch(name)
@@ -138,6 +164,19 @@ class StatementClassifier:
 
     def classify_statement(self, sql: str) -> SessionStatement:
         """Describe the single statement `sql`, or raise `StepError` if a client may not run it."""
+        if len(sql) >= LONG_SQL_LENGTH or _COMPLEX_QUOTING_PATTERN.search(sql):
+            return self._classify_tokens(sql)
+        shape, query = tuple(_LITERAL_PATTERN.split(sql)), sql.strip("; \t\r\n")
+        if (statement := self._statements_by_shape.get(shape)) is not None:
+            return structs.replace(statement, query=query, plan=None)
+        statement = self._classify_tokens(sql)
+        if statement.query == query and statement.names.isdisjoint(("current_setting", "set_config")):
+            if len(self._statements_by_shape) >= CACHE_SIZE:
+                self._statements_by_shape.clear()
+            self._statements_by_shape[shape] = statement
+        return statement
+
+    def _classify_tokens(self, sql: str) -> SessionStatement:
         tokens = Tokens(sql, "postgres")
         start = next((index for index, token in enumerate(tokens.items) if token.text != ";"), 0)
         tokens.items = (
@@ -148,6 +187,7 @@ class StatementClassifier:
             _KINDS.get(keyword, Kind.DATA),
             keyword,
             has_effect=keyword in _EFFECT_KEYWORDS,
+            is_bare=_BARE_PATTERN.fullmatch(sql) is not None,
             is_repeatable=keyword not in _UNREPEATABLE_KEYWORDS,
             needs_write_token=keyword in _WRITE_TOKEN_KEYWORDS,
             forbids_block=keyword == "vacuum" or (keyword, tokens[1]) == ("discard", "all"),
@@ -190,6 +230,8 @@ class StatementClassifier:
             statement.needs_write_token |= name == "pg_notify"
             statement.is_repeatable &= "advisory" not in name or "xact" in name
         if "set_config" in names:
+            if words.count("set_config") * len(words) > _MAX_SET_CONFIG_TOKEN_COUNT:
+                raise build_unsupported_error("the statement has too many calls of set_config for its length")
             statement.assignments += [
                 _parse_set_config(tokens, index) for index, word in enumerate(words) if word == "set_config"
             ]
