@@ -74,9 +74,12 @@ class SpanIndex:
 
     def has_conflict(self, locks: Iterable[tuple[LockKey, int]]) -> bool:
         """Return whether a span conflicts with one of `locks`, whose keys may be spans too."""
+        spans = self._spans
         for key, mode in locks:
+            if key[0] not in spans and key[0] != SPAN:
+                continue
             name, overlaps = (key[1], _overlaps_span) if key[0] == SPAN and key[1:] else (key[0], _covers_key)
-            for span, span_mode in self._spans.get(name, ()):
+            for span, span_mode in spans.get(name, ()):
                 if mode | span_mode == EXCLUSIVE and overlaps(span, key):
                     return True
         return False
