@@ -30,6 +30,19 @@ loses its disk, compares its log with replica 1 and takes over again. Replica 1 
 has both replies and reports a commit that the new primary then truncates. A comparison therefore carries the epoch, and the
 standby stops following earlier primaries. With that rule the model passes in 392,677 states, and each of its nine mutants fails.
 
+## What real processes found
+
+Three faults of liveness, which the model does not check:
+
+- Two standbys timed out together. The winner dropped the loser, which was still campaigning, and kept the paused former
+  primary. A standby is now dropped only if enough others follow the primary.
+- A replaced primary that could drop no standby never asked the witnesses, so it never became the standby that its successor
+  needed. It now reads the configuration while any standby is silent.
+- A standby that had timed out went on to replace a primary whose keep-alive had arrived meanwhile.
+
+A delta that was sent to a dead primary waited for the vote timeout, so a write took 1.05 s after a kill and 3 s after a pause. The
+transport now sends the unanswered frames to the next primary.
+
 ## Left open
 
 - A standby folds a segment only when it closes, and compiles no rules. A promotion takes as long as a restart without its imports.

@@ -1,6 +1,9 @@
 """Schedules that break the protocol without one of its rules. Most are also mutants in model/."""
 
+import dataclasses
+
 from dejima.protocol.messages import Confirm, Decision, Delta, Vote, VoteType
+from dejima.protocol.recovery import recover_state
 from dejima.protocol.witness_messages import (
     Accept,
     BallotReply,
@@ -66,7 +69,7 @@ def test_recovery_does_not_count_a_witness_that_has_since_lost_its_disk():
     assert scenario.get_values("ab") == [1, 1]
 
 
-def test_local_writes_do_not_hide_that_an_old_log_lacks_a_trimmed_commit():
+def test_local_writes_do_not_hide_that_an_old_log_lacks_a_trimmed_commit(monkeypatch):
     scenario = LayoutScenario("ab")
     peer = scenario.nodes["b"]
     scenario.submit_transaction("a", UpdateItem(0))
@@ -75,8 +78,13 @@ def test_local_writes_do_not_hide_that_an_old_log_lacks_a_trimmed_commit():
     scenario.heal_and_check()
     partition = scenario.hold_messages(sender="b")
     peer.restore_database_and_log(backup)
-    peer.start()
-    assert scenario.wait_for_status(scenario.submit_transaction("b", IncrementCounter())) is Status.PENDING
+    with monkeypatch.context() as patch:  # A mirror process that was rolled back too vouches for this start.
+        patch.setattr(
+            "dejima.simulation.process.recover_state",
+            lambda records: dataclasses.replace(recover_state(records), is_vouched_by_mirror=True),
+        )
+        peer.start()
+    assert scenario.wait_for_status(scenario.submit_transaction("b", IncrementCounter())) is Status.COMMITTED
 
     peer.crash()
     scenario.release_messages(partition, drop=True)

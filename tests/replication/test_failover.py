@@ -134,6 +134,30 @@ def test_hazards_52_and_54_neither_an_old_disk_nor_a_removed_standby_takes_over(
     assert outcome["results"][0]["row_count"] == 1
 
 
+def test_hazard_53_new_primary_shows_no_write_that_another_standby_lacks(cluster):
+    primary = wait_until_in_sync(cluster)
+    successor, lagging = (name for name in REPLICAS if name != primary)
+    event_count = len(cluster.read_log(successor))
+    for witness in cluster.manifest.witnesses:
+        cluster.pause_node(witness)
+    cluster.kill_node(lagging)
+    insert, query = "INSERT INTO note VALUES (-2, 'in flight')", "SELECT body FROM note WHERE id = -2"
+    assert cluster.submit_transaction(primary, insert, timeout_ms=100)["status"] == "pending"
+    cluster.kill_node(primary)
+    for witness in cluster.manifest.witnesses:
+        cluster.resume_node(witness)
+
+    wait_until(
+        lambda: (
+            "standbys_unavailable" in [entry["event"] for entry in cluster.read_log(successor)[event_count:]]
+        )
+    )
+
+    assert cluster.query_database(successor, query) == []
+    cluster.start_node(lagging)
+    assert cluster.query_rows(find_primary(cluster), query) == [("in flight",)]
+
+
 def test_hazard_51_primary_writes_alone_only_once_the_removal_is_chosen(start_alliance):
     cluster = start_alliance(create_replicated_alliance(1, min_log_copies=1))
     assert wait_until_in_sync(cluster, REPLICAS[:2]) == "a"

@@ -105,7 +105,7 @@ class RunningCluster:
 
     def connect_database(self, peer):
         """Open the peer's database directly, as its member's application would."""
-        url = self.manifest.peers[peer].database_url
+        url = self.manifest.nodes[peer].database_url
         if not url.startswith(SQLITE_PREFIX):
             return psycopg.connect(url, autocommit=True)
         connection = apsw.Connection(url.removeprefix(SQLITE_PREFIX))

@@ -44,7 +44,10 @@ def wait_until_in_sync(cluster, replicas=REPLICAS):
         with suppress(httpx.TransportError):
             status = cluster.get_status(name)
             roles = [replica["role"] for replica in status.get("replicas", ())]
-            return status.get("state") == "ready" and roles.count("in_sync") == len(replicas) - 1
+            return (
+                roles.count("in_sync") == len(replicas) - 1
+                and cluster.send_request(name, "GET", "/health").is_success
+            )
 
     return wait_until(lambda: next(filter(has_all_standbys, replicas), None))
 

@@ -32,6 +32,7 @@ class Election:
     _register: ConfigurationRegister
     _create_client: Callable[[int], StandbyClient]
     _timeout_seconds: float
+    former_primary: int = 0
 
     async def wait_for_promotion(self) -> ReplicaConfiguration:
         """Return the chosen configuration. The server then follows no primary, and never will."""
@@ -54,27 +55,30 @@ class Election:
     async def _wait_for_silence(self) -> None:
         """Count ticks, so that a stall of this process is not blamed on the primary."""
         server = self._server
-        while server.has_met_primary and server.silent_tick_count * TICK_SECONDS < self._timeout_seconds:
+        while not self._is_primary_silent():
             with suppress(TimeoutError):
                 async with asyncio.timeout(TICK_SECONDS):
                     await server.has_lost_primary.wait()
-                    break
             server.silent_tick_count += 1
         await asyncio.sleep(0 if server.wants_switchover else STAGGER_SECONDS * (self._index + 1))
+
+    def _is_primary_silent(self) -> bool:
+        server = self._server
+        has_timed_out = server.silent_tick_count * TICK_SECONDS >= self._timeout_seconds
+        return has_timed_out or server.has_lost_primary.is_set() or not server.has_met_primary
 
     async def _campaign(self) -> ReplicaConfiguration | str:
         """Return the new configuration, or the obstacle, which is empty if another replica takes over."""
         server, expected = self._server, await self._register.peek_configuration()
-        is_new_epoch = expected.epoch > server.epoch
         server.adopt_epoch(expected.epoch)
         server.epoch = expected.epoch  # It decreases if a later one was proposed but never chosen.
         if self._index not in expected.in_sync:
             return f"only replicas {list(expected.in_sync)} are in sync" if expected.epoch else ""
-        if server.is_verified and is_new_epoch and expected.primary != self._index:
+        if not self._is_primary_silent() and expected.primary != self._index:
             return ""
         if not server.is_verified and (obstacle := await self._compare_logs(expected)) is not None:
             return obstacle
-        server.is_campaigning = True
+        server.is_campaigning, self.former_primary = True, expected.primary
         server.close_connection()
         epoch = (expected.epoch >> _EPOCH_RANDOM_BITS) + 1 << _EPOCH_RANDOM_BITS
         promoted = replace(expected, epoch=epoch | secrets.randbits(_EPOCH_RANDOM_BITS), primary=self._index)

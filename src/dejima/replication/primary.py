@@ -37,6 +37,7 @@ class Primary:
         self,
         launch: PeerLaunch,
         configuration: ReplicaConfiguration,
+        former_primary: int,
         register: ConfigurationRegister,
         create_client: Callable[[int], StandbyClient],
         report_failure: Callable[[BaseException], None],
@@ -59,9 +60,12 @@ class Primary:
         self._report_failure = report_failure
         indexes = [index for index in range(launch.replica_count) if index != self._index]
         self._links = [StandbyLink(self, index, create_client(index)) for index in indexes]
+        for link in self._links:
+            link.failure = "it was replaced" if link.index == former_primary else ""
         self._in_sync = {link for link in self._links if link.index in configuration.in_sync}
         self._required = set(self._in_sync)
         """Also has the standbys whose addition is proposed, because it may be chosen."""
+        self._was_promoted_alone = not self._in_sync
         self._has_unlisted_replica = len(self._in_sync) + 1 < len(configuration.in_sync)
         self._write: tuple[int, asyncio.Future[None]] | None = None
         self._confirmations: deque[tuple[int, Callable[[bool], None]]] = deque()
@@ -125,12 +129,12 @@ class Primary:
 
     async def authorize_repair(self, index: int, next_sequence: int) -> None:
         """Return if this replica may overwrite the log of a standby that has just begun to follow it."""
-        if not (self.is_vouched() or any(link.index == index for link in self._in_sync)):
-            # If this disk is old too, that standby may have the best remaining copy.
-            is_needed = len(self._in_sync) + 1 < self._min_copy_count
-            if next_sequence > (self.local.next_sequence if is_needed else 0):
-                raise MirrorUnavailableError(f"replica {index} keeps its log until this one is vouched for")
-        self._check_epoch(await self._register.change_configuration(lambda current: current))
+        if self._was_promoted_alone and not self.is_vouched() and next_sequence > self.local.next_sequence:
+            # If this disk is old, that standby has the best remaining copy.
+            raise MirrorUnavailableError(
+                f"replica {index} keeps its longer log until this one is vouched for"
+            )
+        await self._validate_epoch()
 
     def finish_rounds(self) -> None:
         if len(self._in_sync) + 1 < self._min_copy_count:
@@ -196,13 +200,16 @@ class Primary:
         while True:
             await self._review_event.wait()
             self._review_event.clear()
-            links = {link for link in self._links if link.is_streaming and not self._is_silent(link)}
-            links |= self._in_sync
-            for link in sorted(filter(self._is_silent, self._in_sync), key=lambda link: not link.failure):
-                if len(links) >= self._min_copy_count:
-                    links.remove(link)
+            candidates = self._in_sync.union(link for link in self._links if link.is_streaming)
+            links = {link for link in candidates if not self._is_silent(link)}
+            if 1 + sum(link.is_following for link in links) < self._min_copy_count:
+                links |= self._in_sync  # Any of them may be the first to answer again.
             if links != self._in_sync or self._has_unlisted_replica:
                 await self._choose_in_sync(links)
+            elif any(map(self._is_silent, links)):  # A silent standby may have taken over.
+                if (await self._register.peek_configuration()).epoch != self.epoch:
+                    await self._validate_epoch()
+                await asyncio.sleep(TICK_SECONDS)
 
     async def _choose_in_sync(self, links: set[StandbyLink]) -> None:
         """A new standby is proposed only once no frame can be durable without it."""
@@ -222,6 +229,9 @@ class Primary:
         self._in_sync, self._required, self._has_unlisted_replica = links, set(links), False
         logger.info("replicas_changed", extra={"in_sync": in_sync})
         self.finish_rounds()
+
+    async def _validate_epoch(self) -> None:
+        self._check_epoch(await self._register.change_configuration(lambda current: current))
 
     def _check_epoch(self, configuration: ReplicaConfiguration) -> None:
         if configuration.epoch != self.epoch:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, Protocol
@@ -22,6 +23,8 @@ MIN_CONNECT_INTERVAL_SECONDS = 0.05
 MIN_SEARCH_INTERVAL_SECONDS = 1.0
 """Each search for a primary costs its standbys a handshake."""
 MAX_CONNECTIONS_PER_NODE = 4
+MAX_RESENT_FRAME_COUNT = 256
+MAX_RESENT_FRAME_BYTES = 16 << 10
 
 logger = logging.getLogger(__name__)
 
@@ -45,6 +48,8 @@ class _Route:
     """By address, until the outbound connection is established or has failed."""
     next_connect_time: float = 0.0
     last_failure: str = ""
+    sent_payloads: deque[bytes] = field(default_factory=lambda: deque(maxlen=MAX_RESENT_FRAME_COUNT))
+    """The frames to a primary since its last one. Its successor gets them again."""
 
     def take_queued_payloads(self) -> list[bytes]:
         payloads, self.queued_payloads, self.queued_bytes = self.queued_payloads, [], 0
@@ -107,6 +112,8 @@ class Transport:
         route = self._routes.get(node) or self._routes.setdefault(node, _Route())
         if route.connections:
             route.connections[-1].send_frame(payload)
+            if route.epoch and len(payload) <= MAX_RESENT_FRAME_BYTES:
+                route.sent_payloads.append(payload)
             return
         if not route.queued_payloads:
             route.queue_start_time = time.monotonic()
@@ -124,6 +131,7 @@ class Transport:
             raise ProtocolViolationError(f"the primary of epoch={connection.origin.epoch} has been replaced")
         if connection.origin.epoch > route.epoch:
             route.epoch = connection.origin.epoch
+            route.queued_payloads[:0] = route.sent_payloads
             for older_connection in route.connections.copy():
                 older_connection.abort()
         route.connections.append(connection)
@@ -144,6 +152,8 @@ class Transport:
             return self.gossip.handle_frame(connection, payload)
         if connection.node == PUBLISHER_NAME:
             raise ProtocolViolationError("the publisher sent a protocol message")
+        if connection.origin.epoch:
+            self._routes[connection.node].sent_payloads.clear()
         self._deliver_messages(_get_route_name(connection), decode_payload(self._decode_messages, payload))
 
     def _deliver_messages(self, sender: str, received: list[Any]) -> None:

@@ -58,10 +58,12 @@ async def start_replica(process: NodeProcess, launch: PeerLaunch) -> None:
 async def _run_roles(process: NodeProcess, register: ConfigurationRegister) -> None:
     try:
         create_client = partial(_create_client, process)
-        configuration = await _run_standby(process, register, create_client)
+        configuration, former_primary = await _run_standby(process, register, create_client)
         logger.info("promoted", extra={"epoch": configuration.epoch})
         launch = _get_launch(process)
-        primary = Primary(launch, configuration, register, create_client, process.report_failure)
+        primary = Primary(
+            launch, configuration, former_primary, register, create_client, process.report_failure
+        )
         process.resources.callback(primary.release_standbys)
         await start_peer(process, launch, primary)
         gc.freeze()
@@ -75,7 +77,8 @@ async def _run_roles(process: NodeProcess, register: ConfigurationRegister) -> N
 
 async def _run_standby(
     process: NodeProcess, register: ConfigurationRegister, create_client: Callable[[int], StandbyClient]
-) -> ReplicaConfiguration:
+) -> tuple[ReplicaConfiguration, int]:
+    """Return the configuration that promotes this replica, and the index of the former primary."""
     launch = _get_launch(process)
     async with AsyncExitStack() as resources:
         mirror = DirectoryMirror(
@@ -101,7 +104,7 @@ async def _run_standby(
         election = Election(
             launch.replica_index, launch.replica_count, server, register, create_client, timeout_seconds
         )
-        return await election.wait_for_promotion()
+        return await election.wait_for_promotion(), election.former_primary
 
 
 def _get_launch(process: NodeProcess) -> PeerLaunch:

@@ -1,6 +1,7 @@
 """The HTTP routes that need the state of the peer process."""
 
 import asyncio
+from functools import partial
 from urllib.parse import unquote_to_bytes
 
 from dejima.api.console import page as console
@@ -18,7 +19,7 @@ from dejima.api.http.responses import (
 from dejima.api.http.router import OUTCOME_PREFIX, Router
 from dejima.api.http.verify import VerifyEndpoint
 from dejima.api.tokens import NO_ACCESS, READ_ACCESS
-from dejima.runtime.service import PeerService
+from dejima.runtime.service import PeerService, create_not_primary_refusal
 from dejima.transactions import Refusal, Status
 
 METRICS_HEAD = format_head(200, content_type="text/plain; version=0.0.4; charset=utf-8")
@@ -68,8 +69,16 @@ class PeerRouter(Router):
             connection.send_refusal(
                 Refusal(Status.UNAVAILABLE, code, "the peer takes no writes", self._service.name)
             )
+        elif (confirm_epoch := self._context.queries.confirm_epoch) is not None:
+            confirm_epoch(partial(self._send_role, connection))
         else:
+            self._send_role(connection, is_primary=True)
+
+    def _send_role(self, connection: Responder, is_primary: bool) -> None:
+        if is_primary:
             connection.send_response(OK_HEAD, b'{"status":"ready"}')
+        else:
+            connection.send_refusal(create_not_primary_refusal(self._service.name))
 
     def _send_status(self, connection: Responder, request: Request) -> None:
         connection.send_response(OK_HEAD, bodies.encode_json(self._service.get_status()))
