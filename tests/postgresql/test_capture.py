@@ -29,7 +29,7 @@ class CapturedSession:
     def confirm_operations(self):
         sql, parameters = self.capture.build_confirmation()
         assert not self.connection.pgconn.exec_params(sql.encode(), parameters).error_message
-        return self.capture.take_confirmed_operations()
+        return list(self.capture.take_confirmed_operations())
 
 
 @pytest.fixture(scope="module")

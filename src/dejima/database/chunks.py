@@ -2,8 +2,9 @@
 
 import zlib
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
+from itertools import chain, islice
 from typing import Any
 
 from msgspec import msgpack
@@ -18,6 +19,8 @@ from dejima.transactions import Status
 
 MAX_PACKED_BYTES = 64 << 20
 """Of one transaction's operations at one peer, of one delta, and of one chunk before compression."""
+MAX_UNPACKED_COUNT = 4000
+"""Of the operations in an `OperationLog`."""
 
 _decode_operations = msgpack.Decoder(list[Operation]).decode
 _decode_changes = msgpack.Decoder(list[RowChange]).decode
@@ -61,6 +64,50 @@ class ChunkList:
         count = max(0, len(rows) - 1) // self.rows_per_chunk * self.rows_per_chunk
         self.add_rows(rows[:count])
         del rows[:count]
+
+
+class OperationLog(Sequence[Operation]):
+    """A growing sequence of operations, which it compresses once there are many."""
+
+    def __init__(self) -> None:
+        self._packed = ChunkList(MAX_UNPACKED_COUNT // 8)
+        self._tail: Operations = []
+
+    def extend(self, operations: Iterable[Operation]) -> None:
+        """Raise `StepError` past `MAX_PACKED_BYTES`."""
+        self._tail += operations
+        if len(self) > MAX_UNPACKED_COUNT:
+            self._packed.move_full_chunks(self._tail)
+
+    def iterate_chunks(self) -> Iterator[Operations]:
+        yield from map(unpack_operations, self._packed.chunks)
+        yield self._tail
+
+    def expand(self, budget: MemoryBudget) -> Operations:
+        """Return the operations as a list, or raise `StepError` if the compressed ones exceed `budget`."""
+        operations: Operations = []
+        for chunk in map(unpack_operations, self._packed.chunks):
+            budget.add_operations(chunk)
+            operations += chunk
+        return operations + self._tail
+
+    def __len__(self) -> int:
+        return self._packed.row_count + len(self._tail)
+
+    def __iter__(self) -> Iterator[Operation]:
+        return chain.from_iterable(self.iterate_chunks())
+
+    def __getitem__(self, index: Any) -> Any:
+        indexes, size = range(len(self))[index], self._packed.rows_per_chunk
+        if isinstance(indexes, int):
+            return self[indexes : indexes + 1][0]
+        first = min(indexes.start // size, len(self._packed.chunks))
+        remaining = chain.from_iterable(
+            chain(map(unpack_operations, self._packed.chunks[first:]), [self._tail])
+        )
+        return list(
+            islice(remaining, indexes.start - first * size, indexes.stop - first * size, indexes.step)
+        )
 
 
 class PackedEffects:

@@ -94,6 +94,7 @@ def run_large_step(database: Database, settings: Settings, job: RunLargeStep) ->
     if job.chunks and (trial := database.run_serial_trial(list_steps, merger)) is not None:
         return trial if trial.steps[0].refusal else merger.build_trial(job.results, trial.locks)
     budget = MemoryBudget(settings.max_transaction_bytes)
+    budget.add_operations(job.step.replay or ())
     incoming = [(group, expand_changes(changes, budget)) for group, changes in job.step.incoming]
     step = Step(job.step.replay, job.step.statements, incoming=incoming)
     [trial] = database.run_trials([TrialRequest([step], connection_id=job.connection_id)])

@@ -1,6 +1,7 @@
 """Bounds the memory of the uncompressed rows that one step holds."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from typing import Any
 
 from dejima.changes import Row
 from dejima.database.refusals import TRANSACTION_TOO_LARGE, StepError, estimate_row_bytes
@@ -24,6 +25,9 @@ class MemoryBudget:
                 self.byte_count += _ROW_OVERHEAD_BYTES + estimate_row_bytes(row)
         if self.byte_count > self.max_bytes:
             raise self.build_error()
+
+    def add_operations(self, operations: Iterable[Sequence[Any]]) -> None:
+        self.add_rows(image for operation in operations for image in operation[1:])
 
     def collect_rows(self, rows: Iterable[Row]) -> list[Row]:
         """Return `rows` as a list without adding them, unless they alone exceed the limit."""

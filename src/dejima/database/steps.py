@@ -114,6 +114,8 @@ class StepRunner:
             return result
         backend.check_deferred_constraints(operations)
         changes = self.maintainer.compute_changes(operations)
+        if step.max_row_count and any(len(each) > row_limit for each in changes.values()):
+            raise build_row_limit_error(self._max_changed_rows)  # As a large step, it sends them in chunks.
         if step.expected and not step.incoming:
             _check_prediction(step.expected, expected_changes, changes)
         if not is_origin:

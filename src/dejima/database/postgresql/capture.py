@@ -1,14 +1,14 @@
 """Turns the notices of the capture triggers into row operations."""
 
 import re
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import cache
-from itertools import count
+from itertools import compress, count
 
 from psycopg import pq
 
 from dejima.database.backend import Operation, ViewWrite
-from dejima.database.chunks import ChunkList
+from dejima.database.chunks import MAX_UNPACKED_COUNT, ChunkList, OperationLog
 from dejima.database.memory import MemoryBudget
 from dejima.database.postgresql.tables import StoredTable
 from dejima.database.postgresql.triggers import (
@@ -31,7 +31,6 @@ UNCAPTURED_EFFECT = "uncaptured_effect"
 _MAX_ROW_BYTES = 128 * 2**20
 """Replay passes the images of a row as jsonb, which holds at most 256 MiB."""
 _NOTICE_OVERHEAD_BYTES, _FIELD_OVERHEAD_BYTES = 192, 32
-_FORGED_OPERATION: Operation = ("", None, None)
 _EVENTS = {ord(name[0]): name for name in ("INSERT", "UPDATE", "DELETE")}
 _QUOTE = ord('"')
 _SQLSTATE, _TABLE, _MESSAGE, _DETAIL = (
@@ -147,7 +146,13 @@ class Capture:
         self._view_notices: list[tuple[bytes, bytes, bytes]] = []
         self._limit_error: StepError | None = None
         self._spilled_count = 0
-        self._provisional_operations: dict[bytes, Operation] = {}
+        self._provisional_operations = OperationLog()
+        self._row_ids: list[bytes] = []
+        """One for each of `_provisional_operations`."""
+        self._taken_count = 0
+        """The number of `_provisional_operations` before those of the running statement."""
+        self.packs_operations = False
+        """Large statements compress their provisional operations, which then do not count in `budget`."""
         self._confirmed_row_ids: set[bytes] = set()
         self._trigger_names: set[str] = set()
 
@@ -195,6 +200,9 @@ class Capture:
                 and not self.needs_confirmation
             ):
                 self._spill_notices(self.spill)
+            elif self.packs_operations and len(self._row_notices) > MAX_UNPACKED_COUNT:
+                self._release_budget()
+                self._decode_notices()
         except StepError as error:
             self._limit_error, self.is_over_limit = error, True
 
@@ -206,15 +214,35 @@ class Capture:
         return _NOTICE_OVERHEAD_BYTES + _FIELD_OVERHEAD_BYTES * field_count + len(change)
 
     def _spill_notices(self, spill: Spill) -> None:
+        self._release_budget()
+        spill.add_operations(self._decode_notices())
+
+    def _release_budget(self) -> None:
+        """Record that the row notices are about to be compressed."""
+        self._spilled_count += len(self._row_notices)
+        for table, _, change in self._row_notices:
+            self.budget.byte_count -= self._estimate_bytes(ROW_NOTICE, table, change)
+
+    def _decode_notices(self) -> list[Operation]:
+        """Turn the row notices into operations, which are provisional if they need confirmation."""
         notices = self._row_notices
-        spill.add_operations(
-            [self._get_decoder(ROW_NOTICE, table).decode_change(text) for table, _, text in notices]
-        )
-        self.budget.byte_count -= sum(
-            self._estimate_bytes(ROW_NOTICE, table, text) for table, _, text in notices
-        )
-        self._spilled_count += len(notices)
+        operations = [self._get_decoder(ROW_NOTICE, table).decode_change(text) for table, _, text in notices]
+        if self.needs_confirmation:
+            for operation, (_, row_id, text) in zip(operations, notices, strict=True):
+                self._trigger_names.add(self._get_trigger_name(operation[0], text[0]))
+                self._row_ids.append(row_id)
+            self._provisional_operations.extend(operations)
         notices.clear()
+        return operations
+
+    def take_packed_operations(self) -> Iterator[list[Operation]]:
+        """Yield the first operations of a large statement in parts. `move_operations` then omits them."""
+        while self._taken_count < len(self._row_ids):
+            operations = self._provisional_operations[
+                self._taken_count : self._taken_count + MAX_UNPACKED_COUNT
+            ]
+            self._taken_count += len(operations)
+            yield operations
 
     def move_operations(self, operations: list[Operation]) -> list[ViewWrite]:
         """Append the statement's row operations to `operations`, and return its writes to shared tables."""
@@ -224,10 +252,10 @@ class Capture:
             self._check_limits()
             if self.spill and not self.needs_confirmation:
                 self._spill_notices(self.spill)
-            for table, row_id, change in self._row_notices:
-                operations.append(operation := self._get_decoder(ROW_NOTICE, table).decode_change(change))
-                if self.needs_confirmation:
-                    self._add_provisional_operation(row_id, operation, change[0])
+            for part in self.take_packed_operations() if self._spilled_count else ():
+                operations += part
+            operations += self._decode_notices()
+            self._taken_count = len(self._row_ids)
             return [
                 self._get_decoder(VIEW_NOTICE, view).decode_change(change)[1:]
                 for view, _, change in self._view_notices
@@ -238,32 +266,33 @@ class Capture:
     def _check_limits(self) -> None:
         if self._limit_error or self.budget.byte_count > self.budget.max_bytes:
             raise self._limit_error or self.budget.build_error()
-        row_count = len(self._row_notices) + len(self._view_notices) + len(self._provisional_operations)
+        row_count = len(self._row_notices) + len(self._view_notices) + len(self._row_ids)
         row_count += self.spill.chunks.row_count if self.spill else 0
         if row_count > self.row_limit:
             raise build_row_limit_error(self.max_changed_rows)
-
-    def _add_provisional_operation(self, row_id: bytes, operation: Operation, event: int) -> None:
-        """The server reports each row version once. After a duplicate, neither notice can be confirmed."""
-        self._trigger_names.add(self._get_trigger_name(operation[0], event))
-        is_duplicate = row_id in self._provisional_operations
-        self._provisional_operations[row_id] = _FORGED_OPERATION if is_duplicate else operation
 
     def build_confirmation(self) -> tuple[str, list[bytes]]:
         """Return SQL and its bind parameters. After it, COMMIT succeeds until the next write."""
         self._confirmed_row_ids.clear()
         return CONFIRMATION_SQL, [CONFIRMATION_SECRET, ", ".join(self._trigger_names).encode()]
 
-    def take_confirmed_operations(self, *, is_whole_transaction: bool = True) -> list[Operation]:
+    def take_confirmed_operations(self, *, is_whole_transaction: bool = True) -> OperationLog:
         """Return the provisional operations that the server has confirmed, in execution order.
 
         With `is_whole_transaction`, raise `StepError` if the server has confirmed any other change.
         """
-        row_ids = self._confirmed_row_ids
-        operations = [each for row_id, each in self._provisional_operations.items() if row_id in row_ids]
-        is_complete = not is_whole_transaction or len(operations) == len(row_ids)
+        are_confirmed = [row_id in self._confirmed_row_ids for row_id in self._row_ids]
+        operations, confirmed_count = self._provisional_operations, len(self._confirmed_row_ids)
+        self._confirmed_row_ids.difference_update(self._row_ids)
+        # The server reports each row version once, so a second notice with its identifier is forged.
+        is_forged = sum(are_confirmed) != confirmed_count - len(self._confirmed_row_ids)
+        is_complete = not (is_whole_transaction and self._confirmed_row_ids)
         self.reset()
-        if not is_complete or _FORGED_OPERATION in operations:
+        if not all(are_confirmed):
+            provisional, operations, flags = operations, OperationLog(), iter(are_confirmed)
+            for chunk in provisional.iterate_chunks():
+                operations.extend(compress(chunk, flags))
+        if is_forged or not is_complete:
             message = "the captured rows differ from those that the transaction changed"
             raise StepError(UNCAPTURED_EFFECT, message, status=Status.INVALID)
         return operations
@@ -278,6 +307,6 @@ class Capture:
         """Discard all state of the current transaction."""
         self.clear_changes()
         self.budget = MemoryBudget(self.budget.max_bytes)
-        self._provisional_operations.clear()
+        self._provisional_operations, self._row_ids, self._taken_count = OperationLog(), [], 0
         self._confirmed_row_ids.clear()
         self._trigger_names.clear()

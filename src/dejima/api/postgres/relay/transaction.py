@@ -1,7 +1,8 @@
 """One transaction of a session: the locks and the captured rows of its statements."""
 
+from collections.abc import Iterable
 from functools import partial
-from typing import Any
+from typing import Any, cast
 
 from msgspec.structs import replace
 
@@ -16,11 +17,14 @@ from dejima.api.postgres.relay.state import Modes, SessionState
 from dejima.api.postgres.relay.values import OPAQUE_VALUE
 from dejima.changes import LockSet
 from dejima.database.backend import Operation
+from dejima.database.chunks import MAX_UNPACKED_COUNT, OperationLog
+from dejima.database.memory import MemoryBudget
 from dejima.database.postgresql.sessions.activity import ACTIVITY_CALL
 from dejima.database.postgresql.sessions.calls import AVOID_WORKERS, BEGIN, CODE_VERSION, FAIL, ROLLBACK
 from dejima.database.postgresql.sessions.guard import build_unsupported_error
 from dejima.database.postgresql.sessions.planning import PlannedQuery
 from dejima.database.postgresql.sessions.statements import DEFERRED_WORK, Kind, SessionStatement
+from dejima.database.waiting import yield_if_due
 from dejima.runtime.service import PeerService
 from dejima.sql import wire
 from dejima.transactions import StatementResult
@@ -54,7 +58,8 @@ class Transaction:
         self._state = state
         self._database = state.database
         self._statements = statements
-        self._operations: list[Operation] = []
+        self._operations = OperationLog()
+        self._backend.capture.packs_operations = True
         self._deferred_reads: list[tuple[Execution, int]] = []
 
     def abort(self, error: SqlError) -> None:
@@ -215,7 +220,7 @@ class Transaction:
         try:
             output = await self._send_command(execution)
         except RelayedError:
-            self._take_operations(locks)
+            await self._take_operations(locks)
             if self.has_savepoints and self.locks.error is None:  # The client can act on it and commit.
                 self._planner.add_failure_locks(statement, query, parameters, locks)
                 await self.locks.acquire_locks(locks, position)
@@ -256,24 +261,32 @@ class Transaction:
             data = b"%d" % self._channel.copy_checksum if statement.is_copy_in else command.arguments
             self.transcript.add_request(execution.prepared.sql, data or b"")
 
-    def _take_operations(self, locks: LockSet) -> tuple[list[Operation], list[Any]]:
-        """Return the new captured rows and writes to shared tables, and add the locks of the rows."""
-        operations: list[Operation] = []
-        view_writes = self._backend.capture.move_operations(operations)
-        if operations:
-            self._operations += operations
-            self._planner.add_operation_locks(operations, locks)
-            self.has_effect |= self._database.has_effect(operations)
-        return operations, view_writes
+    async def _take_operations(self, locks: LockSet) -> tuple[OperationLog, list[Any]]:
+        """Record and lock the new captured rows. Return them if audited, and the writes to shared tables."""
+        capture, taken, operations = self._backend.capture, OperationLog(), list[Operation]()
+
+        def add_operations(parts: Iterable[list[Operation]]) -> None:
+            for part in parts:
+                self._operations.extend(part)
+                taken.extend(part if self._needs_confirmation else ())
+                self._planner.add_operation_locks(part, locks)
+                self.has_effect |= self._database.has_effect(part)
+                yield_if_due()
+
+        if capture.count_rows() > MAX_UNPACKED_COUNT and not capture.is_over_limit:
+            await self._channel.run_in_lane(partial(add_operations, capture.take_packed_operations()))
+        view_writes = capture.move_operations(operations)
+        add_operations([operations] if operations else [])
+        return taken, view_writes
 
     async def _collect_effects(
         self, statement: SessionStatement, query: PlannedQuery, locks: LockSet
     ) -> None:
         """Take what a successful statement did, and add the locks that follow from it."""
         earlier_activity = self._backend.rows
-        operations, view_writes = self._take_operations(locks)
+        self._needs_confirmation |= query.audit_scope is not None
+        operations, view_writes = await self._take_operations(locks)
         if query.audit_scope is not None:
-            self._needs_confirmation = True
             reports = earlier_activity, await self._channel.run_calls(ACTIVITY_CALL)
             report = self._planner.compare_activity(
                 query.audit_scope, reports, operations, changes_objects=statement.changes_objects
@@ -286,9 +299,8 @@ class Transaction:
         if view_writes:
             self._needs_confirmation = True
             write = partial(self._database.write_shared_table, self._backend, statement, view_writes, locks)
-            operations = await self._channel.run_in_lane(write)
-            self._operations += operations
-            self.has_effect |= self._database.has_effect(operations)
+            self._operations.extend(written := await self._channel.run_in_lane(write))
+            self.has_effect |= self._database.has_effect(written)
 
     async def run_deferred_work(self) -> None:
         """Check the member's deferred constraints, and run its deferred triggers."""
@@ -304,12 +316,19 @@ class Transaction:
         )
 
     async def finish_capture(self, *, rolls_back: bool) -> list[Operation]:
-        """Return the operations that no subtransaction undid."""
+        """Return the operations that no subtransaction undid. With `rolls_back`, many stay compressed."""
+        capture = self._backend.capture
         if rolls_back and not (self.has_savepoints or self._needs_confirmation):
             await self._channel.run_calls(ROLLBACK)
-            return self._operations
-        await self._channel.run_calls(self._backend.build_confirmation(), *([ROLLBACK] if rolls_back else []))
-        return self._backend.capture.take_confirmed_operations()
+            operations = self._operations
+        else:
+            await self._channel.run_calls(
+                self._backend.build_confirmation(), *([ROLLBACK] if rolls_back else [])
+            )
+            operations = capture.take_confirmed_operations()
+        if rolls_back and len(operations) > MAX_UNPACKED_COUNT:
+            return cast(list[Operation], operations)  # `Step.replay` is only measured, iterated and sliced.
+        return operations.expand(MemoryBudget(capture.budget.max_bytes))
 
 
 def _bind_parameters(query: PlannedQuery, execution: Execution) -> Parameters:
