@@ -97,3 +97,31 @@ the traceback of every refused row; it now keeps the first.
 Passing the conflicting operations as the `base` of later chunks was not built: an aggregate would need all of them.
 The last five cases miss the goal of 512 MB. They need compressed operations in sessions, in PostgreSQL's capture and in view writes,
 a limit on the changes of an ordinary trial, and packed cascades with several inputs.
+
+## A limit in bytes
+
+Limits on rows and on compressed bytes let 400 rows of 1 MB stop a peer, and five cases held a million rows in 576 to
+1,987 MB. Streaming each of them would need a second implementation of joins and of the cascade, so they share one budget
+instead, and are refused as soon as they pass it. The budget adds one pass over each captured image.
+
+The first version also refused a plain million-row `UPDATE` on PostgreSQL. Its notices are now compressed as they arrive, in
+trials and in sessions. A session still keeps a row identifier for each, which is most of its 370 MB. Few wide rows are the worst
+case: 95 rows of 1 MB committed with a peak of 538 MB, because the log, the mirror and the feed each encode them.
+
+A parent row's 240,000 changes traveled as one ordinary delta, since only operations made a step large. Its receiver ran
+them undivided, in 369 MB. Counting changes too brought that to 123 MB.
+
+## Putbacks of a chunk on PostgreSQL
+
+Microseconds per row at a receiver, for an update, an insert and a delete of four-column rows. The machine was loaded, so
+the elapsed times are rough.
+
+| Putbacks | Peer CPU | Elapsed |
+|---|---|---|
+| One round trip each | 39 to 47 | 82 to 132 |
+| Pipelined, which written putbacks use | 40 to 48 | 66 to 75 |
+| One statement over a JSON array, for derived putbacks | 26 | 42 to 48 |
+
+Pipelining saves the waits but no CPU time. `executemany` on SQLite made no measurable difference. There, a row takes about 3 µs
+to capture, 7 at the origin, 12 at each receiver and 6 to apply. These stages run one after another along the path, so a large
+further gain needs receivers that start before their sender has finished.

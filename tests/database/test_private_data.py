@@ -196,3 +196,30 @@ def test_trigger_that_overwrites_a_shared_column_is_found(open_member, database_
         list(find_overwritten_columns(database.views["g_t"].plan, database.executor.backend.catalog))
         == expected
     )
+
+
+@pytest.mark.parametrize(
+    ("shared_type", "sql_type", "value"),
+    [
+        ("text", "text", """'é"\\' || id"""),
+        ("json", "jsonb", "json_object('id', id, 'list', json('[1.50, null]'))"),
+        ("decimal", "numeric", "id + 0.25"),
+        ("timestamp", "timestamptz", "datetime(id, 'unixepoch')"),
+        ("boolean", "boolean", "id % 2"),
+        ("bytes", "bytea", "x'00ff'"),
+        ("float", "float8", "9e999"),
+    ],
+)
+def test_batch_of_putbacks_stores_exact_values(open_pair, shared_type, sql_type, value):
+    schema = f"CREATE TABLE item (id int PRIMARY KEY, value {sql_type})"
+    origin, receiver = open_pair([schema], f"id, value:{shared_type}", "SELECT * FROM item")
+    for sql in (
+        f"INSERT INTO item SELECT id, {value} FROM (SELECT key AS id FROM json_each('{[0] * 10}'))",
+        "UPDATE item SET value = NULL",
+        f"UPDATE item SET value = {value}",
+        "DELETE FROM item WHERE id > 0",
+    ):
+        assert submit_statements(origin, receiver, sql) is None
+        assert sorted(receiver.database.scan_shared_table("g", "t")) == sorted(
+            origin.database.scan_shared_table("g", "t")
+        )

@@ -129,5 +129,8 @@ class SupportsSpilling(Protocol):
 
 @runtime_checkable
 class SupportsBatches(Protocol):
-    def execute_batch(self, calls: Sequence[tuple[Any, Any]]) -> None:
-        """Like `fetch_rows` for each (statement, parameters) in order, up to the first failure."""
+    def execute_batch(self, calls: Sequence[tuple[Any, Any]], are_independent: bool) -> None:
+        """Like `fetch_rows` for each (statement, parameters) in order, up to the first failure.
+
+        `are_independent` says that each is a derived statement that writes another row.
+        """

@@ -117,7 +117,7 @@ class SqlExecutor:
             lock_plan.add_failure_locks(parameters, locks)
             raise
 
-    def execute_rules(self, calls: Sequence[tuple[str, Any]]) -> None:
+    def execute_rules(self, calls: Sequence[tuple[str, Any]], *, are_independent: bool) -> None:
         """Like `execute_rule` for each (SQL, parameters). They form one batch if no lock depends on a row."""
         rules = {sql: self.compile_rule(sql) for sql in dict(calls)}
         if not isinstance(self.backend, SupportsBatches) or any(map(_needs_rows_for_locks, rules.values())):
@@ -130,7 +130,9 @@ class SqlExecutor:
         for sql, parameters in calls:
             rules[sql].lock_plan.add_read_locks(parameters, locks)
         try:
-            self.backend.execute_batch([(rules[sql].prepared, parameters) for sql, parameters in calls])
+            self.backend.execute_batch(
+                [(rules[sql].prepared, parameters) for sql, parameters in calls], are_independent
+            )
         except StepError:
             for sql, parameters in calls:
                 rules[sql].lock_plan.add_failure_locks(parameters, locks)

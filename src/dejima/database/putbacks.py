@@ -20,6 +20,7 @@ from dejima.rules.putbacks.form import Change, Putback, get_execution_rank
 from dejima.transactions import RefusalError, Status
 
 _MIN_BATCH_ROW_COUNT, _MAX_BATCH_ROW_COUNT = 8, 500
+_OPERATIONS_BY_RANK = ("on_delete", "on_update", "on_insert")
 
 
 class _LostRowError(StepError):
@@ -86,13 +87,15 @@ def _run_putback(
 
 def _apply_in_batches(putback: Putback, changes: Sequence[Change], executor: SqlExecutor) -> None:
     for start in range(0, len(changes), _MAX_BATCH_ROW_COUNT):
-        executor.execute_rules(
-            [
-                (statement.sql, statement.bind_parameters(old, new))
-                for old, new in changes[start : start + _MAX_BATCH_ROW_COUNT]
-                for statement in putback.select_statements(old, new)
-            ]
-        )
+        batch = changes[start : start + _MAX_BATCH_ROW_COUNT]
+        calls = [
+            (statement.sql, statement.bind_parameters(old, new))
+            for old, new in batch
+            for statement in putback.select_statements(old, new)
+        ]
+        operations = _OPERATIONS_BY_RANK[get_execution_rank(batch[0]) : get_execution_rank(batch[-1]) + 1]
+        if calls:
+            executor.execute_rules(calls, are_independent=set(operations) <= set(putback.derived_operations))
         yield_if_due()
 
 

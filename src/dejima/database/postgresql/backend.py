@@ -3,8 +3,10 @@
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
-from functools import cache
+from functools import cache, lru_cache
 from typing import Any, cast
+
+from msgspec import json
 
 from dejima.changes import Row
 from dejima.database import waiting
@@ -27,6 +29,7 @@ from dejima.database.postgresql.reader import PostgresqlReader
 from dejima.database.postgresql.scans import open_scan_transaction
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.sequences import SEQUENCE_TABLE
+from dejima.database.postgresql.set_statements import build_set_query
 from dejima.database.postgresql.statements import (
     Query,
     build_query,
@@ -79,6 +82,7 @@ class PostgresqlBackend:
         )
         self.is_replay_complete = not self._deferred.trigger_queries
         """Once a statement has returned, its server transaction holds nothing that replay cannot restore."""
+        self._get_set_query = lru_cache(256)(build_set_query)
         self._get_lookup_query = cache(lambda sql, parameter_count: Query(sql, range(parameter_count)))
 
     @property
@@ -189,7 +193,9 @@ class PostgresqlBackend:
         query.has_succeeded = True
         return rows
 
-    def execute_batch(self, calls: Sequence[tuple[Query, Any]]) -> None:
+    def execute_batch(self, calls: Sequence[tuple[Query, Any]], are_independent: bool) -> None:
+        if are_independent and self._execute_as_set(calls):
+            return
         state = _get_state()
         with _translate_errors():
             has_run = all(query.has_succeeded for query, _ in calls) and state.execute_batch(calls)
@@ -204,6 +210,21 @@ class PostgresqlBackend:
         ):
             return build_busy_error(str(error))  # The protocol repeats the trial.
         return translate_error(error, is_client_sql=is_client_sql)
+
+    def _execute_as_set(self, calls: Sequence[tuple[Query, Any]]) -> bool:
+        """Return False, with no effect, unless one statement can replace `calls` within its time limit."""
+        first, operation_count = calls[0][0], len(self.operations)
+        if any(query is not first for query, _ in calls) or not (set_query := self._get_set_query(first.sql)):
+            return False
+        rows = [[parameters[key] for key in first.keys] for _, parameters in calls]
+        try:
+            self.fetch_rows(set_query, [json.encode(rows).decode()])
+        except StepError as error:
+            if error.code != "statement_timeout":
+                raise
+            _get_state().truncate_operations(operation_count)
+            return False
+        return True
 
     def _fetch_committed_rows(self, statement: Query | str, parameters: Any) -> list[Row]:
         self.begin_trial(())

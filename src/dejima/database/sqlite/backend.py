@@ -278,7 +278,7 @@ class SqliteBackend:
             if self._capture.unread_row is not None:
                 self._complete_capture(is_client_sql)
 
-    def execute_batch(self, calls: Sequence[tuple[str, Any]]) -> None:
+    def execute_batch(self, calls: Sequence[tuple[str, Any]], are_independent: bool) -> None:
         for statement, run in groupby(calls, itemgetter(0)):
             self.fetch_rows(statement, self._iterate_parameters(run), is_batch=True)
 
