@@ -15,7 +15,8 @@ def open_member(url, schema_sql, view, **putbacks):
     """Share `view`, which has the columns id and v, as table t of group g."""
     table = SharedTable(("id",), {"id": ColumnType.INTEGER, "v": ColumnType.INTEGER})
     peers, groups = {"member": "", "other": ""}, {"g": Group(("member", "other"), {"t": table})}
-    alliance = Alliance("benchmark", peers, {}, groups, settings=Settings(max_changed_rows=1_000_000))
+    settings = Settings(max_transaction_bytes=2**30)
+    alliance = Alliance("benchmark", peers, {}, groups, settings=settings)
     config = PeerConfig("member", "peer.toml", (Share("g", "t", view, **putbacks),), schema_sql)
     return open_database(alliance, config, url, durable=False)
 
