@@ -1,0 +1,71 @@
+"""Replicas under random faults, and the same with one rule removed."""
+
+from contextlib import suppress
+
+import pytest
+from msgspec.structs import replace
+
+from dejima.protocol.decision.witness import Witness
+from dejima.replication.election import Election
+from dejima.replication.link import StandbyLink
+from dejima.replication.primary import Primary
+from tests.replication.simulation import SafetyError, run_seed
+
+SEED_COUNT = 40
+MAX_MUTANT_SEED_COUNT = 1000
+
+
+def test_replicas_lose_no_write_and_recover():
+    for seed in range(SEED_COUNT):
+        run_seed(seed)
+
+
+def forget_register(original, witness, sender, reply):
+    original(witness, sender, replace(reply, marks={}))
+
+
+def stop_waiting_for_silent_standbys(original, primary):
+    primary._required -= set(filter(primary._is_silent, primary._required))
+    original(primary)
+
+
+async def trust_own_disk(original, election, configuration):
+    return None
+
+
+def assume_replicated_log(original, link, *arguments):
+    original(link, *arguments)
+    link.has_log = True
+
+
+async def accept_removed_standby(original, election, configuration):
+    for index in set(range(election._replica_count)).difference(configuration.in_sync):
+        if not await original(election, replace(configuration, in_sync=(index,))):
+            return None
+    return await original(election, configuration)
+
+
+def confirm_at_once(original, primary, callback):
+    callback(True)
+
+
+MUTATIONS = {
+    "hazard_50_witness_recovers_the_configuration": (Witness, "_handle_recover_reply", forget_register),
+    "hazard_51_removal_is_chosen_first": (Primary, "finish_rounds", stop_waiting_for_silent_standbys),
+    "hazard_52_restarted_replica_compares_logs": (Election, "_compare_logs", trust_own_disk),
+    "hazard_53_log_is_replicated_before_its_replay": (StandbyLink, "__init__", assume_replicated_log),
+    "hazard_54_only_in_sync_replicas_vouch": (Election, "_compare_logs", accept_removed_standby),
+    "hazard_55_reads_confirm_the_epoch": (Primary, "confirm_epoch", confirm_at_once),
+}
+
+
+@pytest.mark.parametrize("rule", MUTATIONS)
+def test_simulation_detects_the_removal_of_a_rule(monkeypatch, rule):
+    owner, name, mutation = MUTATIONS[rule]
+    original = getattr(owner, name)
+    monkeypatch.setattr(owner, name, lambda *arguments: mutation(original, *arguments))
+
+    with pytest.raises(SafetyError):
+        for seed in range(MAX_MUTANT_SEED_COUNT):
+            with suppress(TimeoutError):
+                run_seed(seed)
