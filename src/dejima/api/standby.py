@@ -1,5 +1,6 @@
 """The HTTP port of a standby, which refuses every request. Its SQL port is closed, so libpq moves on."""
 
+from collections.abc import Callable
 from functools import partial
 
 from dejima.api.context import DataContext
@@ -19,6 +20,7 @@ class StandbyService:
     def __init__(self, name: str) -> None:
         self.name = name
         self.rules_version = 0
+        self.deferred_reads: list[Callable[[], None]] | None = None
         self.refusal = create_not_primary_refusal(name)
 
     def submit(self, request: TransactionRequest, reply: ReplyCallback) -> None:
