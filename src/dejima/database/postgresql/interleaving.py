@@ -92,17 +92,15 @@ class TaskSequence:
         """The server holds undone operations of an ended step."""
 
     def order_tasks(self) -> None:
-        readers: dict[LockKey, list[StepTask]] = {}
-        writers: dict[LockKey, list[StepTask]] = {}
+        """Consecutive steps with one mode of a key form a group, which follows the previous group."""
+        groups: dict[LockKey, tuple[int, list[StepTask], list[StepTask]]] = {}
         for task in self.tasks if len(self.tasks) > 1 else ():
-            predecessors = task.predecessors
             for key, mode in task.expected_locks.items():
-                predecessors += writers.get(key, ()) if mode & READ else ()
-                predecessors += readers.get(key, ()) if mode & WRITE else ()
-                if mode == EXCLUSIVE:
-                    readers[key], writers[key] = [task], [task]
-                else:
-                    (readers if mode == READ else writers).setdefault(key, []).append(task)
+                group_mode, group, previous_group = groups.get(key) or (0, [], [])
+                if mode != group_mode or mode == EXCLUSIVE:
+                    _, group, previous_group = groups[key] = mode, [], group
+                group.append(task)
+                task.predecessors += previous_group
 
     def list_valid_results(self) -> list[StepResult]:
         """Return the results of the longest prefix of steps that no later step has affected."""
