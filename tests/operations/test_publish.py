@@ -1,4 +1,6 @@
 import shutil
+import subprocess
+import sys
 
 import pytest
 from msgspec import msgpack
@@ -13,7 +15,7 @@ from dejima.server.publications import PublicationStore
 from tests.operations.test_reconfigure import INCREMENT, wait_until_in_effect, wait_until_serving
 from tests.support.alliances import ITEM_VIEW, create_item_alliance, create_item_schema
 from tests.support.clusters import wait_until
-from tests.support.deployments import invoke_command
+from tests.support.deployments import allocate_address, invoke_command
 
 
 def test_hazard_59_fleet_joins_through_a_publication_but_only_with_consent(start_alliance):
@@ -80,3 +82,32 @@ def test_only_a_newer_signed_publication_is_adopted_and_local_edits_prevail(tmp_
     assert merge_into(launch).alliance.generations == {"a": 2, "b": 3, "c": 2}
     edited = replace(launch, alliance=replace(alliance, peers={"a": "main"}, addresses={"a": "a:9"}))
     assert merge_into(edited).alliance.addresses == {"a": "a:9", "c": "c:5"}
+
+
+def test_published_standby_takes_over_and_accepts_the_commands(start_alliance):
+    cluster = start_alliance(create_item_alliance("ab"), deployed=True)
+    alliance, directory = cluster.alliance, cluster.directory / "standby"
+    options = cluster.authority_directory, "--key-file", cluster.authority_key_file
+    alliance.document["peers"]["a"]["standby_addresses"] = [allocate_address()]
+    del alliance.peers["a"]["mirror"]
+    alliance.peers["a"]["min_log_copies"] = 1
+    cluster.stop_node("a")
+    cluster.write_configuration("a")
+    invoke_command("alliance", "publish", *options)
+    shutil.copytree(cluster.directory / "a", directory, ignore=shutil.ignore_patterns("data", "mirror"))
+    alliance.peers["a"].update(http_address=allocate_address(), sql_address=allocate_address())
+    alliance.write_directory(directory, peers=["a"])
+    cluster.start_node("a")
+    with subprocess.Popen(
+        [sys.executable, "-m", "dejima", "peer", "run", directory, "a", "--standby=1"]
+    ) as standby:
+        try:
+            wait_until(lambda: cluster.get_status("a")["replicas"][1]["role"] == "in_sync")
+            wait_until((directory / "peers/a/data/ready").exists)
+            invoke_command("reconfigure", directory, "--timeout", 1)
+            cluster.kill_node("a")
+
+            cluster.commit_when_available("b", INCREMENT)
+            assert "5 of 5 nodes" in invoke_command("alliance", "publish", *options)
+        finally:
+            standby.kill()

@@ -14,6 +14,7 @@ class Node(Struct, frozen=True):
     generation: int
     witness_set: str | None
     """The home set of a peer, and None for a witness."""
+    standby_addresses: tuple[str, ...] = ()
 
 
 class Publication(Struct, frozen=True):
@@ -26,15 +27,23 @@ class Publication(Struct, frozen=True):
 
 def describe_nodes(alliance: Alliance) -> dict[str, Node]:
     return {
-        name: Node(address, alliance.generations.get(name, 1), alliance.peers.get(name))
+        name: Node(
+            address,
+            alliance.generations.get(name, 1),
+            alliance.peers.get(name),
+            alliance.standby_addresses.get(name, ()),
+        )
         for name, address in alliance.addresses.items()
     }
 
 
-def merge_nodes(alliance: Alliance, published: dict[str, Node], base: dict[str, Node]) -> Alliance:
+def merge_nodes(
+    alliance: Alliance, own_name: str, published: dict[str, Node], base: dict[str, Node]
+) -> Alliance:
     """Return the local `alliance` with the new peers, addresses and generations of `published`.
 
     `base` has the local nodes at the time of the publication. A later local edit of a node prevails.
+    Node `own_name` chooses its standbys itself.
     """
     local = describe_nodes(alliance)
     peers, addresses, generations = (
@@ -42,11 +51,18 @@ def merge_nodes(alliance: Alliance, published: dict[str, Node], base: dict[str, 
         alliance.addresses.copy(),
         alliance.generations.copy(),
     )
+    standbys = alliance.standby_addresses.copy()
     for name, node in published.items():
-        if name not in local and name not in base and node.witness_set in alliance.witness_sets:
-            peers[name], addresses[name] = node.witness_set or "", node.address
-        elif name in local and local[name] == base.get(name):
+        is_new = name not in local and name not in base and node.witness_set in alliance.witness_sets
+        if is_new:
+            peers[name] = node.witness_set or ""
+        if is_new or (name in local and local[name] == base.get(name)):
             addresses[name] = node.address
+            if name != own_name:
+                standbys[name] = node.standby_addresses
         if node.generation > generations.get(name, 1):
             generations[name] = node.generation
-    return replace(alliance, peers=peers, addresses=addresses, generations=generations)
+    standbys = {name: entries for name, entries in standbys.items() if entries}
+    return replace(
+        alliance, peers=peers, addresses=addresses, generations=generations, standby_addresses=standbys
+    )

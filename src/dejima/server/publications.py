@@ -30,7 +30,8 @@ class PublicationStore:
     def merge_into(self, launch: Launch) -> Launch:
         """Return `launch`, which comes from the node's own files, with the published nodes."""
         return replace(
-            launch, alliance=merge_nodes(launch.alliance, self._adoption.nodes, self._adoption.base)
+            launch,
+            alliance=merge_nodes(launch.alliance, launch.name, self._adoption.nodes, self._adoption.base),
         )
 
     def store_publication(self, signed_publication: bytes, launch: Launch) -> None:

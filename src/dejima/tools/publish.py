@@ -51,7 +51,14 @@ def publish_alliance(directory: Path, key_file: Path) -> dict[str, str]:
 async def _send_to_nodes(
     alliance: Alliance, identity: TlsIdentity, announcement: Announcement
 ) -> dict[str, str]:
-    deliveries = (_Delivery(announcement).send_to(identity, *node) for node in alliance.addresses.items())
+    async def send_to_replicas(node: str) -> str:
+        """Only the primary accepts the connection."""
+        replicas = (
+            _Delivery(announcement).send_to(identity, node, each) for each in alliance.list_addresses(node)
+        )
+        return min(await asyncio.gather(*replicas), key=bool)
+
+    deliveries = map(send_to_replicas, alliance.addresses)
     return dict(zip(alliance.addresses, await asyncio.gather(*deliveries), strict=True))
 
 

@@ -129,7 +129,9 @@ def wait_for_changes(
     reported: list[str] = []
     while True:
         statuses = fetch_statuses({name: endpoints[name] for name in peers})
-        if not is_deployment(directory):
+        if is_deployment(directory):  # A standby only keeps the files, and its primary reports the changes.
+            statuses = {name: each for name, each in statuses.items() if "code=not_primary" not in str(each)}
+        else:
             check_running(RunDirectory(directory), peers)
         pending = [line for name, status in statuses.items() for line in _describe_changes(name, status)]
         if not pending or time.monotonic() - start_time >= timeout_seconds:
