@@ -11,6 +11,7 @@ INSERT INTO item SELECT generate_series(1, 10), 0, 0;
 CREATE TABLE note (id int PRIMARY KEY, body text, written_at timestamptz,
     parent_id int REFERENCES note INITIALLY DEFERRED);
 CREATE TABLE job (id int PRIMARY KEY, worker int);
+CREATE TABLE task (id int PRIMARY KEY, worker int NOT NULL);
 CREATE TABLE event (id int PRIMARY KEY);
 CREATE TABLE cache (id int PRIMARY KEY);
 CREATE FUNCTION announce_event() RETURNS trigger LANGUAGE plpgsql
@@ -33,7 +34,14 @@ RESET_STATEMENTS = [
 def create_session_alliance():
     alliance = AllianceBuilder()
     alliance.add_peer("a", SCHEMA, database="postgresql", exempt_tables=["cache"])
-    alliance.add_peer("b", create_item_schema())
+    alliance.add_peer(
+        "b", create_item_schema() + "CREATE TABLE last_task (id INTEGER PRIMARY KEY, value BIGINT);"
+    )
+    last_tasks = "SELECT worker AS id, max(id) AS value FROM task GROUP BY worker"
+    rejections = dict.fromkeys(("on_insert", "on_update", "on_delete"), "reject")
+    alliance.add_group(
+        "totals", {"a": {"view": last_tasks, **rejections}, "b": "SELECT id, value FROM last_task"}
+    )
     alliance.add_group("forward", dict.fromkeys("ab", ITEM_VIEW))
     alliance.add_group("back", {"a": "SELECT id, echo AS value FROM item", "b": ITEM_VIEW})
     alliance.get_share("b", "forward")["reject"] = [

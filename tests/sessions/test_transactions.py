@@ -290,3 +290,35 @@ def test_contended_autocommit_writes_share_votes_and_keep_their_results(cluster,
     assert repeated == first
     assert len({row[3].partition(".")[0] for row in first}) < 60
     assert (get_result(connect(), sql, [0, 1]), get_values(cluster)) == ("22012", (6000, 6000, 6000))
+
+
+def test_commit_in_the_backend_compares_a_queried_view_with_its_state_before(cluster, connect):
+    connection = connect()
+    for index, (sql, expected) in enumerate(
+        [
+            ("INSERT INTO task VALUES (1, 1), (2, 1), (3, 2)", [(1, 2), (2, 3)]),
+            (
+                "UPDATE task SET id = 10 WHERE id = 1; UPDATE task SET id = 11 WHERE id = 10",
+                [(1, 11), (2, 3)],
+            ),
+            ("DELETE FROM task WHERE id > 2", [(1, 2)]),
+        ]
+    ):
+        connection.execute(f"{sql}; {INCREMENT}; NOTIFY events")
+        assert cluster.query_rows("b", "SELECT * FROM last_task ORDER BY id") == expected
+        assert get_values(cluster) == (100 * (index + 1),) * 3
+
+
+def test_locking_clauses_respect_a_transaction_that_awaits_its_vote(cluster, connect):
+    writer, claimer = connect(), connect()
+    query = "SELECT id FROM item WHERE value = 0 ORDER BY id LIMIT 1 FOR UPDATE"
+    cluster.pause_node("b")
+    with ThreadPoolExecutor() as pool:
+        write = pool.submit(get_result, writer, INCREMENT)
+        wait_until(lambda: cluster.get_status("a")["undecided_attempts"])
+        nowait_result = get_result(claimer, f"{query} NOWAIT")
+        claimer.execute("BEGIN")
+        claim = pool.submit(get_result, claimer, f"{query} SKIP LOCKED")
+        wait([claim], timeout=0.1)
+        cluster.resume_node("b")
+    assert (nowait_result, write.result(), claim.result()) == ("55P03", [(100,)], [(2,)])

@@ -94,6 +94,12 @@ class PostgresqlDatabase(Engine):
             self.backend.check_writability()
             with self._executor.claims.open_batch(requests):
                 trials = self._run_requests(requests)
+            if any(
+                step.refusal and step.refusal.code == "database_busy"
+                for each in trials
+                for step in each.steps
+            ):
+                self.sessions.abort_waiting_writers()
             self._complete_trials(requests, trials)
         except StepError as error:
             return [self._build_refused_trial(request, error, {}) for request in requests]

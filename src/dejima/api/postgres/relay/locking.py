@@ -87,6 +87,27 @@ class TransactionLocks:
         self.age_seconds, self.inherited, self.has_waited = age_seconds, previous.held, True
         merge_locks(self.inherited, previous.inherited)
 
+    async def try_locks(self, locks: LockSet, read_position: int | None) -> bool:
+        """Like `acquire_locks`, but return False instead of waiting."""
+        timeout_seconds, self.timeout_seconds = self.timeout_seconds, 0.0
+        try:
+            await self.acquire_locks(locks, read_position)
+        except SqlError:
+            if self.error is not None:
+                raise
+            return False
+        finally:
+            self.timeout_seconds = timeout_seconds
+        return True
+
+    async def acquire_row_locks(self, locks: LockSet, read_position: int | None) -> None:
+        """Like `acquire_locks`, after the statement that needs them has run."""
+        self._channel.backend.awaits_row_locks = True
+        try:
+            await self.acquire_locks(locks, read_position)
+        finally:
+            self._channel.backend.awaits_row_locks = False
+
     async def acquire_locks(self, locks: LockSet, read_position: int | None) -> None:
         """Wait for `locks`. With `read_position`, fail if a later commit has changed what they cover."""
         self._planner.add_intention_locks(locks)

@@ -20,14 +20,24 @@ from dejima.database.backend import Operation
 from dejima.database.chunks import MAX_UNPACKED_COUNT, OperationLog
 from dejima.database.memory import MemoryBudget
 from dejima.database.postgresql.sessions.activity import ACTIVITY_CALL
-from dejima.database.postgresql.sessions.calls import AVOID_WORKERS, BEGIN, CODE_VERSION, FAIL, ROLLBACK
+from dejima.database.postgresql.sessions.calls import (
+    AVOID_WORKERS,
+    BEGIN,
+    CODE_VERSION,
+    FAIL,
+    RELEASE,
+    ROLLBACK,
+    ROLLBACK_TO,
+    SAVEPOINT,
+)
 from dejima.database.postgresql.sessions.guard import build_unsupported_error
 from dejima.database.postgresql.sessions.planning import PlannedQuery
 from dejima.database.postgresql.sessions.statements import DEFERRED_WORK, Kind, SessionStatement
+from dejima.database.refusals import StepError
 from dejima.database.waiting import yield_if_due
 from dejima.runtime.service import PeerService
 from dejima.sql import wire
-from dejima.transactions import StatementResult
+from dejima.transactions import StatementResult, Status
 
 
 class Transaction:
@@ -139,7 +149,7 @@ class Transaction:
                 self._backend.output += self.transcript.take_stored_response()
         elif self.is_implicit and not (execution.statement.may_write or has_locks):
             self._deferred_reads.append((execution, self.locks.get_position()))
-            await self._send_command(execution)
+            self._record_response(execution, await self._send_command(execution))
         elif (modes := await self.get_modes()).is_read_only and not has_locks:
             self.has_unlocked_reads = True
             await self._send_command(execution)
@@ -209,11 +219,59 @@ class Transaction:
                 self._planner.get_expected_locks(statement),
                 has_one_snapshot=modes.has_one_snapshot,
             )
-        position: int | None = self.locks.get_position()
-        if modes.has_one_snapshot or not starts_query or is_fetch:
-            position = self.locks.snapshot_position
+        elif self.locks.inherited:
+            await self.locks.acquire_locks(
+                self.locks.inherited, self._get_read_position(modes) if modes.has_one_snapshot else None
+            )
         self.may_write |= statement.may_write
         self.has_effect |= statement.may_write and bool(modes.temporary_names)
+        execution.statement = statement
+        if starts_query and not statement.waits_for_locks and command.execution and not command.portal_name:
+            output = await self._execute_without_waiting(execution, query, parameters, modes)
+        else:
+            position = self._get_read_position(modes, is_resumed=is_fetch or not starts_query)
+            output, locks = await self._execute_query(execution, query, parameters, position)
+            if locks:
+                await self.locks.acquire_row_locks(locks, position)
+        self._record_response(execution, output)
+
+    def _get_read_position(self, modes: Modes, *, is_resumed: bool = False) -> int | None:
+        """Return a position that the snapshot of the next statement includes."""
+        position = self.locks.get_position()
+        return self.locks.snapshot_position if modes.has_one_snapshot or is_resumed else position
+
+    async def _execute_without_waiting(
+        self, execution: Execution, query: PlannedQuery, parameters: Parameters, modes: Modes
+    ) -> bytes | None:
+        """Run a statement with NOWAIT or SKIP LOCKED, which the server applies only to its own locks.
+
+        If it takes a row that a transaction awaiting its vote holds, undo it. SKIP LOCKED then runs again
+        after that transaction.
+        """
+        start, calls = len(self._backend.output), [*execution.calls, SAVEPOINT]
+        while True:
+            position, execution.calls = self._get_read_position(modes), calls.copy()
+            output, locks = await self._execute_query(execution, query, parameters, position)
+            if output is None:
+                await self.locks.acquire_row_locks(locks, position)
+            if await self.locks.try_locks(locks, position):
+                await self._channel.run_calls(RELEASE)
+                return output
+            self._needs_confirmation = True
+            await self._channel.run_calls(ROLLBACK_TO, RELEASE)
+            self._backend.discard_output(start)
+            execution.command.has_completed = False
+            if "nowait" in execution.statement.names:
+                raise StepError(
+                    "lock_not_available", "another transaction holds a row lock", status=Status.OVERLOADED
+                )
+            await self.locks.acquire_locks(locks, position if modes.has_one_snapshot else None)
+
+    async def _execute_query(
+        self, execution: Execution, query: PlannedQuery, parameters: Parameters, position: int | None
+    ) -> tuple[bytes | None, LockSet]:
+        """Return the result of `_send_command`, and the locks that the statement has yet to take."""
+        command, statement = execution.command, execution.statement
         if query.audit_scope is not None:
             execution.calls += [AVOID_WORKERS, ACTIVITY_CALL]
         locks: LockSet = {}
@@ -228,12 +286,11 @@ class Transaction:
         await self._collect_effects(statement, query, locks)
         if locks:
             self._planner.record_table_locks(statement, locks)
-        if starts_query and not statement.waits_for_locks:
+        if not statement.waits_for_locks and (command.is_simple or command.arguments is not None):
             merge_locks(locks, (await self.locks.compute_locks(query, parameters))[0])
         if (claim := query.plan.claim) is not None and not claim.is_written and command.execution:
             await add_claim_locks(self._channel, self._planner, claim, command, output, locks)
-        if locks:
-            await self.locks.acquire_locks(locks, position)
+        return output, locks
 
     async def _is_code_known(self) -> bool:
         """Return whether the member's functions and views are still those that the peer has analyzed."""
@@ -245,15 +302,19 @@ class Transaction:
         command, statement, output = execution.command, execution.statement, self._backend.output
         start, flush_count = len(output), self._channel.flush_count
         await self._statements.send_command(command, execution.prepared, execution.calls)
+        if statement.is_copy_in:
+            return self._backend.completion
+        return bytes(output[start:]) if flush_count == self._channel.flush_count else None
+
+    def _record_response(self, execution: Execution, response: bytes | None) -> None:
+        command, statement = execution.command, execution.statement
         self._add_request(execution)
-        if flush_count != self._channel.flush_count and not statement.is_copy_in:
+        if response is None:
+            self.transcript.responses = None
             if statement.may_write:
                 self.transcript.add_streamed_response()
-            return None
-        response = self._backend.completion if statement.is_copy_in else bytes(output[start:])
-        if command.execution and (statement.may_write or self.transcript.responses is not None):
+        elif command.execution and (statement.may_write or self.transcript.responses is not None):
             self.transcript.add_response(response, is_write=statement.may_write, is_simple=command.is_simple)
-        return response
 
     def _add_request(self, execution: Execution) -> None:
         command, statement = execution.command, execution.statement

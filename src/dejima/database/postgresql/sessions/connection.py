@@ -65,6 +65,8 @@ class SessionConnection(asyncio.Protocol):
         self.cancellation: asyncio.Task[None] | None = None
         """A cancel request in flight. No request may start meanwhile, because it could be canceled."""
         self.ignored_notice_code = b""
+        self.awaits_row_locks = False
+        """Its session waits for the peer's locks on rows that the backend has locked."""
         self._endpoint = endpoint
         self.has_deferred_begin = False
         self._backend_key = b""

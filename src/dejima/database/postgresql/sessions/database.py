@@ -60,7 +60,7 @@ class _Loan:
     """A transaction that waits in its backend for the vote."""
 
     connection: SessionConnection
-    operation_count: int
+    operations: list[Operation]
     is_open: bool = True
     is_in_use: bool = False
     has_committed: bool | None = None
@@ -203,14 +203,14 @@ class SessionDatabase:
                 "only a statement's own INSERT, UPDATE or DELETE can write a shared table"
             )
         self._engine.executor.locks = locks
-        with self._use_runner(connection, keeps_changes=True) as runner:
+        with self._use_runner(connection, [], keeps_changes=True) as runner:
             write_shared_table(view, writes, self._engine.executor, {})
             self._engine.executor.lock_operations(0)
         return runner.operations
 
     def lend_connection(self, connection: SessionConnection, operations: Sequence[Operation]) -> None:
         """Let trials and the apply use the transaction of `connection`, which has executed `operations`."""
-        self._loans[connection.process_id] = _Loan(connection, len(operations))
+        self._loans[connection.process_id] = _Loan(connection, list(operations))
 
     def reclaim_connection(self, connection: SessionConnection, reply: Callable[[bool | None], None]) -> None:
         """Reply, once `connection` is free, whether the apply committed in it, or None if it did not try."""
@@ -228,7 +228,7 @@ class SessionDatabase:
             raise StepError("conflict", "the session's transaction has ended", status=Status.OVERLOADED)
         if loan.is_in_use:
             raise StepError("database_busy", "an earlier trial uses the session", status=Status.UNAVAILABLE)
-        with _use_loan(loan), self._use_runner(loan.connection, keeps_changes=False):
+        with _use_loan(loan), self._use_runner(loan.connection, loan.operations, keeps_changes=False):
             yield
 
     def commit_in_session(self, commit: OpenCommit, statements: Sequence[Statement]) -> bool:
@@ -237,10 +237,9 @@ class SessionDatabase:
             return False
         loan.has_committed = False
         if loan.is_open and not loan.is_in_use:
-            operations = [each for chunk in iterate_operations(commit) for each in chunk][
-                loan.operation_count :
-            ]
-            replay = [(sql, [rows]) for sql, rows in self._store.replayer.list_statements(operations)]
+            operations = [each for chunk in iterate_operations(commit) for each in chunk]
+            added = operations[len(loan.operations) :]
+            replay = [(sql, [rows]) for sql, rows in self._store.replayer.list_statements(added)]
             with _use_loan(loan):
                 settings = self._settings | {"lock_timeout": "0"}
                 loan.has_committed = commit_statements(loan.connection, [*statements, *replay], settings)
@@ -261,14 +260,26 @@ class SessionDatabase:
             if each.process_id == process_id
         )
 
+    def abort_waiting_writers(self) -> None:
+        """Abort the sessions that have locked rows in the server and wait for the peer's locks on them.
+
+        Call this when a server lock blocks a trial, which may be of the transaction that they wait for.
+        """
+        for connection in [each for each in self._connections if each.awaits_row_locks]:
+            connection.abort_transaction("the transaction wrote a row that another transaction had locked")
+
     def close(self) -> None:
         self.is_closed = True
         for connection in list(self._connections):
             connection.expire_rules()
 
     @contextmanager
-    def _use_runner(self, connection: SessionConnection, *, keeps_changes: bool) -> Iterator[SessionRunner]:
-        runner = SessionRunner(connection, self._pool.auditor, self.shared_tables)
+    def _use_runner(
+        self, connection: SessionConnection, executed: list[Operation], *, keeps_changes: bool
+    ) -> Iterator[SessionRunner]:
+        runner = SessionRunner(
+            connection, executed, self._pool.auditor, self._store.replayer, self.shared_tables
+        )
         self._backend.current_state.set(runner)
         try:
             with runner.use_settings(self._settings, keeps_changes=keeps_changes):

@@ -4,30 +4,38 @@ The calls wait through `dejima.database.waiting`, so they must run in a lane. Th
 """
 
 import asyncio
+import operator
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from itertools import takewhile
 from typing import Any
 
 from msgspec import json
 
 from dejima.database import waiting
+from dejima.database.backend import Operation
 from dejima.database.postgresql.audit import Auditor
 from dejima.database.postgresql.connection import Command, RowCollector
 from dejima.database.postgresql.errors import ServerError
+from dejima.database.postgresql.replay import Replayer
 from dejima.database.postgresql.sessions.calls import COMMIT, RELEASE, ROLLBACK, ROLLBACK_TO, SAVEPOINT
 from dejima.database.postgresql.sessions.connection import SessionConnection
+from dejima.database.postgresql.sessions.guard import build_unsupported_error
 from dejima.database.postgresql.sessions.views import SharedTables
 from dejima.database.postgresql.statements import Query
 from dejima.database.postgresql.store import Statement
 from dejima.database.postgresql.trials import QueryResult, TrialState
 from dejima.database.postgresql.triggers import REPLAY_FLAG, REPLAY_SETTINGS
 from dejima.database.postgresql.values import encode_parameters, get_decoder
+from dejima.database.refusals import StepError
 from dejima.errors import DatabaseUnavailableError, StorageError
 from dejima.sql import wire
+from dejima.transactions import Status
 
 COMMIT_TIMEOUT_SECONDS = 1.0
 """COMMIT fills held cursors, and all later commits of the peer wait for it."""
 
+_SERIALIZATION_FAILURE = b"40001"
 _SET_SQL = b"""SELECT key, previous, pg_catalog.set_config(key, value, true)
 FROM pg_catalog.json_each_text($1), pg_catalog.current_setting(key, true) AS previous
 WHERE previous IS DISTINCT FROM value"""
@@ -47,6 +55,8 @@ def run_calls(connection: SessionConnection, calls: Sequence[bytes]) -> list[wir
     connection.on_event = on_event
     if connection.is_closed:
         raise DatabaseUnavailableError("the session's backend has ended")
+    if connection.error is not None and connection.error[b"C"] == _SERIALIZATION_FAILURE:
+        raise DatabaseUnavailableError("the session's snapshot is outdated")
     if connection.error is not None:
         raise ServerError(_ErrorFields(connection.error), was_queued=False)
     return connection.rows
@@ -92,22 +102,38 @@ def commit_statements(
 
 
 class SessionRunner(TrialState):
-    """The server's transaction must already have the effect of all `operations` that no query here made."""
+    """Brings the server to the state after `operations` before each query."""
 
-    def __init__(self, connection: SessionConnection, auditor: Auditor, shared_tables: SharedTables) -> None:
+    def __init__(
+        self,
+        connection: SessionConnection,
+        executed: list[Operation],
+        auditor: Auditor,
+        replayer: Replayer,
+        shared_tables: SharedTables,
+    ) -> None:
+        """The transaction has `executed` these operations. No savepoint precedes them."""
         super().__init__([], [], connection.capture.max_changed_rows)
         self._connection = connection
         self._auditor = auditor
+        self._replayer = replayer
         self._shared_tables = shared_tables
-        self._saved_counts: list[int] = []
-        """The length of `operations` at each of the server's savepoints that queries made."""
+        self._saved_operations = [executed]
+        """What the server holds at each of its savepoints."""
+        self._sent_count: int | None = len(executed)
+        """The number of `operations` that the server holds, or None if it must first roll back."""
+        self._keeps_changes = False
 
     @contextmanager
     def use_settings(self, settings: dict[str, str], *, keeps_changes: bool) -> Iterator[None]:
         """Run queries under the peer's `settings`. Unless `keeps_changes`, undo their writes afterwards."""
         restore_call = _use_settings(self._connection, settings, [SAVEPOINT])
+        self._keeps_changes = keeps_changes
         try:
+            run_calls(self._connection, [_build_savepoint_call(b"SAVEPOINT", 0)])
             yield
+            if keeps_changes and self._sent_count != len(self.operations):
+                run_calls(self._connection, self._list_state_calls())
         except BaseException:
             keeps_changes = False
             raise
@@ -117,12 +143,14 @@ class SessionRunner(TrialState):
     def execute_query(
         self, query: Query, parameters: Any, collect_rows: RowCollector | None = None
     ) -> QueryResult:
-        connection, start = self._connection, len(self.operations)
+        connection = self._connection
         type_oids, arguments = encode_parameters(query.keys, parameters)
-        calls = []
-        if not self._saved_counts or self._saved_counts[-1] < max(self.savepoints, default=0):
-            self._saved_counts.append(start)
-            calls.append(wire.build_call(b"SAVEPOINT dejima_internal_%d" % start))
+        if self._sent_count != len(self.operations):
+            run_calls(connection, self._list_state_calls())
+        calls, self._sent_count = [], None
+        if len(self._saved_operations[-1]) < max(self.savepoints, default=0):
+            calls.append(_build_savepoint_call(b"SAVEPOINT", len(self._saved_operations)))
+            self._saved_operations.append(self.operations.copy())
         if names := self._shared_tables.find_names(query.sql):
             calls.append(connection.build_call(self._shared_tables.build_view_sql(names, ())))
         calls.append(wire.build_call(query.sql.encode(), arguments, type_oids, describes=True))
@@ -130,8 +158,11 @@ class SessionRunner(TrialState):
             self._auditor.lock_tables(scope.reachable_tables)
         try:
             raw_rows = run_calls(connection, calls)
+        except DatabaseUnavailableError as error:
+            raise StepError("conflict", str(error), status=Status.OVERLOADED) from None
         finally:
             view_writes = connection.capture.move_operations(self.operations)
+        self._sent_count = len(self.operations)
         columns = wire.parse_description(connection.descriptions[0]) if connection.descriptions else []
         decoders = [get_decoder(type_oid) for _, _, type_oid in columns]
         rows = [
@@ -142,8 +173,29 @@ class SessionRunner(TrialState):
 
     def truncate_operations(self, operation_count: int) -> None:
         del self.operations[operation_count:]
-        if later_counts := [count for count in self._saved_counts if count >= operation_count]:
-            del self._saved_counts[self._saved_counts.index(later_counts[0]) + 1 :]
-            run_calls(
-                self._connection, [wire.build_call(b"ROLLBACK TO dejima_internal_%d" % later_counts[0])]
-            )
+        if self._sent_count is not None and operation_count < self._sent_count:
+            self._sent_count = None
+
+    def _list_state_calls(self) -> list[bytes]:
+        """Return the calls after which the server holds `operations`. Inverses undo what no savepoint can."""
+        operations, saved, calls, inverses = self.operations, self._saved_operations, [], []
+        sent_count, self._sent_count = self._sent_count, None
+        if sent_count is None or sent_count > len(operations):
+            while len(saved) > 1 and saved[-1] != operations[: len(saved[-1])]:
+                saved.pop()
+            calls.append(_build_savepoint_call(b"ROLLBACK TO", len(saved) - 1))
+            sent_count = sum(takewhile(bool, map(operator.eq, saved[-1], operations)))
+            inverses = [(table, new, old) for table, old, new in reversed(saved[-1][sent_count:])]
+        if missing := inverses + operations[sent_count:]:
+            if self._keeps_changes:
+                raise build_unsupported_error("this write to a shared table needs the HTTP API")
+            calls.append(_build_settings_call(REPLAY_SETTINGS))
+            calls += [
+                wire.build_call(sql.encode(), [rows]) for sql, rows in self._replayer.list_statements(missing)
+            ]
+            calls.append(_build_settings_call({"session_replication_role": "origin", REPLAY_FLAG: "off"}))
+        return calls
+
+
+def _build_savepoint_call(command: bytes, index: int) -> bytes:
+    return wire.build_call(b"%b dejima_internal_%d" % (command, index))
