@@ -70,7 +70,7 @@ class RecoveryRun:
             current = {name for name, age in ages.items() if age == "current"}
             has_database = "database" in current or ("mirror" in current and not self.uses_postgresql)
             assert not (has_database and current & {"log", "mirror"}), f"a is {state} with {ages}"
-            self.resynchronize_peer(ages)
+            self.repair_peer(ages)
         self.check_recovered(cursor)
 
     def log_step(self, label):
@@ -198,11 +198,15 @@ class RecoveryRun:
                 assert rows == [{"value": self.count_writes(1)}], f"a answers {rows} from an old state"
             return state if state in ("ready", "fenced") else None
 
-    def resynchronize_peer(self, ages):
-        if self.cluster.is_running("a"):
-            self.cluster.stop_node("a")
+    def repair_peer(self, ages):
+        """Follow the manual: restore a lost database, and resynchronize unless the log continues it."""
         if ages["database"] == "empty" and self.backups:
+            self.cluster.stop_node("a")
             self.run_tool("peer", "restore", self.cluster.directory, "a", self.backups[-1])
+            self.cluster.start_node("a", wait=False)
+            if wait_until(self.observe_peer) == "ready":
+                return
+        self.cluster.stop_node("a")
         self.run_tool("peer", "resynchronize", self.cluster.directory, "a")
         self.cluster.start_node("a")
 
