@@ -41,11 +41,15 @@ Three faults of liveness, which the model does not check:
 - A standby that had timed out went on to replace a primary whose keep-alive had arrived meanwhile.
 
 A delta that was sent to a dead primary waited for the vote timeout, so a write took 1.05 s after a kill and 3 s after a pause. The
-transport now sends the unanswered frames to the next primary.
+transport now sends the unanswered frames to the next primary. With two peers on 8 cores at a load average of 22, a neighbor's
+write then took 0.55, 0.90 and 0.89 s after a kill, 1.08, 1.12 and 0.97 s after a pause, and 0.36 s after the pause of a standby.
+Compiling the rules of a `gimlet` dispatcher would add 0.6 s of CPU time.
 
 ## Left open
 
 - A standby folds a segment only when it closes, and compiles no rules. A promotion takes as long as a restart without its imports.
 - The mirror process shares the server, the repair and the fold with standbys, but has its own retry loop in `LogWriter`.
-- The simulator has no standbys. `tests/generators/failover.py` covers them on real processes, at far fewer schedules.
+- `tests/replication/simulation.py` runs the election, the replication and the witnesses on virtual time, but without the commit
+  protocol. Only `tests/generators/failover.py` combines the two, on real processes.
+- A standby does not check that its files equal the primary's.
 - Latency with standbys, and failover at full size on separate machines, are not measured.

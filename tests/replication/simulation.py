@@ -350,12 +350,13 @@ class Simulation:
 
         self.send_packet(sender, receiver, deliver)
 
-    async def run(self):
+    async def run(self, inject_faults):
         async with self.tasks:
             for replica in self.replicas:
                 replica.start()
             ticker = self.tasks.create_task(self._run_ticks())
-            faults = self.tasks.create_task(self._inject_faults())
+            await self.wait_until_healthy()
+            faults = self.tasks.create_task(inject_faults(self))
             await asyncio.wait([faults, self.failure], return_when=asyncio.FIRST_COMPLETED)
             if self.failure.done():
                 raise self.failure.result()
@@ -371,15 +372,14 @@ class Simulation:
                     witness.handle_messages("", [])
             await asyncio.sleep(0.025)
 
-    async def _inject_faults(self):
-        await self._wait_until_healthy()
+    async def inject_random_faults(self):
         for _ in range(FAULT_COUNT):
             await self.random.choice(
                 [self._partition_network] * 3 + [self._restart_replica] * 2 + [self._restart_witness]
             )()
             await asyncio.sleep(self.random.choice([0.0, 0.02, 0.1, 0.4, 0.9]))
         self._release_times.clear()
-        await self._wait_until_healthy()
+        await self.wait_until_healthy()
 
     async def _partition_network(self):
         self.delay_packets()
@@ -413,7 +413,7 @@ class Simulation:
         may_lose_disk = not any(other.node.is_recovering for other in self.witnesses.values())
         witness.start([] if may_lose_disk else witness.node.create_checkpoint())
 
-    async def _wait_until_healthy(self):
+    async def wait_until_healthy(self):
         """Wait for new writes on a primary with all its standbys."""
 
         def has_all_standbys(primary):
@@ -431,11 +431,11 @@ class Simulation:
                 await asyncio.sleep(0.1)
 
 
-def run_seed(seed):
+def run_seed(seed, inject_faults=Simulation.inject_random_faults):
     """Raise `SafetyError`, or `TimeoutError` if the replicas do not recover after the last fault."""
 
     async def run_simulation():
-        await Simulation(random).run()
+        await Simulation(random).run(inject_faults)
 
     random = Random(seed)
     with pytest.MonkeyPatch.context() as patch, asyncio.Runner(loop_factory=VirtualLoop) as runner:

@@ -1,6 +1,8 @@
 """Replicas under random faults, and the same with one rule removed."""
 
+import asyncio
 from contextlib import suppress
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -18,6 +20,20 @@ MAX_MUTANT_SEED_COUNT = 1000
 def test_replicas_lose_no_write_and_recover():
     for seed in range(SEED_COUNT):
         run_seed(seed)
+
+
+def test_primary_whose_disk_hangs_gives_way():
+    async def inject_faults(simulation):
+        [primary] = [replica.primary for replica in simulation.replicas if replica.primary]
+        writer = SimpleNamespace(blocked_sync=None, check_completion=lambda: None)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(primary.watch_disk(writer), 20.0)
+        writer.blocked_sync = 1
+        await asyncio.wait_for(primary.watch_disk(writer), 20.0)
+        await simulation.wait_until_healthy()
+        assert primary not in [replica.primary for replica in simulation.replicas]
+
+    run_seed(0, inject_faults)
 
 
 def forget_register(original, witness, sender, reply):

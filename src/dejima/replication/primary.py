@@ -17,10 +17,12 @@ from dejima.protocol.witness_messages import ReplicaConfiguration
 from dejima.replication.link import KeepAliveSender, StandbyLink
 from dejima.replication.messages import StandbyClient
 from dejima.replication.register import ConfigurationRegister
+from dejima.runtime.writer import LogWriter
 from dejima.storage.directory import LogDirectory
 from dejima.storage.interface import LogFrame, MirrorUnavailableError
 
 TICK_SECONDS = 0.025
+DISK_TIMEOUT_SECONDS = 5.0
 
 logger = logging.getLogger(__name__)
 
@@ -98,9 +100,20 @@ class Primary:
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
     def release_standbys(self) -> None:
-        """Let a standby take over at once. Call this after closing the database."""
+        """Let a standby take over at once."""
         for sender in self._keep_alive_senders.values():
             sender.close()
+
+    async def watch_disk(self, writer: LogWriter) -> None:
+        """Give way to a standby if one sync of `writer` outlasts `DISK_TIMEOUT_SECONDS`."""
+        while True:
+            blocked_sync = writer.blocked_sync
+            await asyncio.sleep(DISK_TIMEOUT_SECONDS)
+            writer.check_completion()
+            has_successor = any(not self._is_silent(link) for link in self._in_sync)
+            if blocked_sync is not None and blocked_sync == writer.blocked_sync and has_successor:
+                self.release_standbys()  # Closing the database may hang too.
+                return self._report_failure(ReplacedError("a sync of the log has not finished"))
 
     def start_write(self, frame: LogFrame) -> asyncio.Future[None]:
         """Return a future that is done when `frame` is durable at the standbys. Write one at a time."""

@@ -44,6 +44,8 @@ class LogWriter:
         self.log = log
         self.is_mirror_available = True
         self.sync_count = 0
+        self.blocked_sync: int | None = None
+        """The `sync_count` of a sync that is waiting for this machine's disks."""
         self._resynchronize_mirror = resynchronize_mirror
         self._directories = [copy for copy in log.copies if isinstance(copy, LogDirectory)]
         self._mirror = None if log.copies == self._directories else cast(_RemoteMirror, log.copies[-1])
@@ -127,9 +129,11 @@ class LogWriter:
 
     def _sync_files(self, descriptors: list[int]) -> Iterator[None]:
         self._queue.submit_syncs(descriptors)
+        self.blocked_sync = self.sync_count
         yield
         while not self._queue.collect_results():
             yield
+        self.blocked_sync = None
 
     def _wait_for_future(self, future: asyncio.Future[Any]) -> Iterator[None]:
         if not future.done():

@@ -70,6 +70,7 @@ async def start_peer(process: NodeProcess, launch: PeerLaunch, primary: Primary 
     if primary is not None:
         assert isinstance(driver.transport, PrimaryTransport)
         primary.is_vouched, apis.context.queries.confirm_epoch = peer.is_ready, primary.confirm_epoch
+        resources.callback(asyncio.create_task(primary.watch_disk(writer)).cancel)
         primary.availability_listeners.append(partial(setattr, writer, "is_mirror_available"))
         resources.callback(asyncio.create_task(driver.transport.announce_epoch(peer.is_ready)).cancel)
     await apis.start(launch)
