@@ -214,7 +214,7 @@ class Replica:
             )
             with suppress(ReplacedError):
                 promotion = await self._run_standby()
-                if self.simulation.random.random() < 0.25:
+                if self.simulation.has_faults and self.simulation.random.random() < 0.25:
                     self.simulation.delay_packets(self.name)
                 await self._run_primary(*promotion)
 
@@ -271,7 +271,7 @@ class Replica:
         primary.has_database.set()
         while True:
             frame = LogFrame(self.log.next_sequence, b"%d" % next(simulation.numbers), False)
-            if simulation.random.random() < 0.01:
+            if simulation.has_faults and simulation.random.random() < 0.01:
                 simulation.delay_packets(self.name)
             durability = primary.start_write(frame)
             self.log.write_frame(frame)
@@ -323,6 +323,7 @@ class Simulation:
         self.history, self.numbers = [], itertools.count()
         self.failure = asyncio.get_running_loop().create_future()
         self.tasks = asyncio.TaskGroup()
+        self.has_faults = False
         self._release_times = {}
         self._damaged_replica = None
 
@@ -373,11 +374,13 @@ class Simulation:
             await asyncio.sleep(0.025)
 
     async def inject_random_faults(self):
+        self.has_faults = True
         for _ in range(FAULT_COUNT):
             await self.random.choice(
                 [self._partition_network] * 3 + [self._restart_replica] * 2 + [self._restart_witness]
             )()
             await asyncio.sleep(self.random.choice([0.0, 0.02, 0.1, 0.4, 0.9]))
+        self.has_faults = False
         self._release_times.clear()
         await self.wait_until_healthy()
 
