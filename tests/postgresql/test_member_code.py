@@ -64,6 +64,14 @@ def test_effect_that_operations_do_not_reproduce_is_refused(member, name):
     assert member.get_refusal("SELECT dynamic()") is None
 
 
+def test_new_function_that_writes_a_new_table_is_refused(member):
+    with psycopg.connect(member.url) as connection:
+        connection.execute(
+            "CREATE TABLE fresh (id int);" + define_function("fill", "INSERT INTO fresh VALUES (1)")
+        )
+    assert member.get_refusal("SELECT fill()").code == "uncaptured_effect"
+
+
 def test_steps_of_a_batch_share_no_settings(member):
     read = "SELECT nullif(current_setting('app.user', true), '')"
     steps = [build_step("SELECT set_user()", read), build_step(INCREMENT, read)] * 2

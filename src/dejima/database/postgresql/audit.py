@@ -69,6 +69,7 @@ FROM pg_rewrite AS rule JOIN pg_class ON pg_class.oid = ev_class
 WHERE rule.oid >= 16384 AND relpersistence <> 't'"""
 """The kind, the name and the text of each object. An implicit function runs without being named."""
 
+_WRITE_WORDS = ("insert", "update", "delete", "merge", "copy", "constraints")
 _STATEMENT_STARTS = {";", "begin", "then", "else", "loop", "atomic"}
 _UTILITY_WORDS = {
     *(
@@ -158,7 +159,7 @@ class Auditor:
         called = self._find_names(named & code.functions.keys(), self._table_calls)
         if "constraints" in words:
             words |= self._table_calls.keys()
-        is_write = not words.isdisjoint(("insert", "update", "delete", "merge", "copy", "constraints"))
+        is_write = not words.isdisjoint(_WRITE_WORDS)
         reached = called | (self._find_names(words | named, self._table_calls) if is_write else named)
         function_words = set().union(*(code.functions.get(name, ()) for name in reached))
         if any("session_replication_role" in word for word in function_words):
@@ -174,7 +175,10 @@ class Auditor:
         uses_session = not self._system_functions.isdisjoint(
             words.union(*(self._table_calls.get(name, ()) for name in reached if is_write))
         )
-        if not (reachable_tables or uses_session) and reached.isdisjoint(code.complex_functions):
+        calls_writer = not called.isdisjoint(_WRITE_WORDS)  # Its table may be newer than the peer's schema.
+        if not (reachable_tables or uses_session or calls_writer) and reached.isdisjoint(
+            code.complex_functions
+        ):
             return None
         planned_tables = (self._linked_tables[name] for name in self._find_tables(reached))
         return AuditScope(frozenset().union(*planned_tables), reachable_tables)
