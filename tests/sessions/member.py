@@ -18,6 +18,7 @@ CREATE FUNCTION announce_event() RETURNS trigger LANGUAGE plpgsql
     AS $$ BEGIN PERFORM pg_notify('events', NEW.id::text); RETURN NULL; END $$;
 CREATE TRIGGER announce_event AFTER INSERT ON event FOR EACH ROW EXECUTE FUNCTION announce_event();
 CREATE FUNCTION add_note(int) RETURNS int LANGUAGE sql AS 'INSERT INTO note VALUES ($1) RETURNING id';
+CREATE FUNCTION add_cache(int) RETURNS void LANGUAGE sql AS 'INSERT INTO cache VALUES ($1)';
 CREATE FUNCTION get_value(int) RETURNS bigint STABLE LANGUAGE plpgsql
     AS 'BEGIN RETURN (SELECT value FROM item WHERE id = $1); END';
 CREATE PROCEDURE commit_note() LANGUAGE plpgsql AS 'BEGIN INSERT INTO note VALUES (99); COMMIT; END';

@@ -147,7 +147,7 @@ class Transaction:
             self._add_request(execution)
             if execution.command.execution:
                 self._backend.output += self.transcript.take_stored_response()
-        elif self.is_implicit and not (execution.statement.may_write or has_locks):
+        elif self.is_implicit and not (execution.statement.may_write or has_locks or self.locks.has_waited):
             self._deferred_reads.append((execution, self.locks.get_position()))
             self._record_response(execution, await self._send_command(execution))
         elif (modes := await self.get_modes()).is_read_only and not has_locks:
@@ -191,6 +191,10 @@ class Transaction:
     async def _lock_deferred_reads(self, modes: Modes) -> None:
         """Reads outside a transaction block need locks only once the same transaction writes."""
         for execution, position in self._deferred_reads:
+            if not (self._planner.is_known(execution.statement) or await self._is_code_known()):
+                raise StepError(
+                    "conflict", "the member's functions have just changed", status=Status.OVERLOADED
+                )
             query = self._planner.plan_statement(execution.statement, modes.foreign_names)
             locks, _ = await self.locks.compute_locks(query, _bind_parameters(query, execution))
             if query.audit_scope is not None:

@@ -11,6 +11,7 @@ from dejima.sql.tokens import split_words
 _EFFECT_WORDS = split_names(
     "alter create drop execute hold listen lock notify pg_notify set_config truncate unlisten"
 )
+_WRITE_WORDS = split_names("delete insert merge update")
 _STATEMENT_PREFIXES = split_names("; begin else loop then")
 _DEFINITIONS_SQL = f"""
 SELECT 'function', proname, coalesce(pg_get_function_sqlbody(p.oid), prosrc), provolatile = 'v',
@@ -19,6 +20,12 @@ FROM pg_proc p JOIN pg_language l ON l.oid = prolang
 WHERE p.oid >= 16384 AND pronamespace::regnamespace::text <> '{OWN_SCHEMA}'
     AND (prorettype = 'trigger'::regtype
         OR NOT EXISTS (SELECT FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND deptype = 'e'))
+UNION ALL SELECT 'function', proname, 'insert', true, true FROM pg_proc p
+WHERE oid >= 16384 AND provolatile = 'v' AND proname !~ 'uuid|random|^gen_salt$|^pgp_'
+    AND EXISTS (SELECT FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND deptype = 'e')
+UNION ALL SELECT 'table', ';', refobjid::regproc::text, false, true FROM pg_depend
+WHERE refclassid = 'pg_proc'::regclass AND refobjid >= 16384
+    AND classid IN ('pg_operator'::regclass, 'pg_cast'::regclass, 'pg_type'::regclass)
 UNION ALL SELECT 'view', relname, pg_get_viewdef(oid), false, true
 FROM pg_class WHERE oid >= 16384 AND relkind = 'v' AND relpersistence <> 't'
 UNION ALL SELECT 'table', relname, text, false, true FROM pg_class JOIN (
@@ -28,6 +35,11 @@ UNION ALL SELECT 'table', relname, text, false, true FROM pg_class JOIN (
     UNION ALL SELECT conrelid, pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE conbin IS NOT NULL
 ) AS expression (relation, text) ON oid = coalesce(pg_partition_root(relation), relation)
 WHERE relpersistence <> 't'"""
+"""The kind, name and text of each definition, whether it is volatile, and whether the text is its code.
+
+A volatile function of an extension counts as a write. Functions that run without being named belong to ";",
+which is a word of every statement.
+"""
 
 
 class MemberNames:
@@ -36,18 +48,22 @@ class MemberNames:
     def __init__(self, connection: Connection) -> None:
         references: dict[str, set[str]] = {}
         table_references: dict[str, set[str]] = {}
-        volatile_names, effect_names, notice_names = set[str](), set[str](), set[str]()
+        volatile_names, writer_names, effect_names, notice_names = (set[str]() for _ in range(4))
         for kind, name, text, is_volatile, is_readable in connection.fetch_rows(_DEFINITIONS_SQL):
             words = split_words(text or "")
             (table_references if kind == "table" else references).setdefault(name, set()).update(words)
             if is_volatile:
                 volatile_names.add(name)
+                if not _WRITE_WORDS.isdisjoint(words):
+                    writer_names.add(name)
             if _has_effect(words) if is_readable else is_volatile:
                 effect_names.add(name)
             if any(("raise", level) in pairwise(words) for level in ("info", "notice", "warning")):
                 notice_names.add(name)
-        self.writing_names = _add_referrers(volatile_names, [references])
-        """The functions and views through which a query may write."""
+        self.volatile_names = _add_referrers(volatile_names, [references])
+        """The functions and views through which a query may have any effect."""
+        self.writer_names = _add_referrers(writer_names, [references])
+        """Those that lead to the text of a write."""
         self.effect_names = _add_referrers(effect_names, [references, table_references])
         """The tables, views and functions whose use in a write may do more than change managed rows."""
         self.notice_names = _add_referrers(notice_names, [references, table_references])

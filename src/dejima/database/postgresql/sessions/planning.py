@@ -149,6 +149,8 @@ class SessionPlanner:
             and any(self._tables[name].definition.triggers for name in plan.tables)
         ):
             scope = scope or AuditScope(plan.tables, frozenset())  # A trigger's names follow the session too.
+        if statement.calls_writer:  # It may write a table without capture.
+            scope = scope or AuditScope(plan.tables, frozenset())
         return PlannedQuery(plan, literals, scope)
 
     def add_table_locks(self, names: Iterable[str], locks: LockSet) -> None:

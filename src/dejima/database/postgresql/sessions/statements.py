@@ -52,6 +52,8 @@ class SessionStatement(Struct):
     shared_tables: frozenset[str] = frozenset()
     may_write: bool = False
     """It may change or lock rows."""
+    calls_writer: bool = False
+    """It names a function of the member that writes."""
     runs_unknown_code: bool = False
     has_effect: bool = False
     """It may do something that a rollback undoes and that captured rows do not reproduce."""
@@ -224,6 +226,7 @@ class StatementClassifier:
             word for word, text in zip(words, texts, strict=True) if text[0] not in "'$0123456789"
         )
         statement.shared_tables = names & self._shared_tables
+        statement.calls_writer = not names.isdisjoint(self._names.writer_names)
         for name in (name for name in names if name.startswith("pg_")):
             statement.has_effect |= name == "pg_notify"
             statement.holds_locks |= "advisory_xact_lock" in name
@@ -277,7 +280,7 @@ class StatementClassifier:
 
     def _add_query(self, statement: SessionStatement, tokens: Tokens, start: int, stop: int) -> None:
         statement.query = tokens.get_text(start, stop)
-        statement.may_write = not statement.names.isdisjoint(self._names.writing_names)
+        statement.may_write = not statement.names.isdisjoint(self._names.volatile_names)
         statement.targets = frozenset(
             tokens.get_name(ddl.find_name_end(tokens, index + 1))
             for index in range(start, stop)
@@ -347,9 +350,11 @@ class StatementClassifier:
         body = Tokens(code, "postgres")
         body.items += body.items[-1:] * 8
         self._add_words(statement, body)
+        has_write = statement.calls_writer
         for index in range(len(body.items) - 8):
             word, is_first = body[index], body[index - 1] in (";", "begin", "else", "loop", "then")
             is_command = is_first and body[index + 1] not in (":", "=", ".", "[")
+            has_write |= word in _WRITE_KEYWORDS and (is_command or body[index - 1] in "()")
             is_dynamic = word == "execute" and not (
                 statement.changes_schema
                 and body[index + 1] in ("function", "procedure")
@@ -364,6 +369,10 @@ class StatementClassifier:
                     raise build_unsupported_error("code from a client cannot define functions")
                 statement.changes_schema = True
                 _mark_ddl(statement)
+        if statement.keyword == "do" and statement.changes_schema and has_write:
+            raise build_unsupported_error(
+                "a DO block cannot contain both DDL and writes; send them separately"
+            )
 
 
 def _mark_ddl(statement: SessionStatement) -> None:
