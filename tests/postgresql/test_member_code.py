@@ -209,8 +209,10 @@ def test_migration_changes_the_type_of_a_column_that_shared_views_read(open_memb
     assert member.select_rows("SELECT max(fare) FROM pool_cab") == [(5000000000,)]
 
 
-def test_second_connection_defines_the_shared_views_once_they_are_used(open_member):
+def test_later_connections_define_the_shared_views_once_they_are_used(open_member):
     member, _ = open_member(CAB_SCHEMA)
     with member.database.pool.use_connection():
         assert member.get_refusal("SELECT * FROM pool_cab").code == "database_busy"
         assert member.get_refusal("SELECT * FROM pool_cab") is None
+    member.database.pool.close_unused_runners()
+    assert member.get_refusal("SELECT * FROM pool_cab") is None

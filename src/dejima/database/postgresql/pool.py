@@ -39,7 +39,7 @@ class RunnerPool:
         self.runners: list[TrialRunner] = []
         self._used_runners: set[TrialRunner] = set()
         self._runners_without_views: WeakSet[TrialRunner] = WeakSet()
-        """A further connection opens under load, when defining hundreds of unused views would delay it."""
+        """A later connection opens under load, when defining hundreds of unused views would delay it."""
         self._needs_views = False
         self._view_type_oids: dict[str, list[int]] = {}
         self._pinned_settings: dict[str, str] = dict(store.connection.fetch_rows(_PINNED_SETTINGS_SQL))
@@ -74,7 +74,7 @@ class RunnerPool:
                 break
         else:
             self.runners.append(runner := self._open_runner())
-            if len(self.runners) > 1:
+            if self.shared_views:
                 self._runners_without_views.add(runner)
         self._used_runners.add(runner)
         if runner in self._runners_without_views and (self._needs_views or self.auditor.has_complex_code()):
