@@ -23,7 +23,8 @@ CREATE FUNCTION get_value(int) RETURNS bigint STABLE LANGUAGE plpgsql
     AS 'BEGIN RETURN (SELECT value FROM item WHERE id = $1); END';
 CREATE PROCEDURE commit_note() LANGUAGE plpgsql AS 'BEGIN INSERT INTO note VALUES (99); COMMIT; END';
 CREATE SCHEMA archive;
-CREATE TABLE archive.item (id int PRIMARY KEY, value bigint);
+CREATE TABLE archive.item (id int PRIMARY KEY, value bigint) PARTITION BY RANGE (id);
+CREATE TABLE archive.first_items PARTITION OF archive.item DEFAULT;
 INSERT INTO archive.item VALUES (1, 0), (2, 0);
 """
 RESET_STATEMENTS = [

@@ -59,6 +59,7 @@ def test_read_from_an_outdated_snapshot_is_a_conflict(cluster, connect):
         ("", "DO 'BEGIN PERFORM value FROM item WHERE id = {}; END'", "item"),
         ("", "CREATE TEMP TABLE copy AS SELECT value FROM item WHERE id = {}", "item"),
         ("PREPARE query AS SELECT value FROM item WHERE id = $1", "EXECUTE query ({})", "item"),
+        ("", "SELECT value FROM archive.first_items WHERE id = {}", "archive.item"),
         ("SET search_path = archive", "SELECT value FROM item WHERE id = {}", "archive.item"),
         ("CREATE TEMP VIEW job AS TABLE item", "SELECT * FROM job WHERE id = {}", "item"),
     ],

@@ -33,6 +33,8 @@ class QueryAnalyzer:
         self.conditions = ConditionAnalyzer(self.graph, self.names, schema.dialect)
         self.function_tables: list[str] = []
         """The tables of the user-defined functions called so far."""
+        self.has_unknown_tables = False
+        """It has ignored a relation other than a system catalog."""
         self._schema = schema
         self._ignores_unknown_tables = ignores_unknown_tables
         self._expanding_views: set[str] = set()
@@ -82,6 +84,7 @@ class QueryAnalyzer:
             # Drivers read the system catalogs, which no transaction writes.
             is_system = self._schema.dialect == "postgres" and name.startswith(("pg_", "information_schema."))
             if self._ignores_unknown_tables or (is_system and not name.startswith("pg_temp")):
+                self.has_unknown_tables |= not is_system
                 self.function_tables += self._schema.list_named_relations([name.rpartition(".")[2]])
                 return Relation()
             raise StatementError("unknown_table", f"no such table, or not usable in a transaction: {name}")

@@ -26,6 +26,8 @@ class SessionPlan(NamedTuple):
     parameter_names: frozenset[str] = frozenset()
     claim: Claim | None = None
     """`reads` omits its rows. Unless `claim.is_written`, the statement returns them."""
+    has_unknown_tables: bool = True
+    """It may name a relation outside the catalog, such as a partition, and so read more than `reads`."""
 
     def add_locks(self, parameters: Mapping[Any, Any], locks: LockSet, run_lookup: RunLookup) -> None:
         """Add the locks that the statement needs before it runs, without the intention locks.
@@ -105,5 +107,9 @@ class SessionPlanner:
         reads = ReadPlan(accesses, "postgres", NO_LOOKUPS)
         names = frozenset(node.name for node in tree.find_all(exp.Placeholder) if node.name[0] != "?")
         return SessionPlan(
-            reads, reads.tables | (analyzer.written_tables & self._schema.tables.keys()), names, claim
+            reads,
+            reads.tables | (analyzer.written_tables & self._schema.tables.keys()),
+            names,
+            claim,
+            analyzer.has_unknown_tables(),
         )

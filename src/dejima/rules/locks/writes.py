@@ -4,7 +4,7 @@ Captured row operations determine the locks of constraint checks and triggers. A
 fails leaves no operation, so its checks and triggers are executed symbolically here.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from typing import NamedTuple
 
 from dejima.rules.locks.constraints import NULL, Access, Bound, Constant, Term, create_row_variables
@@ -50,6 +50,7 @@ class StatementAnalyzer:
         self.written_tables: set[str] = set()
         self._stable_target: exp.Table | None = None
         self.graph = self._queries.graph
+        self.has_unknown_tables: Callable[[], bool] = lambda: self._queries.has_unknown_tables
 
     def is_stable(self, access: Access) -> bool:
         """Return whether the statement reads the rows of `access` as they were before it started."""

@@ -12,7 +12,7 @@ from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.sequences import SequenceTracker
 from dejima.database.postgresql.sessions.activity import compare_activity
-from dejima.database.postgresql.sessions.statements import SessionStatement
+from dejima.database.postgresql.sessions.statements import DEFERRED_WORK, SessionStatement
 from dejima.rules.locks.claims import Claim
 from dejima.rules.locks.sessions import SessionPlan
 from dejima.sql.errors import StatementError
@@ -134,6 +134,7 @@ class SessionPlanner:
         plan, literals = statement.plan
         if (
             statement.runs_unknown_code
+            or (plan.has_unknown_tables and statement.query not in ("", DEFERRED_WORK.query))
             or not statement.targets - statement.shared_tables <= self._managed_names
         ):
             return PlannedQuery(plan, literals, self._full_scope)
