@@ -72,3 +72,7 @@ P1 on SQLite adds one sync of the database between the apply and the confirmatio
   an attempt share their locks, so nothing conflicted, and the replay overwrote the earlier step. Interactive steps now come
   first. A change that returns to one of them could do the same to the next, so such a batch is divided.
 - A trial on predecessor A needed a lock of B, and on B one of A, so it alternated without waiting. It now stops following after three such conflicts.
+- The first fix of the lost update sorted the steps after their tickets and probes had been numbered, so two writes shared a step. Seven of
+  about 7,000 seeds showed it.
+- Turns for a contended template first took every write of that template. In the `production` profile, one ordered dispatcher thus serialized
+  the bookings of all four, from about 150 per second. A template is now queued only at a peer that all its writes have reached.

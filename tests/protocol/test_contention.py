@@ -180,3 +180,21 @@ def test_origin_with_one_client_does_not_starve_beside_busy_origins(default_peer
     scenario.heal_and_check()
     commits_per_client = [commit_counts[origin] / count for origin, count in client_counts.items()]
     assert min(commits_per_client) >= max(commits_per_client) / 3
+
+
+def test_interactive_step_does_not_displace_the_tickets_of_its_batch():
+    scenario = LayoutScenario("ab bc", PeerLayout(counts_putbacks=False, delegates=True))
+    for item_id in (0, 1):
+        scenario.create_contention("abc", item_id)
+    votes = scenario.hold_messages(Vote, receiver="b")
+    for _ in range(2):
+        scenario.submit_transaction("a", UpdateItem(0))
+        scenario.run_for(0.01)
+    scenario.clients.start_session(scenario.clients.create_transaction("b", [UpdateItem(1)]), None, 0.0)
+    scenario.run_for(0.01)
+    scenario.release_messages(votes)
+    scenario.run_for(0.05)
+
+    batch = scenario.list_messages(Delta, sender="b")[-1]
+    assert (list(batch.steps), list(batch.header.batch.tickets)) == ([0, 1], [1])
+    scenario.heal_and_check()

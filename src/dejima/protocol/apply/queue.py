@@ -92,8 +92,11 @@ class ApplyQueue:
         self.queue.append(entry)
 
     def apply_ready(self) -> None:
-        """Start one database transaction for the durable commits, unless one is running."""
-        if not self._is_applying and (entries := self._select_batch()):
+        """Start one database transaction for the durable commits, unless one is running.
+
+        Commits that arrive during a sync must wait for the next one anyway, so they share a transaction too.
+        """
+        if not (self._is_applying or self._is_syncing) and (entries := self._select_batch()):
             self._jobs.run_procedure(self._apply_batch(entries))
 
     def list_unsynced(self) -> list[Written]:

@@ -108,12 +108,7 @@ class Coordinator:
     def create_attempt(
         self, transactions: list[Transaction], priority: int, policy: BatchPolicy, batch: Batch | None = None
     ) -> CoordinatorState:
-        """Open a private attempt with one step for each of `transactions`, without evaluating it.
-
-        Interactive transactions come first, because no earlier step may change what they have read.
-        """
-        if len(transactions) > 1:
-            transactions = sorted(transactions, key=lambda transaction: transaction.session is None)
+        """Open a private attempt with one step for each of `transactions`, without evaluating it."""
         self._private_count += 1
         number = self._fencing.boot << BOOT_SHIFT | PRIVATE_BIT | self._private_count
         header = Header(
@@ -215,9 +210,9 @@ class Coordinator:
 
     def handle_contended(self, sender: str, message: Contended) -> None:
         if (attempt := self.collecting.get(message.number)) is not None:
-            templates = {entry.get_template() for entry in attempt.participation.transactions.values()}
-            if len(templates) == 1:
-                self._hot_keys.add_template(templates.pop(), sender)
+            participation = attempt.participation
+            if self._hot_keys.add_contended(list(participation.transactions.values()), sender):
+                self.abort_attempt(attempt, Conflict())  # Its writes would keep the turns waiting.
 
     def handle_floor_request(self, sender: str, request: FloorRequest) -> None:
         if (attempt := self.collecting.get(request.number)) is not None:

@@ -165,8 +165,10 @@ class CoordinatorState:
         participation, is_private = self.participation, self.phase is CoordinatorPhase.PRIVATE
         vote_types = {peer: vote.vote_type for peer, vote in self.votes.items() if vote.vote_type}
         is_proposed = self.phase is CoordinatorPhase.PROPOSED
+        are_one_shot = [entry.session is None for entry in participation.transactions.values()]
         check_invariants(
             f"the coordinator of attempt {participation.attempt_id} in phase {self.phase.name}",
+            interactive_steps_come_first=are_one_shot == sorted(are_one_shot),
             is_open=self.phase is not CoordinatorPhase.ENDED,
             private_attempt_has_no_delta=not (is_private and participation.cascade.checksums),
             non_yes_votes_match_votes=self.non_yes_votes == vote_types,

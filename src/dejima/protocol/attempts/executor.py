@@ -142,7 +142,7 @@ class Executor:
                 return run
             if wait is Wait.RESUME:
                 self._outbox.counters["lock_waits"] += 1
-                self._hot_keys.record_conflict(run.trial.locks, host)
+                self._hot_keys.record_conflict(run.trial.locks, host if batch and batch.is_contended else "")
                 if not host and participation.origin is None:
                     self._report_contention(participation)
                 conflict_count += bool(predecessors)

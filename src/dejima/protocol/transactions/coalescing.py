@@ -28,7 +28,7 @@ from dejima.protocol.outbox import Outbox
 from dejima.protocol.transactions.hot_keys import HotKeys
 from dejima.protocol.transactions.retries import RetryTable
 from dejima.protocol.transactions.table import TransactionTable
-from dejima.protocol.transactions.transaction import Transaction
+from dejima.protocol.transactions.transaction import Transaction, sort_steps
 
 MIN_COALESCED_COUNT = 2
 _SLOW_TICKS = 3
@@ -76,6 +76,7 @@ class Coalescer(BatchPolicy):
                     remainder += steps
                     continue
                 self._outbox.counters["coalesced_writes"] += len(steps)
+                sort_steps(steps)
                 priority = min([transaction.priority for transaction in steps])
                 self._attempts.append(self._coordinator.start_attempt(steps, priority, self, COALESCED_BATCH))
                 self._clock.keep_ticking()

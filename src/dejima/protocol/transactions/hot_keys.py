@@ -39,6 +39,7 @@ class HotKeys:
         """The statement templates whose trial has changed shared rows under a hot key."""
         self.template_hosts: dict[int, tuple[str, float]] = {}
         """The host and the expiry time of each template whose writes contend only at that other peer."""
+        self._common_participants: RecentMap[int, set[str]] = RecentMap(512)
         self._expiry_times: dict[LockKey, float] = {}
         self._conflict_counts: Counter[LockKey] = Counter()
         self._window_end = 0.0
@@ -54,11 +55,30 @@ class HotKeys:
                     self.hosts[key] = host or self.hosts.get(key, "")
                     self._expiry_times[key] = self._clock.now + _HOT_SECONDS
 
-    def add_template(self, template: int, host: str) -> None:
+    def record_participants(self, template: int, participants: Iterable[str]) -> None:
+        common = self._common_participants.get(template)
+        if common is None:
+            self._common_participants.put(template, set(participants))
+        else:
+            common.intersection_update(participants)
+
+    def add_contended(self, transactions: list[Transaction], host: str) -> bool:
+        """Queue the one template of `transactions` at `host` and return True, if all its writes go there."""
+        templates = {None if entry.session else entry.get_template() for entry in transactions}
+        template = templates.pop() if len(templates) == 1 else None
+        if template is None or not (
+            self._roster.alliance.settings.contention_queues and transactions[0].may_queue
+        ):
+            return False
+        if host not in (self._common_participants.get(template) or (host,)) or transactions[0].hints:
+            return False
+        self._add_template(template, host)
+        return True
+
+    def _add_template(self, template: int, host: str) -> None:
         """Origins that hear from several peers agree on the first by name."""
-        if self._roster.alliance.settings.contention_queues:
-            host = min(host, self.template_hosts.get(template, (host,))[0])
-            self.template_hosts[template] = host, self._clock.now + _HOT_TEMPLATE_SECONDS
+        host = min(host, self.template_hosts.get(template, (host,))[0])
+        self.template_hosts[template] = host, self._clock.now + _HOT_TEMPLATE_SECONDS
 
     def renew_templates(self, batch: list[Transaction]) -> bool:
         """Return whether `batch` has a hot template. Each stays hot while many of its writes share turns."""
@@ -66,7 +86,7 @@ class HotKeys:
         templates = counts.keys() & self.template_hosts.keys()
         for template in templates:
             if counts[template] >= MIN_RIVAL_COUNT:
-                self.add_template(template, self.template_hosts[template][0])
+                self._add_template(template, self.template_hosts[template][0])
         return bool(templates)
 
     def find_host(self, locks: LockSet) -> str:

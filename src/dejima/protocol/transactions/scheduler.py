@@ -97,6 +97,7 @@ class Scheduler(BatchPolicy):
 
     def handle_commit(self, attempt: CoordinatorState) -> None:
         transaction = attempt.participation.transactions[0]
+        self._hot_keys.record_participants(transaction.get_template(), attempt.votes)
         needs_own_attempt = transaction.hints or (
             transaction.session and attempt.participation.cascade.input_count
         )
@@ -121,7 +122,9 @@ class Scheduler(BatchPolicy):
         """Return the queue host if the write is known to need a hot key, to save a trial."""
         if transaction.hints or not transaction.may_queue:
             return ""
-        if entry := self._hot_keys.template_hosts.get(transaction.get_template()):
+        if not transaction.session and (
+            entry := self._hot_keys.template_hosts.get(transaction.get_template())
+        ):
             return entry[0]
         if not self._hot_keys.queued_templates.get(transaction.get_template()):
             return ""

@@ -73,3 +73,8 @@ class Transaction:
         if self.template is None:
             self.template = sum([_hash_template(statement.sql[:1024]) for statement in self.statements[:16]])
         return self.template
+
+
+def sort_steps(transactions: list[Transaction]) -> None:
+    """Put the interactive transactions of a batch first: no earlier step may change what they have read."""
+    transactions.sort(key=lambda transaction: transaction.session is None)

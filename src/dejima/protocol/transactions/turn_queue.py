@@ -28,7 +28,7 @@ from dejima.protocol.transactions.admission import BatchSizeLimit
 from dejima.protocol.transactions.hot_keys import HotKeys
 from dejima.protocol.transactions.retries import RetryTable
 from dejima.protocol.transactions.table import TransactionTable
-from dejima.protocol.transactions.transaction import Transaction
+from dejima.protocol.transactions.transaction import Transaction, sort_steps
 from dejima.transactions import Refusal
 
 MAX_BATCH_SIZE = 256
@@ -159,13 +159,18 @@ class TurnQueue(BatchPolicy):
 
     def _remove_blocking_sessions(self) -> None:
         """An interactive transaction cannot wait for its turn while an earlier turn waits for its locks."""
-        self.sessions = [entry for entry in self.sessions if entry in self._waiting]
+        self.sessions = [entry for entry in self.sessions if entry.may_queue and entry.outcome is None]
         for transaction in self.sessions:
-            if transaction.session is not None and transaction.session.waiters:
+            if (
+                transaction.session is not None
+                and transaction.session.waiters
+                and transaction in self._waiting
+            ):
                 self._waiting.remove(transaction)
                 self._transactions.schedule_unbatched(transaction)
 
     def _start_batch(self, transactions: list[Transaction], grant: TurnGrant) -> None:
+        sort_steps(transactions)
         has_hot_template = self._hot_keys.renew_templates(transactions)
         batch = Batch(
             self._host,
