@@ -18,7 +18,10 @@ CREATE TRIGGER add_tag AFTER INSERT ON promotion FOR EACH ROW EXECUTE FUNCTION a
 INSERT INTO promotion (code, rate) VALUES ('it''s "a"\\', random()), ('b', NULL), ('b', 1);
 SAVEPOINT one; DROP TABLE tag; DELETE FROM note; ROLLBACK TO one;
 SET CONSTRAINTS note_parent_id_fkey IMMEDIATE;
-ALTER TABLE note ADD rank int;
+SET LOCAL app.tenant = 'north';
+ALTER TABLE note ADD rank int, ADD created_at timestamptz NOT NULL DEFAULT now(),
+    ADD seen_at timestamp DEFAULT CURRENT_TIMESTAMP(3),
+    ADD tenant text DEFAULT current_setting('app.tenant', true);
 UPDATE note SET rank = 1000 * random(), written_at = clock_timestamp();
 DELETE FROM note WHERE id = 2;
 DELETE FROM tag WHERE ctid = (SELECT min(ctid) FROM tag WHERE name = 'b');
@@ -37,6 +40,11 @@ def test_migration_commits_exactly_what_its_session_saw(cluster, connect):
     assert get_result(other, STATE_QUERY) == expected
     assert [len(rows) for rows in expected[0]] == [3, 2, 1]
     assert get_result(other, "INSERT INTO promotion (code) VALUES ('c') RETURNING id") == [(4,)]
+    assert get_result(other, "INSERT INTO note VALUES (3) RETURNING created_at = now()") == [(True,)]
+    assert (
+        get_result(other, "CREATE TABLE moved AS WITH d AS (DELETE FROM note RETURNING id) TABLE d")
+        == "0A000"
+    )
     assert get_result(other, "UPDATE forward_item SET value = 5 WHERE id = 1") == "UPDATE 1"
     assert get_values(cluster) == (5, 5, 5)
     with pytest.raises(psycopg.errors.InsufficientPrivilege, match="promotion is managed"):

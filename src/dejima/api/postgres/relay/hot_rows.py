@@ -80,7 +80,7 @@ class HotRowWriter:
         is_contended = state.database.planner.is_contended(statement, time.monotonic())
         if not (is_contended or state.key.value) or statement.keyword not in _TAGS or state.is_customized:
             return False
-        if not state.database.can_run_as_trial(statement, self._backend):
+        if state.setting_names or not state.database.can_run_as_trial(statement, self._backend):
             return False
         if is_contended:
             return True

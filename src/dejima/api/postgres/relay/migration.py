@@ -1,6 +1,7 @@
 """A transaction that changes the schema. It is rolled back, and then runs as a migration of the peer."""
 
-from collections.abc import Sequence
+import json
+from collections.abc import Iterable, Sequence
 
 from dejima.api import limits
 from dejima.api.postgres.errors import check_limit
@@ -12,7 +13,9 @@ from dejima.changes import LockSet
 from dejima.database.backend import Operation
 from dejima.database.postgresql.sessions import recording
 from dejima.database.postgresql.sessions.database import SessionDatabase
+from dejima.database.postgresql.sessions.ddl import replace_clock_defaults
 from dejima.database.postgresql.sessions.guard import build_unsupported_error
+from dejima.database.postgresql.sessions.statements import SessionStatement
 from dejima.database.postgresql.triggers import CONFIRMATION_SECRET, CONFIRMATION_SQL
 from dejima.sql import wire
 
@@ -41,7 +44,8 @@ class Migration:
         self._has_new_code = False
         """New functions, triggers or foreign keys may take any statement to any table."""
 
-    async def execute_ddl(self, execution: Execution, modes: Modes) -> None:
+    async def execute_ddl(self, execution: Execution, modes: Modes, setting_names: Iterable[str]) -> None:
+        """`setting_names` are those that the client has set."""
         if execution.values or not modes.temporary_names.isdisjoint(execution.statement.names):
             raise build_unsupported_error(
                 "DDL on a permanent object cannot use parameters or temporary tables"
@@ -50,12 +54,32 @@ class Migration:
         await self._clear_capture_events()
         self._has_new_code |= not execution.statement.names.isdisjoint(_CODE_WORDS)
         execution.calls += [*recording.PREPARATION_CALLS, recording.FLUSH_CALL, recording.CATALOG_WRITES_CALL]
-        await self._send_command(execution)
+        has_rows = await self._send_command(execution)
         earlier_rows = self._backend.rows
         if await self._channel.run_calls(recording.CATALOG_WRITES_CALL) != earlier_rows:
-            await self._channel.run_calls(
-                self._backend.build_call(recording.APPEND_SQL, execution.prepared.sql)
+            sql = await self._remove_clock(execution.prepared.sql, execution.statement)
+            names = json.dumps([*recording.SCRIPT_SETTINGS, *(name for name in setting_names if "." in name)])
+            has_rows |= await self._channel.run_calls(
+                self._backend.build_call(recording.APPEND_SQL, sql, names)
+            ) == [[b"t"]]
+        if has_rows:  # The script would repeat the writes without their triggers and foreign-key actions.
+            raise build_unsupported_error(
+                "a DDL statement cannot also write tables; send the writes separately"
             )
+
+    async def _remove_clock(self, sql: str, statement: SessionStatement) -> str:
+        """Return DDL that fills an added column with this transaction's time, whenever it runs."""
+        if (
+            statement.keyword != "alter"
+            or not statement.ddl_targets
+            or replace_clock_defaults(sql, "") == sql
+        ):
+            return sql
+        [row] = await self._channel.run_calls(
+            self._backend.build_call(recording.CLOCK_DEFAULTS_SQL, *statement.ddl_targets)
+        )
+        literal, defaults_sql = ((value or b"").decode(self._backend.codec) for value in row)
+        return f"{replace_clock_defaults(sql, literal)}\n;{defaults_sql}"
 
     async def execute_statement(self, execution: Execution, modes: Modes) -> None:
         """Run a statement other than DDL. Lock plans describe the old schema, so it locks whole tables."""
@@ -84,9 +108,11 @@ class Migration:
         check_limit("migration_length", len(script), limits.MAX_REQUEST_BYTES)
         return script
 
-    async def _send_command(self, execution: Execution) -> None:
+    async def _send_command(self, execution: Execution) -> bool:
+        """Return whether the statement changed rows of a managed table."""
         try:
             await self._statements.send_command(execution.command, execution.prepared, execution.calls)
+            return self._backend.capture.count_rows() > 0
         finally:
             self._backend.capture.reset()
 

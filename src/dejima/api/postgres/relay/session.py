@@ -67,7 +67,7 @@ class RelaySession:
         try:
             for name, value in settings.items():
                 guard.check_setting(name, value)
-            self._state.is_customized = not NEUTRAL_SETTINGS.issuperset(settings)
+            self._state.setting_names = settings.keys() - NEUTRAL_SETTINGS
             self._state.key.assign_value(settings.pop(guard.IDEMPOTENCY_KEY, ""), is_local=False)
             await self._backend.start_login(database.build_settings(settings, is_read_only=is_read_only))
             await self._channel.wait_until_ready()

@@ -3,6 +3,8 @@
 import math
 from typing import Any, NamedTuple
 
+from dejima.api import limits
+from dejima.api.postgres.errors import check_limit
 from dejima.api.postgres.relay.channel import Channel
 from dejima.api.postgres.relay.idempotency import IdempotencyKey
 from dejima.api.postgres.relay.views import TemporaryViews
@@ -35,6 +37,7 @@ NEUTRAL_SETTINGS = split_names(
 )
 """These either change no result, or are reported by the server."""
 _MAX_CACHED_MODES_COUNT = 16
+_MAX_SETTING_NAME_LENGTH = 256
 _SHOW_MODES = wire.build_call(b"""SELECT current_setting('transaction_isolation'),
     current_setting('transaction_read_only'), (1000 * min(nullif(extract(epoch FROM timeout), 0)))::int
 FROM unnest(ARRAY[current_setting('lock_timeout'), current_setting('statement_timeout')]::interval[])
@@ -60,8 +63,10 @@ class SessionState:
         self.last_transaction_id = ""
         self.modes_by_options: dict[str, Modes] = {}
         """By the options of BEGIN and SET TRANSACTION."""
+        self.setting_names: set[str] = set()
+        """Those that the client has set, apart from `NEUTRAL_SETTINGS`."""
         self.is_customized = False
-        """It may have temporary objects, or settings on which a statement's result can depend."""
+        """It may have temporary objects, or settings that a function has set."""
         self._has_uncommitted_modes = False
         self._service = service
         self._channel = channel
@@ -135,7 +140,9 @@ class SessionState:
                 guard.check_setting(name, None if None in parts else "".join(map(str, parts)))
             if name == "transaction_read_only" and statement.kind is Kind.DATA and not has_write_token:
                 raise guard.build_forbidden_error(f"a read-only token cannot set {name}")
-            self.is_customized |= name not in NEUTRAL_SETTINGS and assignment.value != "default"
+            if name not in NEUTRAL_SETTINGS and assignment.value != "default":
+                check_limit("setting_count", len(self.setting_names), limits.MAX_STATEMENT_COUNT)
+                self.setting_names.add(name[:_MAX_SETTING_NAME_LENGTH])
             if name.startswith(_MODE_SETTINGS):
                 self.forget_modes()
             has_effect |= not (assignment.is_local or name == IDEMPOTENCY_KEY)

@@ -157,7 +157,9 @@ class Transaction:
             if self._deferred_reads:
                 await self._lock_deferred_reads(modes)
             if execution.statement.changes_schema and await self._needs_migration(execution.statement):
-                await (self.migration or await self._start_migration()).execute_ddl(execution, modes)
+                await (self.migration or await self._start_migration()).execute_ddl(
+                    execution, modes, self._state.setting_names
+                )
             elif self.migration is not None:
                 await self.migration.execute_statement(execution, modes)
             else:

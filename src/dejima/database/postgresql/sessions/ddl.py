@@ -68,6 +68,17 @@ def list_targets(tokens: Tokens, start: int) -> list[str]:
     return targets
 
 
+def replace_clock_defaults(sql: str, literal: str) -> str:
+    """Return `sql` with `literal` in place of each now() and CURRENT_TIMESTAMP that follows DEFAULT."""
+    tokens = Tokens(sql, "postgres")
+    for index in reversed(range(1, len(tokens.items))):
+        if tokens[index - 1] == "default" and tokens[index] in ("now", "current_timestamp"):
+            end = tokens.find_token(index + 2) if tokens[index + 1] == "(" else index
+            precision = tokens.get_text(index + 1, end + 1) if end > index + 2 else ""
+            sql = sql[: tokens.items[index].start] + literal + precision + sql[tokens.items[end].end :]
+    return sql
+
+
 def _skip_modifiers(tokens: Tokens, index: int) -> int:
     while tokens[index] in _MODIFIERS:
         index += 1

@@ -61,12 +61,18 @@ _TRIGGERS_SQL = f"""DO $$ DECLARE name regclass; BEGIN
             FOR EACH ROW EXECUTE FUNCTION {_NAME}()', name);
     END LOOP;
 END $$"""
-_SETTINGS_SQL = ", ".join(f"set_config(''{name}'', %L, true)" for name in SCRIPT_SETTINGS)
-_VALUES_SQL = ", ".join(f"current_setting('{name}')" for name in SCRIPT_SETTINGS)
 
-APPEND_SQL = f"""WITH images AS (DELETE FROM {_NAME} WHERE relation IS NOT NULL)
-INSERT INTO {_NAME} (text) VALUES (format('SELECT {_SETTINGS_SQL}; %s', {_VALUES_SQL}, $1::text))"""
-"""Appends a DDL statement. Its text reproduces any rows that it wrote."""
+APPEND_SQL = f"""INSERT INTO {_NAME} (text)
+SELECT 'SELECT ' || string_agg(format('set_config(%L, %L, true)', name, value), ', ') || '; ' || $1
+FROM json_array_elements_text($2) AS names (name), current_setting(name, true) AS value
+WHERE value IS NOT NULL RETURNING EXISTS (SELECT FROM {_NAME} WHERE relation IS NOT NULL)"""
+"""Appends DDL with the settings that a JSON array names. Returns whether it changed recorded rows."""
+CLOCK_DEFAULTS_SQL = """SELECT format('%L::timestamptz', to_json(now()) #>> '{}'),
+    string_agg(format('ALTER TABLE %s ALTER %I SET DEFAULT %s', $1::text, attname, expression), ';')
+FROM pg_catalog.pg_attrdef JOIN pg_catalog.pg_attribute ON (attrelid, attnum) = (adrelid, adnum),
+    pg_get_expr(adbin, adrelid) AS expression
+WHERE adrelid = to_regclass($1) AND expression ~* 'now|current_timestamp' AND attgenerated = ''"""
+"""Returns the transaction's time as a literal, and DDL that restores the defaults that use the clock."""
 PREPARATION_CALLS = [
     wire.build_call(sql.encode()) for sql in (_TABLE_SQL, _TRIGGER_FUNCTION_SQL, _FLUSH_PROCEDURE_SQL)
 ]
