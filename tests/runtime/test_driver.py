@@ -1,6 +1,5 @@
 import asyncio
 import math
-import operator
 import os
 import threading
 import time
@@ -73,7 +72,10 @@ async def start_driver(directory):
     recorder = Recorder()
     with closing(LogDirectory(directory, "node")) as local:
         driver = Driver(recorder, writer.LogWriter(Log(local, recorder)), recorder, recorder.failure)
-        database = SimpleNamespace(adapter=SimpleNamespace(trial_connection_count=0), run_job=operator.call)
+        database = SimpleNamespace(
+            adapter=SimpleNamespace(trial_connection_count=0),
+            run_job=lambda job: job() if callable(job) else 2,
+        )
         driver.job_runner = JobRunner(database, driver.report_failure)
         recorder.events.clear()
         async with asyncio.timeout(60):
@@ -98,7 +100,7 @@ def test_effects_before_and_after_a_short_job_share_the_sync_of_their_pass(tmp_p
     async def run_test():
         async with start_driver(tmp_path) as (driver, recorder):
             effects = [
-                Effects({"a": [1]}, records=[1], needs_sync=True, jobs=[(lambda: 2, recorder.handle_job)])
+                Effects({"a": [1]}, records=[1], needs_sync=True, jobs=[(RunTrials([]), recorder.handle_job)])
             ]
             recorder.poll = lambda now: effects.pop() if effects else Recorder.poll(recorder, now)
             driver.schedule_poll()

@@ -12,6 +12,8 @@ from dejima.protocol.outbox import Outbox
 
 _PING_INTERVAL_TICKS = 5
 _FAILOVER_TICKS = round(FAILOVER_TIMEOUT_SECONDS / TICK_SECONDS)
+_PROBE_GAP_TICKS = 3
+"""Between a pong and the next probe. Otherwise a busy node gets a ping per tick from everyone who waits."""
 _PROBE_LIFETIME_TICKS = 1500
 _EVICTED_PROBE_LIFETIME_TICKS = 50
 """An evicted peer never answers, so its probe only has to outlast the interval between two demands."""
@@ -39,6 +41,7 @@ class FailureDetector:
         self.probes: dict[str, _Probe] = {}
         self.unreachable: dict[str, bool] = {}
         """For each unreachable node, whether a connection failed, as opposed to a ping timing out."""
+        self._next_probe_ticks: dict[str, int] = {}
         self._unprobed: set[str] = set()
         """Nodes that were unreachable when their probe ended. The next demand gives them a new timeout."""
         self._round_trip_ticks: dict[str, float] = {}
@@ -49,6 +52,8 @@ class FailureDetector:
         tick = self._clock.tick
         probe = self.probes.get(node)
         if probe is None:
+            if tick < self._next_probe_ticks.get(node, 0):
+                return 0
             probe = self.probes[node] = _Probe(tick, tick)
             self._links.record_demand()
             self._outbox.send(node, Ping(self._clock.now))
@@ -81,6 +86,7 @@ class FailureDetector:
         self._links.handle_pong(node, pong)
         probe = self.probes.pop(node, None)
         self._unprobed.discard(node)
+        self._next_probe_ticks[node] = self._clock.tick + _PROBE_GAP_TICKS + self._clock.slack_ticks
         if self.unreachable.pop(node, None) is None and probe is not None:
             sample = self._clock.tick - probe.first_ping_tick
             self._round_trip_ticks[node] = (self._round_trip_ticks.get(node, sample) + sample) / 2

@@ -119,12 +119,12 @@ class TrialRunner:
         task, locks = self._tasks[owner], trial.locks
         if is_stale:
             self._outbox.counters["stale_trials"] += 1
-            task.stale_count += 1
-            if task.stale_count >= _MAX_STALE_COUNT:
+            if task.stale_count + 1 >= _MAX_STALE_COUNT:
                 locks = self._estimator.coarsen_locks(locks, 0)
         if not self._locks.acquire(owner, locks, predecessors):
             return Wait.RESUME
         if is_stale:
+            task.stale_count += 1
             return Wait.DATABASE
         for step in trial.steps:
             if step.refusal and step.refusal.code == "database_busy" and task.busy_count < _MAX_BUSY_COUNT:
@@ -160,6 +160,7 @@ class TrialRunner:
 
     def _submit_job(self, job: RunTrials | CaptureStep | RunLargeStep, tasks: list[_Task]) -> None:
         self._job_start_times.append(self._clock.now)
+        self._history.reader_count += 1
         self._jobs.submit_job(
             job, partial(self._handle_trials, tasks, self._clock.now, self._history.position)
         )
@@ -172,6 +173,7 @@ class TrialRunner:
             if trial.snapshot_position < position:
                 trial.snapshot_position = position
             self._advance_task(task, trial)
+        self._history.reader_count -= 1
 
     def _end_waits(self, wait: Wait) -> None:
         self.runnable += self._deferred[wait]

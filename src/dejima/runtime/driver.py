@@ -7,6 +7,7 @@ from functools import partial
 from time import time
 from typing import Any
 
+from dejima.database.jobs import RunTrials
 from dejima.protocol.interface import Node, ProtocolViolationError, ResultCallback
 from dejima.runtime.jobs import JobRunner
 from dejima.runtime.lanes import TIME_SLICE_SECONDS
@@ -37,6 +38,7 @@ class Driver:
         self.is_stopped = False
         self.job_runner: JobRunner | None = None
         """A peer needs one before its first poll."""
+        self._unsent: dict[str, list[Any]] = {}
         self._results: list[tuple[ResultCallback, Any]] = []
         self._is_poll_scheduled = self._is_starting_jobs = False
         self._needs_sync = False
@@ -95,6 +97,9 @@ class Driver:
                 self._execute_effects(now)
                 if not self._results or (now := time()) >= end_time:
                     break
+            self._send_messages()
+            for listener in () if self.is_stopped else self.poll_listeners:
+                listener()
             if self._needs_sync:
                 self._start_sync()
             if self._results and not self.is_stopped:
@@ -116,18 +121,27 @@ class Driver:
                 log.append_checkpoint(self._node.create_checkpoint())
         if effects.needs_sync or log.needs_flush:
             self._needs_sync = True
-        if self.writer.is_mirror_available:
+        if self._unsent:
             for destination, messages in effects.messages.items():
-                self.transport.send_messages(destination, messages)
+                self._unsent.setdefault(destination, []).extend(messages)
+        else:
+            self._unsent = effects.messages
         for reply, outcome in effects.replies:
             reply(outcome)
-        for listener in self.poll_listeners:
-            listener()
         self._is_starting_jobs = True
         for job, callback in effects.jobs:
             assert self.job_runner is not None
+            if self._unsent and type(job) is RunTrials:
+                self._send_messages()
             self.job_runner.start_job(job, partial(self._add_result, callback))
         self._is_starting_jobs = False
+
+    def _send_messages(self) -> None:
+        """Send one frame per node. Only trials take long enough to justify a frame before the pass ends."""
+        unsent, self._unsent = self._unsent, {}
+        if self.writer.is_mirror_available and not self.is_stopped:
+            for destination, messages in unsent.items():
+                self.transport.send_messages(destination, messages)
 
     def _add_result(self, callback: ResultCallback, result: Any) -> None:
         self._results.append((callback, result))

@@ -15,11 +15,17 @@ class CommitHistory:
     def __init__(self, position: int) -> None:
         self.position = position
         """That of the last applied commit."""
+        self.reader_count = 0
+        """While it is 0, no lock set is kept, and so every older snapshot counts as stale."""
         self._lock_sets: deque[LockSet] = deque()
         self._key_count = 0
 
     def add_commit(self, locks: LockSet) -> None:
         self.position += 1
+        if not self.reader_count:
+            self._lock_sets.clear()
+            self._key_count = 0
+            return
         self._lock_sets.appendleft(locks)
         self._key_count += len(locks) + 1
         while self._key_count > _MAX_KEY_COUNT:

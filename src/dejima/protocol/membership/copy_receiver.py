@@ -55,6 +55,7 @@ class RowWriter:
             self._is_blocked = False  # The next event may have released the locks.
         elif self.rows and not self._is_busy:
             self._is_busy = True
+            self._history.reader_count += 1
             self._jobs.run_procedure(self._write_chunk(view, may_change_groups, has_peer_lock))
         return not (self.rows or self._is_busy)
 
@@ -100,6 +101,7 @@ class RowWriter:
 
     def _finish_chunk(self) -> None:
         self._is_busy = False
+        self._history.reader_count -= 1
         self._locks.release(self._owner)
 
 

@@ -86,6 +86,7 @@ class Sessions:
 
     def begin_session(self, on_abort: ReplyCallback | None, age_seconds: float) -> int:
         session_id = next(self._session_ids)
+        self._history.reader_count += session_id == 1  # The snapshots of sessions begin outside the protocol.
         rank = (self._order.create_timestamp() - int(age_seconds * 1e6), self._roster.name, session_id)
         self.open_sessions[session_id] = Session(rank, on_abort)
         return session_id
