@@ -28,8 +28,9 @@ class InvalidStateError(Exception):
     """A state machine has a defect. The node must stop."""
 
 
-def check_invariants(subject: str, **invariants: bool) -> None:
-    if violated := [name for name, holds in invariants.items() if not holds]:
+def check_invariants(subject: object, **invariants: bool) -> None:
+    if not all(invariants.values()):
+        violated = [name for name, holds in invariants.items() if not holds]
         raise InvalidStateError(f"{subject} violates {', '.join(violated)}")
 
 

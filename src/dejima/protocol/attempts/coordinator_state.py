@@ -167,7 +167,7 @@ class CoordinatorState:
         is_proposed = self.phase is CoordinatorPhase.PROPOSED
         are_one_shot = [entry.session is None for entry in participation.transactions.values()]
         check_invariants(
-            f"the coordinator of attempt {participation.attempt_id} in phase {self.phase.name}",
+            (participation.attempt_id, self.phase),
             interactive_steps_come_first=are_one_shot == sorted(are_one_shot),
             is_open=self.phase is not CoordinatorPhase.ENDED,
             private_attempt_has_no_delta=not (is_private and participation.cascade.checksums),

@@ -11,7 +11,7 @@ from dejima.database.large_steps import BUCKET_COUNT, ConflictDetector, TrialMer
 from dejima.database.refusals import StepError
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.attempts.pipeline import list_unapplied
-from dejima.protocol.locks import LockTable
+from dejima.protocol.locks import PEER_LOCK, LockTable
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.tracking import Tracker
 from dejima.protocol.outbox import Outbox
@@ -69,7 +69,8 @@ class LargeTrials:
             if trial is not None and (step.incoming or trial.steps[0].refusal is None):
                 return trial
         self._outbox.counters["indivisible_large_trials"] += 1
-        for locks in (expected_locks, participation.held_locks):
+        held_locks = {key: mode for key, mode in participation.held_locks.items() if key != PEER_LOCK}
+        for locks in (expected_locks, held_locks):
             yield from self._acquire_locks(
                 participation, self._estimator.coarsen_locks(locks, _MAX_TABLE_KEY_COUNT)
             )

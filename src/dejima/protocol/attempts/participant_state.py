@@ -221,7 +221,7 @@ class ParticipantState(LockOwner):
         phase, execution = self.phase, self.execution
         is_executed, is_prepared = phase in (Phase.EXECUTED, Phase.PREPARED), phase is Phase.PREPARED
         check_invariants(
-            f"attempt {self.attempt_id} in phase {phase.name}",
+            (self.attempt_id, phase),
             decision_matches_phase=self.is_decided == (phase in (*_DECISIONS, Phase.APPLIED)),
             execution_matches_phase=self.is_decided or is_executed == (execution is not None),
             revision_matches_phase=self.is_decided or is_prepared == (self.revision is not None),
