@@ -113,6 +113,9 @@ class ReconfigurationRun:
         self._cluster.network.observers.append(self._check_consent)
         self._cluster.network.add_filter(self._is_cut_off)
         self._has_consent = False
+        self._is_withdrawing = False
+        self._withdrawn_numbers: set[int] = set()
+        """The writes that began while some files shared less than was agreed. They may be refused."""
         for peer in self._peers.values():
             # A peer without its log knows only its files, so it may disagree on who shares a group.
             peer.may_close_connection = lambda: not all(map(self._has_keys, self._peers))
@@ -155,6 +158,11 @@ class ReconfigurationRun:
         cluster, random = self._cluster, self._cluster.random
         duration = random.choice([0.3, 1.0, 3.0])
         is_refused = edition.condition_at_b == "id > 0"
+        self._is_withdrawing = (
+            is_refused
+            or len(edition.pool_members) < len(self._edition.pool_members)
+            or edition.has_extra_column < self._edition.has_extra_column
+        )
         # Resynchronizing with such a view fails by design. The injector rolls back one peer per run.
         faults = None if is_refused and all(map(self._has_keys, self._peers)) else self._faults
         if faults is not None:
@@ -216,7 +224,10 @@ class ReconfigurationRun:
                 random.choice(["DELETE FROM entry WHERE id = 4", "INSERT OR IGNORE INTO entry VALUES (4, 0)"])
             ),
         ]
-        self._clients.submit_transaction(self._clients.create_transaction(origin, actions))
+        transaction = self._clients.create_transaction(origin, actions)
+        if self._is_withdrawing:
+            self._withdrawn_numbers.add(transaction.number)
+        self._clients.submit_transaction(transaction)
 
     def _is_cut_off(self, packet: Packet) -> bool:
         """A node has no connection to a peer that its alliance.toml does not list."""
@@ -279,5 +290,8 @@ class ReconfigurationRun:
             is_applied, status = _FIRST_MARKER_ID + transaction.number in rows, transaction.status
             if status is not Status.PENDING and is_applied != (status is Status.COMMITTED):
                 raise ViolationError(f"P1: {transaction} is {status}, but {is_applied=}")
+            error = transaction.replies[-1].outcome.error
+            if error and error.code == "share_withdrawn" and transaction.number in self._withdrawn_numbers:
+                continue
             if self._faults is None and status is not Status.COMMITTED and "c" in self._edition.peers:
                 raise ViolationError(f"progress: {transaction} got {transaction.replies} without any fault")
