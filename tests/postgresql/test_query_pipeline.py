@@ -24,6 +24,7 @@ class Client:
             name="fleet", rules_version=0, is_ready=lambda: True, open_reader=member.database.open_reader
         )
         self.service.find_read_refusal = lambda sql: None
+        self.service.deferred_reads = None
         self.loop = uvloop.new_event_loop()
         self.executor = self.loop.run_until_complete(self._create_executor())
 
