@@ -102,7 +102,8 @@ a limit on the changes of an ordinary trial, and packed cascades with several in
 
 Limits on rows and on compressed bytes let 400 rows of 1 MB stop a peer, and five cases held a million rows in 576 to
 1,987 MB. Streaming each of them would need a second implementation of joins and of the cascade, so they share one budget
-instead, and are refused as soon as they pass it. The budget adds one pass over each captured image.
+instead, and are refused as soon as they pass it. The budget adds one pass over each captured image, which was 6% of
+the peers' CPU time in `dejima bench large --rows 200000`.
 
 The first version also refused a plain million-row `UPDATE` on PostgreSQL. Its notices are now compressed as they arrive, in
 trials and in sessions. A session still keeps a row identifier for each, which is most of its 370 MB. Few wide rows are the worst
@@ -125,3 +126,12 @@ the elapsed times are rough.
 Pipelining saves the waits but no CPU time. `executemany` on SQLite made no measurable difference. There, a row takes about 3 µs
 to capture, 7 at the origin, 12 at each receiver and 6 to apply. These stages run one after another along the path, so a large
 further gain needs receivers that start before their sender has finished.
+
+Seconds per statement of `dejima bench large`, in two alternating pairs of runs on 8 cores with a load average of 7 to 27:
+
+| Run | befe0ab | eb83114 |
+|---|---|---|
+| SQLite, 200,000 rows | 9.5 to 10.2; 13.8 to 14.6 | 10.1 to 15.9; 13.0 to 22.9 |
+| PostgreSQL, 50,000 rows | 9.9 to 13.3; 11.5 to 17.6 | 6.1 to 8.4; 10.9 to 16.9 |
+
+So SQLite became slower. A sampled profile of its peers showed no single cause.
