@@ -16,6 +16,9 @@ from contextlib import ExitStack
 from pathlib import Path
 from xml.etree import ElementTree
 
+import pytest
+from psycopg import pq
+
 from dejima.tools.cluster import start_cluster, stop_cluster
 from dejima.tools.member_roles import create_member_database
 
@@ -34,6 +37,25 @@ def pytest_collection_modifyitems(items):
         if "session_dsn" in item.fixturenames
         and not OTHER_ADDRESS_PATTERN.search(inspect.getsource(item.function))
     ]
+
+
+@pytest.fixture(autouse=True)
+def record_refusals(monkeypatch, request):
+    """Report the refusals that a test receives, because it may catch one and fail later."""
+    initialize_result = pq.PGresult.__init__
+
+    def inspect_result(result, pointer):
+        initialize_result(result, pointer)
+        if match := REFUSAL_PATTERN.search(result.error_message.decode(errors="replace")):
+            request.node.user_properties.append(("refusal", match[0]))
+
+    monkeypatch.setattr(pq.PGresult, "__init__", inspect_result)
+
+
+def describe_failure(case):
+    """Return the failures of a JUnit test case and the refusals that it received, or "" if it passed."""
+    failures = [f"{each.get('message')}\n{each.text}" for each in case if each.tag in ("error", "failure")]
+    return "\n".join([*failures, *(each.get("value") for each in case.iter("property"))]) if failures else ""
 
 
 def run_suite(source_directory, url, report_file, arguments):
@@ -59,11 +81,7 @@ def run_suite(source_directory, url, report_file, arguments):
     if process.returncode not in (0, 1):
         sys.exit(f"pytest ended with {process.returncode}:\n{process.stdout[-2000:]}{process.stderr[-2000:]}")
     return {
-        f"{case.get('classname')}::{case.get('name')}": "".join(
-            f"{problem.get('message')}\n{problem.text}"
-            for problem in case
-            if problem.tag in ("error", "failure")
-        )
+        f"{case.get('classname')}::{case.get('name')}": describe_failure(case)
         for case in ElementTree.parse(report_file).iter("testcase")
         if case.find("skipped") is None
     }

@@ -11,6 +11,7 @@ MIGRATION = """
 INSERT INTO note VALUES (1, 'before', now()), (2, 'deleted', NULL);
 CREATE TABLE promotion (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, code text, rate float8,
     doubled_id int GENERATED ALWAYS AS (2 * id) STORED);
+DROP TABLE IF EXISTS tag;
 CREATE TABLE tag (name text);
 CREATE FUNCTION add_tag() RETURNS trigger LANGUAGE plpgsql
     AS $$ BEGIN INSERT INTO tag VALUES (NEW.code); RETURN NULL; END $$;

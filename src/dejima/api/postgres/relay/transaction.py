@@ -156,7 +156,7 @@ class Transaction:
         else:
             if self._deferred_reads:
                 await self._lock_deferred_reads(modes)
-            if execution.statement.changes_schema and await self._needs_migration(execution.statement):
+            if execution.statement.changes_schema and await self._needs_migration(execution.statement, modes):
                 await (self.migration or await self._start_migration()).execute_ddl(
                     execution, modes, self._state.setting_names
                 )
@@ -165,9 +165,10 @@ class Transaction:
             else:
                 await self._execute_with_locks(execution, modes)
 
-    async def _needs_migration(self, statement: SessionStatement) -> bool:
+    async def _needs_migration(self, statement: SessionStatement, modes: Modes) -> bool:
         self.locks.get_position()
-        if statement.ddl_targets and not await self._state.has_permanent_relation(statement.ddl_targets):
+        may_be_temporary = statement.ddl_targets and not modes.temporary_names.isdisjoint(statement.names)
+        if may_be_temporary and not await self._state.has_permanent_relation(statement.ddl_targets):
             return False
         if statement.keyword == "truncate":
             raise build_unsupported_error("TRUNCATE works only on temporary tables; use DELETE")

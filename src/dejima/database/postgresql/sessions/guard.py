@@ -23,6 +23,8 @@ SESSION_FUNCTION_PATTERN = re.compile(
 )
 """The volatile built-in functions that affect nothing but their own session, its locks or a sequence."""
 
+_SIGNAL_FUNCTIONS = ("pg_cancel_backend", "pg_terminate_backend")
+"""A session may use these on itself."""
 _PROTECTED_SETTINGS = split_names(
     "replication role session_authorization session_replication_role track_counts transform_null_equals"
 )
@@ -56,7 +58,17 @@ def check_plain_strings(sql: str) -> None:
 
 def check_words(words: list[str], forbidden_functions: Collection[str]) -> None:
     """Raise `StepError` if `words` name an internal object or call one of `forbidden_functions`."""
-    for previous, word, following in zip(["", *words], words, [*words[1:], ""], strict=False):
+    for index, (previous, word, following) in enumerate(
+        zip(["", *words], words, [*words[1:], ""], strict=False)
+    ):
+        if word in _SIGNAL_FUNCTIONS and words[index + 1 : index + 6] == [
+            "(",
+            "pg_backend_pid",
+            "(",
+            ")",
+            ")",
+        ]:
+            continue
         if word in PRIVATE_NAMES or (word == "pg_settings" and ("update" in words or "view" in words)):
             raise build_forbidden_error(f"{word} is internal")
         if word in forbidden_functions and (following == "(" or previous == "."):
