@@ -6,8 +6,8 @@ from collections import deque
 from dejima.config.model import Settings
 
 _WINDOW_SECONDS = 0.1
-_MAX_BATCH_SECONDS = 0.2
-_INITIAL_STEP_COUNT = 32
+_MAX_BATCH_SECONDS = 0.6
+_MIN_STEP_COUNT = 32
 _MIN_LIMIT = 8
 _DECREASE_FACTOR = 0.85
 _INCREASE_FACTOR = 1.1
@@ -58,26 +58,21 @@ class AdmissionLimit:
 
 
 class BatchSizeLimit:
-    """Keeps the time that the steps add to a batch below its fixed time or `_MAX_BATCH_SECONDS`.
-
-    The limit grows to at most twice a size that has been measured.
-    """
+    """Keeps a batch below `_MAX_BATCH_SECONDS`, and within twice a size that has been measured."""
 
     def __init__(self, max_step_count: int) -> None:
-        self.step_count = _INITIAL_STEP_COUNT
+        self.step_count = _MIN_STEP_COUNT
         self._max_step_count = max_step_count
-        self._fixed_seconds = _MAX_BATCH_SECONDS / 2
-        """The time of a batch without steps. It rises only when the smallest batches show that."""
-        self._samples = deque([0.0], maxlen=2)
-        """Seconds per step. One slow batch may be a stall, so the faster of the last two counts."""
+        self._samples = deque([max_step_count], maxlen=2)
+        """One slow batch may be a stall, so the better of the last two counts."""
 
     def record_batch(self, step_count: int, seconds: float) -> None:
-        if self.step_count == _MIN_LIMIT or seconds < self._fixed_seconds:
-            self._fixed_seconds = seconds
-        self._samples.append((seconds - self._fixed_seconds) / step_count)
+        is_slow = seconds > _MAX_BATCH_SECONDS
+        self._samples.append(
+            int(step_count * _MAX_BATCH_SECONDS / seconds) if is_slow else self._max_step_count
+        )
         self.step_count = min(self.compute_capacity(), max(self.step_count, 2 * step_count))
 
     def compute_capacity(self) -> int:
         """Return how many steps are expected to fit into a batch."""
-        step_count = max(_MAX_BATCH_SECONDS, self._fixed_seconds) / max(min(self._samples), 1e-9)
-        return min(max(int(step_count), _MIN_LIMIT), self._max_step_count)
+        return max(*self._samples, _MIN_STEP_COUNT)
