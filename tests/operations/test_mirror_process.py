@@ -145,3 +145,7 @@ def test_only_a_current_mirror_vouches_for_its_peer(cluster):
         cluster.start_node("a", wait=False)
         with pytest.raises(DejimaError, match="starting"):
             wait_until_ready(cluster.directory, ["a"], 4.0)
+        cluster.kill_node("a")
+
+    cluster.start_all_nodes()
+    assert cluster.query_rows("a", SELECT_STATE) == [(0, 2)]

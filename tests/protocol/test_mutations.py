@@ -120,6 +120,13 @@ def trim_unconfirmed_records(original, witness, sender, trim):
     original(witness, sender, trim)
 
 
+@replace_method(Fencing, "fence_peer")
+def register_old_log(original, fencing, reason):
+    fencing._unchecked_witnesses.clear()
+    fencing.is_approved = True
+    fencing.complete_registration()
+
+
 RANDOM_CASES = {
     "vote_follows_sync": (vote_before_sync, f"{SAFETY}|fenced"),
     "apply_follows_sync": (apply_before_sync, f"{SAFETY}|fenced"),
@@ -168,7 +175,7 @@ SCRIPTED_CASES = {
         test_stragglers.test_hazard_63_fast_clock_of_a_participant_delays_no_write,
     ),
     "old_log_is_fenced": (
-        return_constant(Fencing, "fence_peer"),
+        register_old_log,
         test_disk_loss.test_peer_that_lost_a_commit_is_fenced_until_it_resynchronizes,
     ),
     "echo_justifies_nothing": (

@@ -5,6 +5,7 @@ from collections import Counter
 
 import pytest
 
+from dejima.protocol.decision.vouching import HEARTBEAT_SECONDS
 from dejima.simulation.run import run_seed
 from dejima.simulation.scale import measure_alliance
 
@@ -77,6 +78,8 @@ def test_costs_do_not_grow_with_the_alliance():
 
     assert large.commit_count == 3 * small.commit_count > 0
     assert large.idle_message_count == 0
+    receiver_count = 4  # Three witnesses and one neighbor.
+    assert large.heartbeats_per_peer_second == pytest.approx(receiver_count / HEARTBEAT_SECONDS, rel=0.01)
     assert large.messages_per_commit == pytest.approx(small.messages_per_commit, rel=0.05)
     assert large.max_peer_state_bytes == pytest.approx(small.max_peer_state_bytes, rel=0.1)
     assert large.max_witness_state_bytes == pytest.approx(small.max_witness_state_bytes, rel=0.1)

@@ -6,6 +6,7 @@ from types import FunctionType, ModuleType, SimpleNamespace
 from typing import NamedTuple
 
 from dejima.config.model import Alliance
+from dejima.protocol.witness_messages import Heartbeat
 from dejima.simulation.actions import UpdateItem
 from dejima.simulation.clients import Clients
 from dejima.simulation.cluster import Cluster
@@ -29,12 +30,15 @@ _BOOKING_ZONE, _ROAMING_ZONE, _DISPATCHER_ZONE = range(3)
 
 
 class ScaleResult(NamedTuple):
+    """The message counts exclude heartbeats, which a peer sends at a constant rate."""
+
     peer_count: int
     witness_count: int
     commit_count: int
     startup_messages_per_peer: float
     messages_per_commit: float
     idle_message_count: int
+    heartbeats_per_peer_second: float
     max_peer_state_bytes: int
     max_witness_state_bytes: int
 
@@ -44,7 +48,11 @@ def measure_alliance(region_count: int, seed: int) -> ScaleResult:
     layout = _build_layout(region_count)
     cluster = Cluster(build_alliance(layout), open_databases(layout), STATE_QUERY, seed)
     cluster.network.observers.append(PrivacyChecker(layout).check_packet)
-    clients, count_messages = Clients(cluster), cluster.network.message_counts.total
+    clients, message_counts = Clients(cluster), cluster.network.message_counts
+
+    def count_messages() -> int:
+        return message_counts.total() - message_counts[Heartbeat.__name__]
+
     cluster.start_processes()
     wait_until_trimmed(cluster, clients)
     startup_count = count_messages()
@@ -53,8 +61,9 @@ def measure_alliance(region_count: int, seed: int) -> ScaleResult:
         _schedule_writes(cluster, clients, region)
     cluster.scheduler.run_for(_TRAFFIC_SECONDS)
     wait_until_trimmed(cluster, clients)
-    active_count = count_messages()
+    active_count, active_heartbeat_count = count_messages(), message_counts[Heartbeat.__name__]
     cluster.scheduler.run_for(_IDLE_SECONDS)
+    idle_heartbeat_count = message_counts[Heartbeat.__name__] - active_heartbeat_count
 
     check_no_timeouts(cluster, clients)
     check_safety(layout, cluster, clients.transactions)
@@ -70,6 +79,7 @@ def measure_alliance(region_count: int, seed: int) -> ScaleResult:
         startup_messages_per_peer=startup_count / len(cluster.peers),
         messages_per_commit=(active_count - startup_count) / commit_count,
         idle_message_count=count_messages() - active_count,
+        heartbeats_per_peer_second=idle_heartbeat_count / len(cluster.peers) / _IDLE_SECONDS,
         max_peer_state_bytes=max(sizes[name] for name in cluster.peers),
         max_witness_state_bytes=max(sizes[name] for name in cluster.witnesses),
     )
