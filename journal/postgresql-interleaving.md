@@ -56,7 +56,9 @@ The machine had a load average of 15 on 8 cores, so CPU times varied by 2x betwe
 
 A trial that continues uncommitted operations still needs that switch: 6% to 10% of the steps at dispatchers and apps in a
 saturated run. A booking's second trial at its app is one. With one predecessor, a dispatcher's booking took 3.3 ms
-of server time instead of 1.4 ms. Neutralizing the member's triggers with a last BEFORE trigger would
+of server time instead of 1.4 ms. Such trials share one switch, with their base as a first step: eight ordered claims took 2
+round trips and 5.3 ms of server time together, against 16 and 14.8 ms one after another (medians of 15).
+Neutralizing the member's triggers with a last BEFORE trigger would
 keep the plans, but adds a trigger to every write and runs the member's code twice. It was not built.
 
 Unbatched, a shared write of `production` took 5.8 to 7.5 ms of server time in 11.5 round trips over its 4.6 members. A profile

@@ -177,3 +177,11 @@ def test_ordered_claims_wait_only_for_those_of_their_own_range(postgresql_url):
         assert ([new[0] for _, _, new in trial.operations], round_trip_count) == (list(range(20)), 3)
         trials, round_trip_count = run_trials(member.database, *([step] for step in steps))
         assert ([each.operations[0][2][0] for each in trials], round_trip_count) == (list(range(10)) * 2, 4)
+        requests = [TrialRequest([steps[index]], trials[index].operations) for index in range(10)]
+        for _ in range(2):  # The first pass prepares the replay.
+            round_trip_count = member.database.trial_connection.round_trip_count
+            trials = member.database.run_trials(requests)
+        assert [[new[0] for _, _, new in each.operations] for each in trials] == [
+            [key] for key in range(10, 20)
+        ]
+        assert member.database.trial_connection.round_trip_count == round_trip_count + 2

@@ -124,7 +124,7 @@ class PostgresqlDatabase(Engine):
                     trials[index] = trial
         if len(requests) - len(trials) > 1:
             trials |= self._scheduler.run_independent_trials(
-                {index: request for index, request in enumerate(requests) if index not in trials}
+                {index: request for index, request in enumerate(requests) if not any(plans[index])}
             )
         return [
             trials.get(index) or self._run_request(request, plans[index])

@@ -19,6 +19,7 @@ from dejima.errors import DatabaseUnavailableError
 
 _MAX_ROW_COUNT = 64
 """A larger step runs alone. It may undo many statements, and only then has savepoints on the server."""
+_MAX_BASE_COUNT = 256
 _MAX_INTERLEAVED_RUN_COUNT = 2
 """The second run orders the steps by the locks of the first. Steps that are still invalid run alone."""
 _ESTIMATE_CALL_COUNT = 256
@@ -67,7 +68,7 @@ class StepScheduler:
         remaining = {
             index: each
             for index, each in requests.items()
-            if not each.base and all(map(_is_small, each.steps))
+            if len(each.base) <= _MAX_BASE_COUNT and all(map(_is_small, each.steps))
         }
         trials: dict[int, Trial] = {}
         while (
@@ -75,23 +76,33 @@ class StepScheduler:
             and self._should_interleave()
             and (finished := self._interleave_trials(remaining))
         ):
-            conflicting = _find_conflicting_indexes([trial.locks for trial in finished.values()])
-            for number, (index, trial) in enumerate(finished.items()):
-                if len(remaining.pop(index).steps) == len(trial.steps) and number not in conflicting:
-                    self._executor.add_intention_locks(trial.locks)
-                    trials[index] = trial
-                else:
+            conflicting = _find_conflicting_indexes(
+                [_merge_locks(each.tasks, {}) for each in finished.values()]
+            )
+            for number, (index, sequence) in enumerate(finished.items()):
+                results, start = sequence.list_valid_results(), bool(remaining.pop(index).base)
+                if (
+                    len(results) < len(sequence.tasks)
+                    or number in conflicting
+                    or (start and results[0].refusal)
+                ):
                     self._remaining_estimate_count = _ESTIMATE_CALL_COUNT
+                else:
+                    trials[index] = Trial(results[start:], _merge_locks(sequence.tasks[start:], {}))
+                    self._executor.add_intention_locks(trials[index].locks)
             if len(finished) == 1:  # All others conflict with it, and so probably with each other.
                 break
         return trials
 
-    def _interleave_trials(self, requests: Mapping[int, TrialRequest]) -> dict[int, Trial]:
-        """Return the valid prefix and all locks of each trial that has run."""
+    def _interleave_trials(self, requests: Mapping[int, TrialRequest]) -> dict[int, TaskSequence]:
+        """Return the trials that have run. A base is a first step, whose locks show who else has seen it."""
         indexes: dict[TaskSequence, int] = {}
         for index, request in requests.items():
             claims.current_request.set(request)
-            indexes[TaskSequence(request.steps, map(self._estimate_locks, request.steps))] = index
+            steps = (
+                [Step(list(request.base), is_partial=True), *request.steps] if request.base else request.steps
+            )
+            indexes[TaskSequence(steps, map(self._estimate_locks, steps))] = index
         try:
             self._backend.begin_trial(())
             runner = self._backend.get_runner()
@@ -99,10 +110,7 @@ class StepScheduler:
             sequences = self._run_batch(InterleavedBatch(runner, list(indexes), self._run_task))
         finally:
             self._backend.end_trial()
-        return {
-            indexes[each]: Trial(each.list_valid_results(), _merge_locks(each.tasks, {}))
-            for each in sequences
-        }
+        return {indexes[each]: each for each in sequences}
 
     def run_steps(self, steps: Sequence[Step], *, ends_trial: bool) -> list[StepResult]:
         """Like `StepRunner.run_steps`. With `ends_trial`, the open trial runs no statement afterwards."""
