@@ -2,7 +2,7 @@
 
 import pytest
 
-from dejima.protocol.messages import Pong, Vote, VoteType
+from dejima.protocol.messages import Pong, Vote, VoteType, Wound
 from dejima.protocol.witness_messages import Accept
 from dejima.simulation.actions import AnnotateItem, UpdateItem
 from dejima.simulation.layout import PeerLayout
@@ -149,3 +149,29 @@ def test_batches_that_would_hold_a_distant_rejection_run_as_probes_first():
 
     assert abort_counts[1] == abort_counts[0]
     scenario.heal_and_check()
+
+
+def test_silent_member_is_reported_until_it_answers():
+    scenario = LayoutScenario("ab")
+    scenario.nodes["b"].pause()
+    assert scenario.wait_for_status(scenario.submit_transaction("a", UpdateItem(0))) is Status.UNAVAILABLE
+    scenario.run_for(60.0)
+    assert scenario.nodes["a"].get_status().unreachable_nodes == ["b"]
+
+    scenario.restart_node("b")
+    scenario.run_for(1.0)
+    assert scenario.wait_for_status(scenario.submit_transaction("a", UpdateItem(0))) is Status.COMMITTED
+    scenario.run_for(0.1)
+    assert scenario.nodes["a"].get_status().unreachable_nodes == []
+
+
+def test_wounded_attempt_keeps_the_base_vote_deadline():
+    scenario = LayoutScenario("ab")
+    scenario.hold_messages(Vote)
+    scenario.submit_transaction("a", UpdateItem(0), timeout_seconds=60.0)
+    scenario.wait_until(lambda: scenario.get_counter("vote_timeouts") == 3)
+    scenario.run_for(0.05)
+    wound = Wound(scenario.list_messages(Vote)[-1].number)
+    scenario.cluster.network.send_message("b", "a", wound)
+
+    scenario.wait_until(lambda: scenario.get_counter("vote_timeouts") == 4, timeout=1.5)

@@ -92,3 +92,28 @@ def test_partial_sum_is_withheld_although_the_complete_sum_changes_the_same_colu
     submit_with_slow_group(scenario, SqlAction("UPDATE cell SET x = 11, y = 20"), "y")
     assert len(scenario.list_messages(Proceed)) == 1
     assert scenario.select_rows("c", "SELECT x FROM cell") == [(31,)]
+
+
+@send_partial_inputs
+def test_peer_that_was_released_before_its_source_repeats_its_hint():
+    schema = """
+        CREATE TABLE cell (id INTEGER PRIMARY KEY, x INTEGER, y INTEGER, z INTEGER, total INTEGER);
+        INSERT INTO cell VALUES (1, 0, 0, 0, 0)"""
+
+    def share_value(group, expression, *putbacks):
+        return Share(group, "entry", f"SELECT id, {expression} AS value FROM cell", *putbacks)
+
+    x, y, z, total = (share_value(name, name) for name in ("x", "y", "z", "total"))
+    scenario = create_rule_scenario(
+        a=(schema, x, y, z),
+        b=(schema, z, total, share_value("sum", "z + total", *["reject"] * 3)),
+        c=(schema, x, y, share_value("total", "x + y", *["reject"] * 3)),
+        d=(schema, share_value("sum", "total")),
+    )
+    submit_with_slow_group(scenario, SqlAction("UPDATE cell SET x = 1, y = 2, z = 4"), "y")
+    scenario.wait_until_idle()
+
+    submit_with_slow_group(scenario, SqlAction("UPDATE cell SET x = 10, y = 2, z = 40"), "y")
+    released = [packet.receiver for packet in scenario.packets if isinstance(packet.message, Proceed)]
+    assert released[:3] == ["b", "c", "c"]
+    assert scenario.select_rows("d", "SELECT total FROM cell") == [(52,)]

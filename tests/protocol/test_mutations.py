@@ -31,6 +31,7 @@ from tests.protocol import (
     test_commit,
     test_contention,
     test_disk_loss,
+    test_hints,
     test_ordering,
     test_propagation,
     test_stragglers,
@@ -173,6 +174,10 @@ SCRIPTED_CASES = {
     "peers_adopt_the_fastest_clock": (
         return_constant(TimestampOrder, "observe_clock"),
         test_stragglers.test_hazard_63_fast_clock_of_a_participant_delays_no_write,
+    ),
+    "released_peer_may_repeat_its_hint": (
+        ("dejima.protocol.attempts.coordinator._MAX_HINT_REPETITIONS", 1),
+        test_hints.test_peer_that_was_released_before_its_source_repeats_its_hint,
     ),
     "old_log_is_fenced": (
         register_old_log,

@@ -42,7 +42,7 @@ class FailureDetector:
         self.unreachable: dict[str, bool] = {}
         """For each unreachable node, whether a connection failed, as opposed to a ping timing out."""
         self._next_probe_ticks: dict[str, int] = {}
-        self._unprobed: set[str] = set()
+        self.unprobed: set[str] = set()
         """Nodes that were unreachable when their probe ended. The next demand gives them a new timeout."""
         self._round_trip_ticks: dict[str, float] = {}
         self._clock.add_timer(self._handle_tick, lambda: self.probes)
@@ -75,7 +75,7 @@ class FailureDetector:
     def list_unreachable(self) -> list[str]:
         """Return the nodes of the alliance that have not answered since they were found unreachable."""
         listed = self._roster.listed_peers | self._roster.alliance.witness_locations.keys()
-        return sorted(self.unreachable.keys() | (self._unprobed & listed))
+        return sorted(self.unreachable.keys() | (self.unprobed & listed))
 
     def is_suspected(self, node: str, allowance_ticks: int = 0) -> bool:
         """Probe `node` with the short, adaptive timeout that suits actions which cost only a retry."""
@@ -85,7 +85,6 @@ class FailureDetector:
     def handle_pong(self, node: str, pong: Pong) -> None:
         self._links.handle_pong(node, pong)
         probe = self.probes.pop(node, None)
-        self._unprobed.discard(node)
         self._next_probe_ticks[node] = self._clock.tick + _PROBE_GAP_TICKS + self._clock.slack_ticks
         if self.unreachable.pop(node, None) is None and probe is not None:
             sample = self._clock.tick - probe.first_ping_tick
@@ -97,7 +96,8 @@ class FailureDetector:
         self.probes.setdefault(node, _Probe(tick, tick))
 
     def handle_contact(self, node: str) -> None:
-        """A message from `node` outdates a connection failure."""
+        """A message from `node` outdates a connection failure, and a silence that nobody still probes."""
+        self.unprobed.discard(node)
         if self.unreachable.get(node):
             del self.unreachable[node], self.probes[node]
 
@@ -111,7 +111,7 @@ class FailureDetector:
             if tick - probe.last_demand_tick > self._get_probe_lifetime(node):
                 del self.probes[node]
                 if self.unreachable.pop(node, None) is not None:
-                    self._unprobed.add(node)
+                    self.unprobed.add(node)
                 continue
             silence_ticks = tick - probe.first_ping_tick
             failover_ticks = _FAILOVER_TICKS if node in self._roster.alliance.standby_addresses else 0

@@ -75,7 +75,7 @@ class Peer(PeerAssembly):
             return
         if now != self._clock.wall_time:
             self._clock.set_time(now)
-        if self._detector.unreachable:
+        if self._detector.unreachable or self._detector.unprobed:
             self._detector.handle_contact(sender)
         handler(sender, message)
 

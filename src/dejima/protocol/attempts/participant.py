@@ -224,6 +224,8 @@ class Participant:
     def _is_working(self, participation: ParticipantState) -> bool:
         """Return whether the next vote waits only for this peer's database or log."""
         is_syncing = participation.vote_record_count > self._outbox.durable_count
+        if self.refusal is not None and self.refusal.code == "database_unavailable":
+            return False  # The vote deadline must free the locks at the other members.
         return is_syncing or (self._executor.is_evaluating(participation) and not participation.blockers)
 
     def _check_receivers(self, participation: ParticipantState, allowance_ticks: int) -> None:
