@@ -45,6 +45,9 @@ transport now sends the unanswered frames to the next primary. With two peers on
 write then took 0.55, 0.90 and 0.89 s after a kill, 1.08, 1.12 and 0.97 s after a pause, and 0.36 s after the pause of a standby.
 Compiling the rules of a `gimlet` dispatcher would add 0.6 s of CPU time.
 
+At eb83114, 2,000 simulation seeds and seeds 12 to 19 of the generator passed. A `production` run of 11 members at 40 writes/s
+verified across the kill of a dispatcher's primary and a switchover of the airport. No write failed, and the slowest took 1.28 s.
+
 ## Left open
 
 - A standby folds a segment only when it closes, and compiles no rules. A promotion takes as long as a restart without its imports.

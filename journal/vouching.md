@@ -34,6 +34,9 @@ Both wait 2 s, because they know less than the witnesses.
 A peer keeps asking each witness until it has answered as recovered, and again after each of its restarts. It also keeps the
 revision ranges that its last 64 boots lacked, so a second restart no longer hides the commit of a lost vote.
 
+The commit of a lost vote itself remains possible, if a witness that has voided it also loses its disk. Preventing it needs a second
+registration round ([model-checking.md](model-checking.md)), which is not built.
+
 ## Idempotency keys
 
 A resynchronized origin had the rows of a write but not its key, so a retry applied it twice.
@@ -49,5 +52,5 @@ should need no step. Keeping it at the witnesses was simpler, but a member that 
 
 ## Cost
 
-Per shared write: one BLAKE2 call per confirmation, two per keyed write at the origin, 20 bytes per delta, and the group names
+These are counts from the code, not timings. Per shared write: one BLAKE2 call per confirmation, two per keyed write at the origin, 20 bytes per delta, and the group names
 in each prepare record. No message, sync or round trip is added to a write. A neighbor makes one local commit per 128 keys.
