@@ -28,18 +28,24 @@ def wait_until_trimmed(cluster: Cluster, clients: Clients) -> None:
 
 
 def retry_until_final(cluster: Cluster, clients: Clients, transactions: Sequence[Transaction]) -> None:
-    """Repeat each of `transactions` until it is committed or rejected."""
+    """Repeat each of `transactions` until it is committed or rejected.
+
+    A peer admits few of them at a time, so the timeout starts again whenever one finishes.
+    """
+
+    def list_unfinished() -> list[Transaction]:
+        return [entry for entry in transactions if entry.status not in (Status.COMMITTED, Status.REJECTED)]
 
     def retry_unfinished() -> Iterator[str]:
-        for transaction in transactions:
-            if transaction.status not in (Status.COMMITTED, Status.REJECTED):
-                if not transaction.open_request_count:
-                    clients.submit_transaction(transaction)
-                yield f"{transaction} has no final outcome after {transaction.replies[-1:]}"
+        for transaction in unfinished if list_unfinished() == unfinished else ():
+            if not transaction.open_request_count:
+                clients.submit_transaction(transaction)
+            yield f"{transaction} has no final outcome after {transaction.replies[-1:]}"
 
     for transaction in transactions:
         transaction.timeout_seconds = _TIMEOUT_SECONDS
-    wait_for_progress(cluster, retry_unfinished)
+    while unfinished := list_unfinished():
+        wait_for_progress(cluster, retry_unfinished)
 
 
 def check_no_timeouts(cluster: Cluster, clients: Clients) -> None:
