@@ -45,3 +45,10 @@ other peers executed the batch.
 turns per second. With delegation each turn has the writes of all origins, and without it those of one, so a write waits for up to 16 turns. A turn
 cannot be shorter than the vote, the witness round and the decision of its predecessor, for the slowest of 19 members. The first design's
 model reached a p99 of 131 to 169 ms because option 1 took those three out of the cycle. Closing the gap needs option 1 or 2. Neither is built.
+
+## A refusal of a delta that overtook its predecessor
+
+Seeds 44203 and 80589 at 405bed2 rejected a valid write with `copies_differ`. The successor's delta arrived first, the receiver refused it, and a restart
+released the locks of that refusal, so the predecessor could commit. With two participants the coordinator skipped the recheck, because its own locks
+overlap any vote. Locks that it shares with an undecided predecessor do not. It now rechecks whenever it had a predecessor. Retrying every refused
+pipelined attempt would also work, but costs an attempt for each true refusal on a hot row.

@@ -2,7 +2,8 @@ from collections import Counter
 
 import pytest
 
-from dejima.protocol.messages import Delegate, Delta, Vote
+from dejima.config.model import Settings
+from dejima.protocol.messages import Delegate, Delta, Vote, VoteType
 from dejima.protocol.witness_messages import Accept
 from dejima.simulation.actions import ClaimItem, CopyItem, UpdateItem, UpdatePair
 from dejima.simulation.layout import PeerLayout
@@ -48,6 +49,24 @@ def test_pipelined_attempt_yields_a_lock_that_a_later_revision_of_its_predecesso
 
     scenario.heal_and_check()
     assert successor.replies[-1].outcome.results[0].rows == [(52,)]
+
+
+def test_refusal_of_a_delta_that_overtook_its_predecessor_is_not_reported():
+    scenario = LayoutScenario("ab", settings=Settings(coalescing=False, contention_queues=False))
+    held_deltas = scenario.hold_messages(Delta)
+    first = scenario.submit_transaction("a", UpdateItem(0))
+    scenario.wait_for_message(Delta)
+    (first_delta,) = scenario.list_messages(Delta)
+    held_deltas.predicate = lambda packet: packet.message == first_delta
+    second = scenario.submit_transaction("a", UpdateItem(0))
+    scenario.wait_for_message(Vote, sender="b", vote_type=VoteType.NO)
+    scenario.run_for(0.005)
+    scenario.restart_node("b")  # Releases the locks of the refused attempt.
+    scenario.run_for(0.1)
+    scenario.release_messages(held_deltas)
+
+    assert [scenario.wait_for_status(entry) for entry in (first, second)] == [Status.COMMITTED] * 2
+    scenario.heal_and_check()
 
 
 def test_pipelined_attempt_runs_again_when_its_predecessor_aborts():

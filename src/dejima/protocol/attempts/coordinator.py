@@ -322,9 +322,10 @@ class Coordinator:
         """Return whether all participants held their locks at one time. If that is unknown, ask them.
 
         A participant that seals or restarts releases its locks, so its deltas may be stale when refused.
+        The only other participant voted while this peer held its locks, unless they were a predecessor's.
         """
         unchecked = self._list_unchecked_peers(attempt)
-        if len(attempt.votes) <= 2 or not unchecked:
+        if not unchecked or (len(attempt.votes) <= 2 and not attempt.participation.predecessors):
             return True
         if not attempt.is_rechecking:
             attempt.is_rechecking = True
