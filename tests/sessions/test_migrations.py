@@ -1,9 +1,12 @@
 """DDL through the SQL port."""
 
+from concurrent.futures import ThreadPoolExecutor, wait
+
 import psycopg
 import pytest
 
 from tests.sessions.member import get_result, get_values
+from tests.support.clusters import wait_until
 
 STATE_QUERY = """SELECT ARRAY(SELECT promotion::text FROM promotion ORDER BY 1),
     ARRAY(SELECT tag::text FROM tag ORDER BY 1), ARRAY(SELECT note::text FROM note ORDER BY 1)"""
@@ -77,3 +80,16 @@ def test_migration_loses_to_a_write_that_waited_for_it(cluster, connect):
         [(1, 10)],
         "42P01",
     )
+
+
+def test_idle_reader_does_not_block_a_migration(cluster, connect):
+    connection, reader = connect(), connect()
+    connection.execute("BEGIN; ALTER TABLE event ADD label text")
+    with ThreadPoolExecutor() as pool:
+        read = pool.submit(reader.execute, "BEGIN READ ONLY; TABLE event")
+        wait_until(lambda: cluster.query_database("a", "SELECT 1 FROM pg_locks WHERE NOT granted"))
+        commit = pool.submit(get_result, connection, "COMMIT")
+        is_finished = bool(wait([commit], timeout=20).done)
+        read.result()
+        reader_result = get_result(reader, "COMMIT")
+    assert (is_finished, commit.result(), reader_result) == (True, "COMMIT", "40001")

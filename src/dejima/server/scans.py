@@ -4,9 +4,10 @@ import asyncio
 from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
 from functools import partial
-from typing import Any
+from typing import TYPE_CHECKING, Any, cast
 
 from dejima.config.model import Alliance, PeerConfig, SharedTable
+from dejima.database.connect import get_dialect
 from dejima.database.managed import ManagedDatabase
 from dejima.database.read_snapshots import ReadSnapshot, ViewQueries
 from dejima.database.scans import (
@@ -27,6 +28,12 @@ def _run_on_snapshot(
 ) -> Iterator[Result]:
     with closing(ReadSnapshot(database_url, views)) as snapshot:
         yield from job(snapshot)
+
+
+if TYPE_CHECKING:
+    from dejima.database.postgresql.database import PostgresqlDatabase
+
+SESSION_GRACE_SECONDS = 1.0
 
 
 class _ChildScan:
@@ -78,7 +85,20 @@ class ChildScanRunner:
     ) -> Scan[MigrationVerdict]:
         from dejima.database.migration import check_migration
 
-        return self._start_job(partial(check_migration, self._database_url, alliance, config, views))
+        scan = self._start_job(partial(check_migration, self._database_url, alliance, config, views))
+        if config.migration_sql and get_dialect(self._database_url) == "postgres":
+            self._abort_sessions_later(scan)
+        return scan
+
+    def _abort_sessions_later(self, check: object) -> None:
+        """All writes wait for `check`, so no session may keep it waiting."""
+
+        def abort_sessions() -> None:
+            if check in self._tasks:
+                cast("PostgresqlDatabase", self._database.adapter).sessions.abort_transactions()
+                self._abort_sessions_later(check)
+
+        asyncio.get_running_loop().call_later(SESSION_GRACE_SECONDS, abort_sessions)
 
     def close(self) -> None:
         for task in self._tasks.values():

@@ -1,6 +1,7 @@
 """What the SQL port needs of a member's PostgreSQL database. An instance lasts as long as its adapter."""
 
 import asyncio
+import logging
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -53,6 +54,8 @@ _KEEPALIVE_SETTINGS = {
     "tcp_keepalives_interval": "1",
     "tcp_keepalives_count": "5",
 }
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(slots=True)
@@ -250,6 +253,9 @@ class SessionDatabase:
         """Roll back the session whose backend blocks an apply. Return False if that is impossible."""
         if (loan := self._loans.get(process_id)) is not None:
             if loan.is_open and not loan.is_in_use:
+                logger.warning(
+                    "session_commit_failed", extra={"cause": "its row lock blocks an earlier commit"}
+                )
                 loan.is_open = False
                 loan.connection.send_calls([ROLLBACK])
             return True
@@ -259,6 +265,11 @@ class SessionDatabase:
             for each in list(self._connections)
             if each.process_id == process_id
         )
+
+    def abort_transactions(self) -> None:
+        """Abort every open transaction. Even a reader has table locks that block DDL."""
+        for connection in list(self._connections):
+            connection.abort_transaction("the peer is migrating its schema")
 
     def abort_waiting_writers(self) -> None:
         """Abort the sessions that have locked rows in the server and wait for the peer's locks on them.

@@ -4,6 +4,7 @@ The calls wait through `dejima.database.waiting`, so they must run in a lane. Th
 """
 
 import asyncio
+import logging
 import operator
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -16,7 +17,7 @@ from dejima.database import waiting
 from dejima.database.backend import Operation
 from dejima.database.postgresql.audit import Auditor
 from dejima.database.postgresql.connection import Command, RowCollector
-from dejima.database.postgresql.errors import ServerError
+from dejima.database.postgresql.errors import ServerError, describe_cause
 from dejima.database.postgresql.replay import Replayer
 from dejima.database.postgresql.sessions.calls import COMMIT, RELEASE, ROLLBACK, ROLLBACK_TO, SAVEPOINT
 from dejima.database.postgresql.sessions.connection import SessionConnection
@@ -40,6 +41,8 @@ _SET_SQL = b"""SELECT key, previous, pg_catalog.set_config(key, value, true)
 FROM pg_catalog.json_each_text($1), pg_catalog.current_setting(key, true) AS previous
 WHERE previous IS DISTINCT FROM value"""
 _USE_UTF8 = wire.build_call(b"SET LOCAL client_encoding = UTF8")
+
+logger = logging.getLogger(__name__)
 
 
 def run_calls(connection: SessionConnection, calls: Sequence[bytes]) -> list[wire.RawRow]:
@@ -92,7 +95,8 @@ def commit_statements(
         restore_call = _use_settings(connection, settings | REPLAY_SETTINGS, [])
         calls = [wire.build_call(sql.encode(), arguments) for sql, arguments in statements]
         run_calls(connection, [*calls, restore_call, _build_settings_call(durability), COMMIT])
-    except StorageError:
+    except StorageError as error:
+        logger.warning("session_commit_failed", extra={"cause": describe_cause(error)})
         timer.cancel()
         with suppress(StorageError):
             run_calls(connection, [ROLLBACK])

@@ -200,7 +200,7 @@ class StatementClassifier:
         else:
             _add_control_command(statement, tokens)
         if statement.may_write and not statement.names.isdisjoint(self._names.effect_names):
-            statement.has_effect = True
+            statement.has_effect |= not statement.changes_schema
         statement.reads_peer_settings = keyword == "show" or "current_setting" in statement.names
         statement.reads_peer_settings &= "dejima" in fold_name(sql)
         statement.is_plain_query = keyword in _QUERY_KEYWORDS and not (
