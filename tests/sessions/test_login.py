@@ -34,7 +34,8 @@ def server_directory(tmp_path_factory):
     postgresql.stop_server(directory)
     data_directory = directory / "data"
     create_certificate(data_directory / "server")
-    shutil.chown(data_directory / "server.key", data_directory.owner())
+    for name in ("server.key", "server.crt"):
+        shutil.chown(data_directory / name, data_directory.owner())
     (data_directory / "pg_hba.conf").write_text(
         "".join(f"host all {name} 127.0.0.1/32 {name}\n" for name in METHODS)
     )

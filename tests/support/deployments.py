@@ -27,7 +27,11 @@ MIRROR_PROCESS = "process"
 
 def invoke_command(*arguments):
     """Run `dejima ARGUMENTS` in this process, which is faster than `run_command`, and return its output."""
-    result = CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False)
+    previous_mask = os.umask(0o022)  # A command's own mask must not outlast it.
+    try:
+        result = CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False)
+    finally:
+        os.umask(previous_mask)
     assert result.exit_code == 0, result.output
     return result.output.strip()
 
