@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from dejima.config.model import RejectRule
 from dejima.database.interface import Step, TrialRequest
 from dejima.transactions import Statement
-from tests.database.members import Member, build_step, define_share
+from tests.database.members import Member, build_step, define_share, have_conflict
 from tests.database.test_postgresql import define_trigger
 
 SCHEMA = """CREATE TABLE cab (id int PRIMARY KEY, fare bigint CHECK (fare >= 0));
@@ -185,3 +185,17 @@ def test_ordered_claims_wait_only_for_those_of_their_own_range(postgresql_url):
             [key] for key in range(10, 20)
         ]
         assert member.database.trial_connection.round_trip_count == round_trip_count + 2
+
+
+def test_step_does_not_see_the_replay_of_a_later_one(database):
+    steps = [build_steps(database, fare)["putback"] for fare in (10, 11)]
+    steps[1] = replace(steps[1], replay=database.run_trial(steps).steps[1].operations)
+    [trial], _ = run_trials(database, steps)
+    assert [step.changes["pool"][0][2:] for step in trial.steps] == [((1, 10), (1, 11)), ((1, 11), (1, 12))]
+
+
+def test_join_locks_the_row_to_which_an_earlier_step_has_moved_a_row_of_the_base(database):
+    base = database.run_trial([build_step(add_fare(1))]).operations
+    query = "SELECT max_fare FROM cab JOIN meter ON meter.id = cab.fare WHERE cab.id = 1"
+    trial = database.run_trial([build_step(add_fare(1)), build_step(query)], base)
+    assert have_conflict(trial, database.run_trial([build_step("DELETE FROM meter WHERE id = 12")]))

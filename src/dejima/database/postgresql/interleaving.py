@@ -30,7 +30,7 @@ class InterleavingError(Exception):
 
 
 class StepTask(TrialState):
-    """One step. Its `operations` omit those of the other steps of the batch."""
+    """One step. Its `operations` are only its own, because other steps may supersede earlier ones."""
 
     def __init__(self, step: Step, trial: "TaskSequence", expected_locks: LockSet) -> None:
         super().__init__([], [], 0)
@@ -167,8 +167,6 @@ class InterleavedBatch:
     def _start_trial(self, trial: TaskSequence, used_keys: set[LockKey]) -> bool:
         """Run each step up to its first statement, whose FOR UPDATE clause may reveal further conflicts."""
         for task in trial.tasks:
-            task.operations += self._runner.operations
-            task.sent_count = self._base_count
             task.greenlet = acquire_greenlet(trial.context.copy())
             self._resume_task(task, partial(self._run_task, task))
             task.expected_locks |= {key: mode for key, mode in task.locks.items() if mode == EXCLUSIVE}
@@ -187,7 +185,7 @@ class InterleavedBatch:
         for task in self._unfinished_tasks:
             if not task.is_admitted and all(each.admits_successor(task) for each in task.predecessors):
                 task.is_admitted, task.needs_rollback = True, task.trial.needs_rollback
-                if len(task.operations) > self._base_count:
+                if task.operations:
                     task.start_time = self._time + 1
         return [task for task in self._unfinished_tasks if task.is_admitted]
 
@@ -211,7 +209,7 @@ class InterleavedBatch:
         for trial in self._trials:
             trial.needs_rollback = False
             for task in trial.tasks:
-                task.sent_count, task.needs_rollback = self._base_count, False
+                task.sent_count, task.needs_rollback = 0, False
                 has_begun_statements = (
                     0 < task.remaining_statement_count + _is_client_request(task) < len(task.step.statements)
                 )
@@ -258,7 +256,8 @@ class InterleavedBatch:
     def _queue_unsent_operations(self) -> None:
         for trial in dict.fromkeys(task.trial for task in self._unfinished_tasks):
             for task in trial.tasks:
-                if task.sent_count < len(task.operations) and not task.needs_rollback:
+                has_begun = task.is_admitted or task.request is None
+                if has_begun and task.sent_count < len(task.operations) and not task.needs_rollback:
                     self._add_operations(task)
         try:
             self._transaction.queue_state()
