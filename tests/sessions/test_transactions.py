@@ -6,7 +6,7 @@ import psycopg
 import pytest
 
 from tests.sessions.member import REJECTED_VALUE, get_result, get_values
-from tests.support.clusters import wait_until
+from tests.support.clusters import run_command, wait_until
 
 SET_KEY = "SELECT set_config('dejima.idempotency_key', %s, false)"
 INCREMENT = "UPDATE item SET value = value + 100 WHERE id = 1 RETURNING value"
@@ -324,3 +324,20 @@ def test_locking_clauses_respect_a_transaction_that_awaits_its_vote(cluster, con
         wait([claim], timeout=0.1)
         cluster.resume_node("b")
     assert (nowait_result, write.result(), claim.result()) == ("55P03", [(100,)], [(2,)])
+
+
+def test_revoked_token_ends_the_backend_of_a_client_that_has_stopped_reading(cluster, connect):
+    token = run_command("token", "create", cluster.directory, "a", "--read-only").stdout.strip()
+    run_command("reconfigure", cluster.directory)
+    connection = connect(password=token)
+    query = f"SELECT wait_event FROM pg_stat_activity WHERE pid = {connection.info.backend_pid}"
+    connection.pgconn.send_query(b"SELECT generate_series(1, 1000000), repeat('x', 100000)")
+    wait_until(lambda: cluster.query_database("a", query) == [("ClientWrite",)])
+
+    [token_file] = (file for file in cluster.directory.rglob("read_tokens") if token in file.read_text())
+    token_file.write_text(token_file.read_text().replace(token, ""))
+    run_command("reconfigure", cluster.directory)
+
+    wait_until(lambda: cluster.query_database("a", query) == [])
+    with pytest.raises(psycopg.OperationalError, match="authentication failed"):
+        connect(password=token)
