@@ -20,6 +20,7 @@ The witnesses hold (epoch, primary, in-sync set) as a CASPaxos register in the p
 | A demoted primary executes itself again | Tear down in place | No state of the old role can survive. |
 | One round trip confirms reads, refusals and reports to other members | A lease | Safety uses no clock. |
 | On PostgreSQL, a promotion ends the older backends and takes the writer's lock | An epoch row that each apply checks | The server's failover can lose that row. An old primary applies only durable commits, and only at the position that it last saw. |
+| A native session confirms the epoch before each response, and a promotion ends backends that write managed tables | An advisory lock that marks session backends | Pools run `pg_advisory_unlock_all()`. The cost is one round trip to the standbys for each response. |
 
 Each replica talks to the witnesses under its own route name. With one name, a standby's connection would have taken the replies meant for the primary.
 

@@ -4,7 +4,7 @@ import itertools
 import shutil
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
 
 import httpx
@@ -92,6 +92,23 @@ def test_hazard_55_replaced_primary_answers_no_read_and_commits_no_write(cluster
     assert 200 not in [response.result() for response in responses]
     assert cluster.query_rows(wait_until_in_sync(cluster), query) == [(2,)]
     assert cluster.send_request(primary, "GET", "/health").json()["error"]["code"] == "not_primary"
+
+
+def test_sessions_of_a_replaced_primary_block_no_write_and_commit_no_read(cluster):
+    primary = wait_until_in_sync(cluster)
+    connect = partial(psycopg.connect, cluster.manifest.nodes[primary].sql_url, autocommit=True)
+
+    with closing(connect()) as reader, closing(connect()) as writer:
+        reader.execute("BEGIN; SELECT value FROM item WHERE id = 3")
+        writer.execute(f"BEGIN; {INCREMENT.format(4)}")
+        cluster.pause_node(primary)
+        try:
+            cluster.commit_transaction("b", INCREMENT.format("3 OR id = 4"))
+            reader.pgconn.send_query(b"SELECT value FROM item WHERE id = 4; COMMIT")
+        finally:
+            cluster.resume_node(primary)
+
+        assert reader.pgconn.get_result().status == psycopg.pq.ExecStatus.FATAL_ERROR
 
 
 def test_switchover_fails_no_write_and_libpq_finds_the_new_primary(cluster):

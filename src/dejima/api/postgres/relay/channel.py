@@ -39,7 +39,7 @@ class RelayedError(SqlError):
 
 
 class BackendLostError(DejimaError):
-    """The server has closed the connection, so the client's must end too."""
+    """The server has closed the connection, or the epoch is unconfirmed. The client's connection must end."""
 
 
 class Channel:
@@ -48,6 +48,8 @@ class Channel:
     def __init__(self, client: SqlConnection, backend: SessionConnection) -> None:
         self.client = client
         self.backend = backend
+        self.confirm_epoch: Callable[[Callable[[bool], None]], None] | None = None
+        """Set at a primary with standbys. See `Primary.confirm_epoch`."""
         self.is_idle = False
         """The session waits for the client's next request."""
         self.is_relaying = False
@@ -143,7 +145,13 @@ class Channel:
 
     async def flush_output(self) -> None:
         self.flush_count += 1
-        await self.client.send_data(self.backend.take_output())
+        output = self.backend.take_output()
+        if self.confirm_epoch is not None and not await self.wait_for_reply(self.confirm_epoch):
+            # A successor applies writes regardless of this replica's read locks. An error message
+            # could be false too, because `output` may report a commit.
+            self.backend.take_output()
+            raise BackendLostError
+        await self.client.send_data(output)
 
     def close_client(self) -> None:
         """End the client's connection as the server ended the backend's."""

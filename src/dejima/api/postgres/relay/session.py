@@ -57,6 +57,7 @@ class RelaySession:
         self._backend.abort_transaction = self._abort_transaction
         self._backend.expire_rules = self._expire_rules
         self._channel = Channel(client, self._backend)
+        self._channel.confirm_epoch = context.queries.confirm_epoch
         self._state = SessionState(context.service, self._channel, database)
         self._dispatcher = Dispatcher(context, self._channel, self._state)
 
