@@ -38,6 +38,8 @@ class Election:
         """Return the chosen configuration. The server then follows no primary, and never will."""
         server, last_obstacle = self._server, ""
         while True:
+            if not self._is_primary_silent():
+                last_obstacle = ""
             await self._wait_for_silence()
             try:
                 async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
