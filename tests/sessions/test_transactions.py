@@ -341,3 +341,27 @@ def test_revoked_token_ends_the_backend_of_a_client_that_has_stopped_reading(clu
     wait_until(lambda: cluster.query_database("a", query) == [])
     with pytest.raises(psycopg.OperationalError, match="authentication failed"):
         connect(password=token)
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        (f"SELECT 1; {INCREMENT}", f"SELECT 2; {INCREMENT}"),
+        (
+            f"BEGIN; SAVEPOINT a; {INCREMENT}; ROLLBACK TO a; COMMIT",
+            f"BEGIN; SAVEPOINT a; {INCREMENT}; COMMIT",
+        ),
+    ],
+)
+def test_key_of_another_transaction_with_the_same_write_is_refused(connect, first, second):
+    connection = connect()
+    connection.execute(SET_KEY, [first])
+    connection.execute(first)
+    connection.execute(SET_KEY, [first])
+    assert get_result(connection, second) == "42000"
+
+
+def test_returned_row_version_is_the_committed_one(connect):
+    connection = connect()
+    returned = get_result(connection, "INSERT INTO note VALUES (1) RETURNING xmin")
+    assert get_result(connection, "SELECT xmin FROM note") == returned

@@ -87,6 +87,7 @@ class Dispatcher:
         elif transaction.locks.error is not None and not transaction.is_abort_reported:
             raise transaction.locks.error
         elif statement.kind is Kind.ROLLBACK_TO:
+            transaction.transcript.add_request(prepared.sql, b"")
             state.forget_uncommitted(ends_transaction=False)
 
     def begin_transaction(self) -> Transaction:
@@ -234,6 +235,7 @@ class Dispatcher:
                 return await self._commit_explicitly(transaction, statement)
         elif statement.kind is Kind.SAVEPOINT:
             transaction.has_savepoints = True
+            transaction.transcript.add_request(statement.keyword, b"")  # Drivers generate the names.
         elif statement.transaction_modes:
             transaction.add_options(statement.transaction_modes)
         elif statement.kind is Kind.UTILITY and statement.keyword not in _SNAPSHOT_FREE_KEYWORDS:

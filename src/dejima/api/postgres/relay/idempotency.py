@@ -12,7 +12,8 @@ from dejima.protocol.interface import Captured
 from dejima.sql import wire
 from dejima.transactions import Statement, StatementResult, Status
 
-_COLUMNS = ["request_digest", "response_digest"]
+_COLUMNS = ["request_digest", "response_digest", "query_digest"]
+_RESPONSE_INDEX, _QUERY_INDEX = 1, 2
 
 
 class IdempotencyKey:
@@ -54,6 +55,7 @@ class Transcript:
         """The result of each statement, for as long as the client has seen none."""
         self._request_hash = blake2b(digest_size=16)
         self._response_hash = blake2b(digest_size=16)
+        self._query_hash = blake2b(digest_size=16)
         self._stored_results: list[StatementResult] = []
         self._stored_responses: Iterator[bytes] = iter(())
 
@@ -68,8 +70,8 @@ class Transcript:
         return next(self._stored_responses, b"")
 
     def check_requests(self) -> None:
-        """At the end of a repetition, raise `StepError` unless it had the writes of the first run."""
-        _check_digests(self._build_results(), self._stored_results, 1)
+        """At the end of a repetition, raise `StepError` unless it had the statements of the first run."""
+        _check_digests(self._build_results(), self._stored_results, _QUERY_INDEX)
 
     def build_work(self) -> Captured:
         """Return what identifies the transaction for its key, without operations."""
@@ -80,10 +82,12 @@ class Transcript:
         if stored != (own := self._build_results()):
             if self.responses is not None and get_responses(stored) is not None:
                 raise RepeatedKeyError(stored)
-            _check_digests(own, stored, 2)
+            _check_digests(own, stored, _RESPONSE_INDEX)
 
-    def add_request(self, sql: str, arguments: bytes) -> None:
-        self._request_hash.update(sql.encode(errors="surrogateescape") + b"\0" + arguments)
+    def add_request(self, sql: str, arguments: bytes, *, is_write: bool = True) -> None:
+        (self._request_hash if is_write else self._query_hash).update(
+            sql.encode(errors="surrogateescape") + b"\0" + arguments
+        )
 
     def add_response(self, output: bytes, *, is_write: bool, is_simple: bool) -> None:
         """`output` has the complete messages that answer one command."""
@@ -101,7 +105,11 @@ class Transcript:
         self._response_hash.update(secrets.token_bytes())
 
     def _build_results(self) -> list[StatementResult]:
-        digests = StatementResult(_COLUMNS, [(self._request_hash.digest(), self._response_hash.digest())], 0)
+        digests = StatementResult(
+            _COLUMNS,
+            [(self._request_hash.digest(), self._response_hash.digest(), self._query_hash.digest())],
+            0,
+        )
         if self.responses is None:
             return [digests]
         return [digests, StatementResult(["response"], [(response,) for response in self.responses], 0)]
@@ -116,9 +124,11 @@ def is_transcript(results: list[StatementResult]) -> bool:
     return bool(results) and results[0].columns == _COLUMNS
 
 
-def _check_digests(own: list[StatementResult], stored: list[StatementResult], width: int) -> None:
-    """Raise `StepError` unless the first `width` digests of two transcripts agree."""
-    if not is_transcript(stored) or tuple(stored[0].rows[0][:width]) != own[0].rows[0][:width]:
+def _check_digests(own: list[StatementResult], stored: list[StatementResult], index: int) -> None:
+    """Raise `StepError` unless two transcripts agree in their writes and in the digest at `index`."""
+    if not is_transcript(stored) or any(
+        stored[0].rows[0][each] != own[0].rows[0][each] for each in (0, index)
+    ):
         message = (
             "the idempotency key has already committed a transaction with other statements or results; "
             "this one was not applied"

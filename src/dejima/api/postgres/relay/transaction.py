@@ -325,9 +325,11 @@ class Transaction:
 
     def _add_request(self, execution: Execution) -> None:
         command, statement = execution.command, execution.statement
-        if statement.may_write and (command.is_simple or command.arguments is not None):
+        if command.is_simple or command.arguments is not None:
             data = b"%d" % self._channel.copy_checksum if statement.is_copy_in else command.arguments
-            self.transcript.add_request(execution.prepared.sql, data or b"")
+            self.transcript.add_request(
+                execution.prepared.sql + statement.query, data or b"", is_write=statement.may_write
+            )
 
     async def _take_operations(self, locks: LockSet) -> tuple[OperationLog, list[Any]]:
         """Record and lock the new captured rows. Return them if audited, and the writes to shared tables."""

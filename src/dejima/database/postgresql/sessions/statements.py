@@ -58,7 +58,7 @@ class SessionStatement(Struct):
     has_effect: bool = False
     """It may do something that a rollback undoes and that captured rows do not reproduce."""
     holds_locks: bool = False
-    """It takes server locks that must last until the transaction's changes are visible."""
+    """It takes server locks, or shows row versions, that must last until its changes are visible."""
     forbids_block: bool = False
     block_command: str = ""
     """The name of the command, if it requires a transaction block."""
@@ -127,6 +127,7 @@ _BARE_PATTERN = re.compile(r"begin;?", re.IGNORECASE | re.ASCII)
 _SET_KEY_PATTERN = re.compile(
     r"set dejima\.idempotency_key(?: ?= ?| to )('[^'\\]*');?", re.IGNORECASE | re.ASCII
 )
+_ROW_VERSION_NAMES = split_names("ctid pg_current_xact_id txid_current xmin")
 _SETTING_ALIASES = {"authorization": "session_authorization", "schema": "search_path"}
 
 
@@ -226,6 +227,7 @@ class StatementClassifier:
             word for word, text in zip(words, texts, strict=True) if text[0] not in "'$0123456789"
         )
         statement.shared_tables = names & self._shared_tables
+        statement.holds_locks |= not names.isdisjoint(_ROW_VERSION_NAMES)
         statement.calls_writer = not names.isdisjoint(self._names.writer_names)
         for name in (name for name in names if name.startswith("pg_")):
             statement.has_effect |= name == "pg_notify"
