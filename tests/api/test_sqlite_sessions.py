@@ -199,3 +199,14 @@ def test_key_ends_with_a_transaction_that_only_read(connect, ending):
     connection.execute(f"BEGIN; SET dejima.idempotency_key = '{ending}'; SELECT * FROM item")
     connection.execute(ending)
     assert query_value(connection, "SHOW dejima.idempotency_key") == ""
+
+
+@pytest.mark.parametrize("sql", ["ROLLBACK", "BEGIN READ ONLY; SELECT * FROM item; ROLLBACK"])
+def test_key_outlasts_a_rollback_without_locks(connect, sql):
+    connection = connect()
+    initial_value = query_value(connection, "SELECT value FROM item WHERE id = 1")
+    for _ in range(2):
+        connection.execute(f"SET dejima.idempotency_key = 'before {sql}'")
+        connection.execute(sql)
+        connection.execute(INCREMENT + "1")
+    assert query_value(connection, "SELECT value FROM item WHERE id = 1") == initial_value + 1

@@ -140,7 +140,7 @@ async def _commit_transaction(transactions: TransactionManager) -> None:
 @_register_command(f"(?:ROLLBACK|ABORT){NOISE_WORD}", "ROLLBACK")
 async def _roll_back_transaction(transactions: TransactionManager) -> None:
     await transactions.run_queue()
-    transactions.roll_back()
+    transactions.roll_back(has_failed=transactions.status is TransactionStatus.ERROR_TRANSACTION)
 
 
 @_register_command(f"SAVEPOINT ({NAME})", "SAVEPOINT")

@@ -78,7 +78,7 @@ class TransactionManager:
     def _reset_state(self, setting_values: SettingValues) -> None:
         self._close_session()
         self.settings.end_transaction(setting_values)
-        self._initial_settings = self.settings.values
+        self._initial_settings, self._initial_key = self.settings.values, self.settings.idempotency_key
         self.status = TransactionStatus.IDLE
         self._queue: list[Execution] = []
         self._savepoints: list[Savepoint] = []
@@ -144,8 +144,10 @@ class TransactionManager:
             self.settings.idempotency_key = ""
         self._reset_state(self.settings.values)
 
-    def roll_back(self) -> None:
-        self.settings.idempotency_key = ""
+    def roll_back(self, *, has_failed: bool = True) -> None:
+        """An idempotency key remains only if this transaction neither set it, took locks nor failed."""
+        if has_failed or self._takes_locks or self.settings.idempotency_key != self._initial_key:
+            self.settings.idempotency_key = ""
         self._reset_state(self._initial_settings)
 
     def fail(self) -> None:
