@@ -90,6 +90,9 @@ class MemoryLog:
         assert frame.sequence == len(self.payloads)
         self.payloads.append(frame.payload)
 
+    def has_snapshot(self):
+        return False
+
     def describe_log(self):
         summary = SegmentSummary(0, len(self.payloads), crc32(b" ".join(self.payloads)))
         return LogSummary([summary] if self.payloads else [], len(self.payloads))

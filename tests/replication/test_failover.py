@@ -6,6 +6,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from functools import partial
+from pathlib import Path
 
 import httpx
 import psycopg
@@ -173,6 +174,19 @@ def test_hazard_53_new_primary_shows_no_write_that_another_standby_lacks(cluster
     assert cluster.query_database(successor, query) == []
     cluster.start_node(lagging)
     assert cluster.query_rows(find_primary(cluster), query) == [("in flight",)]
+
+
+def test_replica_without_its_database_file_yields_after_a_restart_of_all(start_alliance):
+    cluster = start_alliance(create_replicated_alliance())
+    cluster.commit_transaction(wait_until_in_sync(cluster), "INSERT INTO note VALUES (1, 'kept')")
+    for stop_node, name in itertools.product((cluster.pause_node, cluster.kill_node), REPLICAS):
+        stop_node(name)
+    for path in Path(cluster.manifest.nodes["a"].data_directory).glob("database.db*"):
+        path.unlink()
+
+    cluster.start_all_nodes()
+
+    assert cluster.query_rows(wait_until_in_sync(cluster), "SELECT body FROM note") == [("kept",)]
 
 
 def test_hazard_51_primary_writes_alone_only_once_the_removal_is_chosen(start_alliance):

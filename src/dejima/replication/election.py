@@ -102,5 +102,5 @@ class Election:
         return None if own_state == self._server.describe_state() else ""
 
 
-def _rank_candidate(state: StandbyState, index: int) -> tuple[bool, int, int]:
-    return state.is_verified, state.next_sequence, -index
+def _rank_candidate(state: StandbyState, index: int) -> tuple[bool, int, bool, int]:
+    return state.is_verified, state.next_sequence, state.has_database_file, -index

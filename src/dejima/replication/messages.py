@@ -42,6 +42,7 @@ class StandbyState(_Message):
     next_sequence: int
     is_verified: bool
     wants_switchover: bool
+    has_database_file: bool
 
 
 class StandbyClient(RemoteMirror):

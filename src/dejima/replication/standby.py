@@ -33,7 +33,10 @@ class StandbyServer(MirrorServer):
         self._connections: set[Connection] = set()
 
     def describe_state(self) -> messages.StandbyState:
-        return messages.StandbyState(self._mirror.next_sequence, self.is_verified, self.wants_switchover)
+        mirror = self._mirror
+        return messages.StandbyState(
+            mirror.next_sequence, self.is_verified, self.wants_switchover, mirror.has_snapshot()
+        )
 
     def adopt_epoch(self, epoch: int) -> None:
         """Stop following earlier primaries, and give that of a new `epoch` a whole timeout to connect."""

@@ -68,6 +68,9 @@ class DirectoryMirror(LogDirectory):
         self.wait_for_compaction()
         return super().describe_log()
 
+    def has_snapshot(self) -> bool:
+        return self.snapshot_path.exists()
+
     def describe_snapshot(self) -> str | None:
         segments = self.describe_log().segments
         schema_digest = compute_schema_digest(self.snapshot_path)
@@ -120,7 +123,7 @@ class DirectoryMirror(LogDirectory):
             if error := self._compaction.exception():
                 raise CompactionError(f"cannot advance {self.snapshot_path}: {error}") from error
         closed_segments = self.list_closed_segments()
-        if self._database_path is None and not self.snapshot_path.exists():
+        if self._database_path is None and not self.has_snapshot():
             super()._apply_retention()
         elif len(closed_segments) >= self._compaction_segment_count:
             self._compaction = self._executor.submit(
