@@ -52,6 +52,9 @@ verified across the kill of a dispatcher's primary and a switchover of the airpo
 ## Left open
 
 - A standby folds a segment only when it closes, and compiles no rules. A promotion takes as long as a restart without its imports.
+- A standby compares its schema with the primary's only when it connects. A directly created SQLite index is therefore lost at a
+  failover, and a migration that drops it blocks the new primary's replay. The link should compare again before a migration is logged.
+- A promoted replica sends keep-alives while its start is blocked, so one that alone cannot reach PostgreSQL does not give way.
 - The mirror process shares the server, the repair and the fold with standbys, but has its own retry loop in `LogWriter`.
 - `tests/replication/simulation.py` runs the election, the replication and the witnesses on virtual time, but without the commit
   protocol. Only `tests/generators/failover.py` combines the two, on real processes.

@@ -50,6 +50,8 @@ class ClientConnection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._set_transport(cast(asyncio.Transport, transport))
         self.listener.connections.add(self)
+        if self.listener.is_closed:  # It was accepted before, and would outlive a standby's promotion.
+            self.transport.abort()
 
     def connection_lost(self, error: Exception | None) -> None:
         discard_unauthenticated(self.transport)
@@ -131,6 +133,7 @@ class Listener:
 
     def __init__(self, context: DataContext) -> None:
         self.context = context
+        self.is_closed = False
         self.connections: set[ClientConnection] = set()
         self.authenticated_connections: set[ClientConnection] = set()
         context.reload_listeners.append(self._check_tokens)
@@ -160,6 +163,7 @@ class Listener:
 
     async def close(self) -> None:
         """Stop accepting, let running requests finish within the drain timeout, and close connections."""
+        self.is_closed = True
         for server in self._servers:
             server.close()
         self._sweep_timer.cancel()
