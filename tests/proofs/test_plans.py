@@ -38,6 +38,15 @@ CASES = {
         {},
         [BY_DRIVER],
     ),
+    "claim": (
+        "id",
+        "SELECT id FROM driver",
+        {
+            "on_insert": "UPDATE ride SET fare = 0 WHERE id = "
+            "(SELECT id FROM ride WHERE driver_id = new.id LIMIT 1 FOR UPDATE SKIP LOCKED)"
+        },
+        [BY_DRIVER],
+    ),
     "rules": (
         "id",
         "SELECT id FROM driver",

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 import apsw
 
 from dejima.proofs.plans.interface import Candidate, Plan, name_candidates
+from dejima.sql.locking import remove_locking_clauses
 from dejima.sql.parsing import parse_statement
 from dejima.sql.tree import exp
 
@@ -27,7 +28,7 @@ class SqlitePlanner:
 
     def explain_statement(self, sql: str, candidates: Sequence[Candidate] = ()) -> Plan:
         by_name = name_candidates(candidates)
-        details = self._fetch_details(sql, by_name)
+        details = self._fetch_details(remove_locking_clauses(sql, "sqlite"), by_name)
         subqueries = {match[1] for match in map(_SUBQUERY_PATTERN.fullmatch, details) if match}
         plan = Plan([], {})
         for access in filter(None, map(_ACCESS_PATTERN.fullmatch, details)):
