@@ -171,6 +171,24 @@ def test_trigger_locks_the_rows_that_its_statements_name(open_member, timing, bo
 
 
 @on_postgresql
+@pytest.mark.parametrize(
+    ("body", "expected_ids"),
+    [
+        ("INSERT INTO audit (shift) VALUES (NEW.id)", []),
+        ("UPDATE audit SET shift = 1 WHERE shift = NEW.id", []),
+        ("INSERT INTO audit (shift) SELECT id FROM shift WHERE id = NEW.id", [3]),
+        ("INSERT INTO audit (shift) SELECT count(*) FROM ONLY shift", [1, 2, 3]),
+        ("INSERT INTO audit (shift) SELECT 1 WHERE EXISTS (TABLE shift)", [1, 2, 3]),
+    ],
+)
+def test_trigger_does_not_lock_a_table_for_a_column_of_that_name(open_member, body, expected_ids):
+    member = open_member(f"""{SCHEMA} CREATE TABLE audit (shift integer);
+        CREATE FUNCTION f() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {body}; RETURN NULL; END $$;
+        CREATE TRIGGER t AFTER INSERT ON driver FOR EACH ROW EXECUTE FUNCTION f()""")
+    assert list_locked_shifts(member, "INSERT INTO driver VALUES (3)") == expected_ids
+
+
+@on_postgresql
 def test_upsert_with_a_timestamp_trigger_locks_one_row(open_member):
     member = open_member(f"""{SCHEMA} ALTER TABLE shift ADD updated_at timestamptz;
         CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql

@@ -84,7 +84,16 @@ class AccessGraph:
         names |= {
             node.name.lower() for node in nodes if isinstance(node, exp.Anonymous)
         } & self.function_names
-        return tuple(statements) if names == {name for _, name in self._find_references(body)} else ()
+        references = set(self._find_references(body))
+        if "table" not in split_words(body):  # The parser may read the command TABLE as an aliased column.
+            references -= self._find_homonyms(nodes)
+        return tuple(statements) if names == {name for _, name in references} else ()
+
+    def _find_homonyms(self, nodes: Sequence[exp.Expr]) -> set[_Node]:
+        """Return the tables whose names `nodes` use only for columns, variables or aliases."""
+        words = {node.name for node in nodes if isinstance(node, exp.Identifier)}
+        words -= {node.name for node in nodes if isinstance(node, exp.Table)}
+        return {("table", name) for word in words for _, name in self._relations.get(word, ())}
 
     def find_accesses(self, function_names: Iterable[str]) -> tuple[set[str], set[str], set[str]]:
         """Return the relations that may be read, those only appended to, and the unanalyzable functions."""
