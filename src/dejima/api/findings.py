@@ -9,6 +9,8 @@ from dejima.runtime.tls import EXPIRY_NOTICE_SECONDS
 
 MIN_REPORTED_VOTE_AGE_SECONDS = 1.0
 """Younger undecided votes are ordinary commits in progress."""
+MAX_LISTED_HOT_KEYS = 5
+"""Per queue host. Every row that a contended batch writes counts as hot, so there may be thousands."""
 
 
 def list_problems(peer: str, status: PeerStatus) -> Iterator[str]:
@@ -41,5 +43,11 @@ def list_notices(peer: str, status: PeerStatus) -> Iterator[str]:
         yield f"{peer}: replica {index} is {replica.role}, with frame_lag={replica.frame_lag}"
     for transaction_id, holders in status.lock_waits:
         yield f"{peer}: {transaction_id} waits for a lock held by {', '.join(holders)}"
+    keys_by_host: dict[str, list[str]] = {}
     for key, host in status.hot_keys:
-        yield f"{peer}: writes to {key} queue at {host}"
+        keys_by_host.setdefault(host, []).append(key)
+    for host, keys in keys_by_host.items():
+        for key in keys[:MAX_LISTED_HOT_KEYS]:
+            yield f"{peer}: writes to {key} queue at {host}"
+        if len(keys) > MAX_LISTED_HOT_KEYS:
+            yield f"{peer}: writes to {len(keys)} keys in total queue at {host}"
