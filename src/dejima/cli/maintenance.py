@@ -19,9 +19,9 @@ def back_up_peer(
 ) -> None:
     """Copy one committed state of a peer's SQLite database to a new directory, while writes continue."""
     from dejima.server import maintenance
-    from dejima.tools.endpoints import find_peer_launch
+    from dejima.tools.endpoints import find_latest_launch
 
-    manifest = maintenance.back_up_peer(find_peer_launch(directory, name, data_directory), backup)
+    manifest = maintenance.back_up_peer(find_latest_launch(directory, name, data_directory), backup)
     typer.echo(f"Wrote {backup} with the commits of {name} up to position {manifest.position}.")
 
 

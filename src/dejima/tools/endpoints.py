@@ -33,6 +33,17 @@ def find_peer_launch(directory: Path, name: str, data_directory: Path | None = N
     return read_generated_file(RunDirectory(directory).get_launch_file(name), PeerLaunch)
 
 
+def find_latest_launch(directory: Path, name: str, data_directory: Path | None) -> PeerLaunch:
+    """Like `find_peer_launch`, but select the replica of a cluster that has applied the most commits."""
+    launch = find_peer_launch(directory, name, data_directory)
+    if is_deployment(directory) or data_directory is not None:
+        return launch
+    from dejima.tools.replicas import find_latest_replica
+
+    replica = find_latest_replica(name, read_manifest(directory).peers[name])
+    return read_generated_file(RunDirectory(directory).get_launch_file(replica), PeerLaunch)
+
+
 def find_own_peer_launch(directory: Path, name: str, data_directory: Path | None) -> PeerLaunch:
     """Refuse the peer of another user: it could not open the files that this process creates."""
     launch = find_peer_launch(directory, name, data_directory)

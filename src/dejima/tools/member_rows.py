@@ -11,7 +11,7 @@ from dejima.config.model import Alliance, PeerConfig
 from dejima.config.peer import MANAGED_POSTGRESQL, load_peer
 from dejima.database.connect import get_sqlite_path
 from dejima.database.read_snapshots import ReadSnapshot
-from dejima.tools.endpoints import find_peer_launch
+from dejima.tools.endpoints import find_latest_launch
 from dejima.tools.manifest import ClusterError
 from dejima.tools.scratch import create_scratch_space
 
@@ -41,7 +41,7 @@ def _find_database_url(directory: Path, peer: PeerConfig, data_directory: Path |
     if peer.database not in (None, MANAGED_POSTGRESQL):
         return peer.database
     with suppress(ClusterError):  # The cluster has never started this peer.
-        return find_peer_launch(directory, peer.name, data_directory).database_url
+        return find_latest_launch(directory, peer.name, data_directory).database_url
     return None
 
 

@@ -15,8 +15,8 @@ from dejima.database.interface import Database
 from dejima.rules.rows import build_getter
 from dejima.sql.text import quote_names
 from dejima.tools.cluster import get_postgresql_directory, stop_unused_postgresql
-from dejima.tools.manifest import ClusterError, Manifest, RunDirectory, read_manifest
-from dejima.tools.processes import get_running_pid
+from dejima.tools.manifest import ClusterError, Manifest, read_manifest
+from dejima.tools.replicas import find_latest_replica, is_peer_stopped, list_database_urls
 from dejima.values import InvalidValueError, RowCanonicalizer
 
 PAGE_ROW_COUNT = 20_000
@@ -80,16 +80,17 @@ def _open_source(
     entry = manifest.peers.get(name)
     if entry is None:
         raise ClusterError(f"{name} has never been started; run `dejima cluster up {directory}`")
-    if not entry.database_url or get_running_pid(RunDirectory(directory).get_pid_file(name)):
+    if not is_peer_stopped(directory, name, entry):
         client = Client(
-            entry.http_url,
+            [entry.http_url, *(standby.http_url for standby in entry.standbys)],
             entry.token,
             authority_file=manifest.authority_file,
             timeout_seconds=REQUEST_TIMEOUT_SECONDS,
         )
         return _RunningPeer(name, alliance, resources.enter_context(client), get_dialect(entry.database_url))
 
-    peer, url = load_peer(directory, alliance, name), entry.database_url
+    peer = load_peer(directory, alliance, name)
+    url = list_database_urls(name, entry)[find_latest_replica(name, entry)]
     if url.startswith(SQLITE_PREFIX) and not Path(url.removeprefix(SQLITE_PREFIX)).exists():
         raise ClusterError(
             f"the database of {name}, {url}, does not exist; run `dejima cluster up {directory}`"

@@ -14,9 +14,9 @@ from dejima.server.verification.responder import MAX_SESSION_COUNT
 from dejima.tools.alliance_cache import load_cached_alliance
 from dejima.tools.credentials import is_deployment
 from dejima.tools.endpoints import find_endpoints
-from dejima.tools.manifest import ClusterError, RunDirectory, read_manifest
-from dejima.tools.processes import get_running_pid
+from dejima.tools.manifest import ClusterError, read_manifest
 from dejima.tools.progress import ProgressLog
+from dejima.tools.replicas import is_peer_stopped
 from dejima.tools.status import Endpoints, fetch_body
 
 CONCURRENT_INITIATOR_COUNT = 8
@@ -87,13 +87,11 @@ def verify_peer(endpoints: Endpoints, peer: str, groups: list[str]) -> Report:
 
 
 def _list_stopped_peers(directory: Path) -> list[str]:
-    """A peer of another host has no `database_url` here, and is assumed to run."""
-    entries, run_directory = read_manifest(directory).peers, RunDirectory(directory)
+    entries = read_manifest(directory).peers
     return [
         name
         for name in load_cached_alliance(directory).peers
-        if name not in entries
-        or (entries[name].database_url and not get_running_pid(run_directory.get_pid_file(name)))
+        if name not in entries or is_peer_stopped(directory, name, entries[name])
     ]
 
 
