@@ -52,6 +52,13 @@ def test_hazard_30_direct_writes_cannot_take_a_key_after_the_vote(member, connec
     assert connection.execute("SELECT id FROM note ORDER BY id").fetchall() == [(1,), (11,)]
 
 
+def test_check_that_stays_true_over_time_is_accepted(open_member):
+    member = open_member(
+        "CREATE TABLE t (n int, at timestamptz CHECK (at <= now() AND n < 5 AND now() >= at))"
+    )
+    assert member.commit_statements("INSERT INTO t VALUES (1, now())").results[0].row_count == 1
+
+
 def test_columns_may_be_named_old_and_new(open_member):
     member = open_member("CREATE TABLE audit (id serial PRIMARY KEY, old text, new text)")
     member.commit_statements("INSERT INTO audit (old, new) VALUES ('a', 'b'), ('c', 'd')")
@@ -231,6 +238,9 @@ DYNAMIC_TRIGGER = define_trigger("AFTER UPDATE", "EXECUTE 'SELECT FROM no' || 't
             "fire again",
         ),
         ("ALTER TABLE cache ADD FOREIGN KEY (id) REFERENCES cab", "one is exempt"),
+        ("CREATE TABLE t (at timestamptz CHECK (at >= now() - interval '1s'))", "t_at_check can pass"),
+        ("CREATE DOMAIN d AS date CHECK (CURRENT_DATE < VALUE); CREATE TABLE t (day d)", "d_check can pass"),
+        ("CREATE TABLE t (name text CHECK (name = current_setting('a.b')))", "t_name_check can pass"),
         ("CREATE UNLOGGED TABLE t (id int)", "unlogged"),
         ("CREATE TABLE t () INHERITS (cab)", "inheritance"),
         ("CREATE RULE r AS ON DELETE TO cab DO INSTEAD NOTHING", "rule"),

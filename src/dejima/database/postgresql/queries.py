@@ -87,6 +87,12 @@ FROM relation r JOIN pg_constraint ON conrelid = r.oid
 WHERE conparentid = 0 AND conislocal AND (contype <> 't' OR conname !~ '^dejima_[0-9a-f]{{8}}$')
 ORDER BY conname"""
 
+CHECKS = """
+SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint
+WHERE contype = 'c' AND (conrelid = ANY (%(oids)s::oid[])
+    OR contypid IN (SELECT atttypid FROM pg_attribute WHERE attrelid = ANY (%(oids)s::oid[])))"""
+"""Those of the tables `oids`, and of their columns' domains."""
+
 TRIGGERS = f"""{_WITH_RELATION}
 SELECT root, tgname, tgenabled IN ('A', 'R') AS fires_in_replica, pg_get_triggerdef(t.oid) AS sql,
     tgtype, proname, relkind = 'r' AND NOT relispartition AS is_on_plain_table,

@@ -1,5 +1,6 @@
 """Reads a member's schema, and refuses one whose writes the peer cannot capture, lock or replay."""
 
+import re
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import Any
@@ -19,6 +20,12 @@ from dejima.sql.tokens import split_words
 _TRIGGER_ROW_BIT, _TRIGGER_BEFORE_BIT = 1, 2
 _TRIGGER_EVENT_BITS = {"insert": 4, "delete": 8, "update": 16}
 """The bits of `pg_trigger.tgtype`."""
+
+_CLOCK = r"(\b(now|\w+_timestamp)\(\)|\bCURRENT_(DATE|TIME)|\bLOCALTIME)"
+_UNSTABLE_CHECK_PATTERN = re.compile(
+    rf" (>=?|=) \(*{_CLOCK}|(?<!- ){_CLOCK}((?! AND | OR )[^<>=])* (<=?|=) |\b(current_setting|random)\("
+)
+"""A lower bound that rises with the time, or a dependence on the session. `column <= now()` stays true."""
 
 
 class MemberSchema:
@@ -48,6 +55,7 @@ class MemberSchema:
             for sql in (queries.COLUMNS, queries.INDEXES, queries.CONSTRAINTS, queries.TRIGGERS)
         )
         self._check_configured_names()
+        self._refuse_unstable_checks(session)
         self._check_tables(constraints, triggers)
         calls = {
             oid: list(self._list_calls(name, columns[oid], constraints[oid], triggers[oid]))
@@ -86,6 +94,13 @@ class MemberSchema:
                 each.name: self._names[each.root] for each in relations if each.oid != each.root
             },
         )
+
+    def _refuse_unstable_checks(self, session: Session) -> None:
+        oids = [relation.oid for relation in self.guarded_relations]
+        for name, sql in session.execute(queries.CHECKS, {"oids": oids}):
+            if _UNSTABLE_CHECK_PATTERN.search(re.sub("'[^']*'", "''", sql)):
+                cause = f"constraint {name} can pass at a write and fail when its commit is applied: {sql}"
+                raise ConfigurationError(self._config.file, "database", cause, "test that in a trigger")
 
     def _check_configured_names(self) -> None:
         config, tables = self._config, set(self._names.values())
