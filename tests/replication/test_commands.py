@@ -10,7 +10,7 @@ from tests.support.replicas import (
 )
 
 
-def test_verify_diff_and_backup_read_the_latest_replica(start_alliance, tmp_path):
+def test_commands_read_the_latest_replica(start_alliance, tmp_path):
     cluster = start_alliance(create_replicated_alliance())
     wait_until_in_sync(cluster)
     cluster.kill_node("a")
@@ -21,6 +21,8 @@ def test_verify_diff_and_backup_read_the_latest_replica(start_alliance, tmp_path
     cluster.assert_copies_equal()
     diff = run_command("diff", cluster.directory, "b")
     assert diff.returncode == 0, diff.stdout + diff.stderr
+    explanation = run_command("explain", cluster.directory, "a", "--statement", INCREMENT.format(1))
+    assert "value=2" in explanation.stdout, explanation.stderr
     if cluster.manifest.peers["a"].database_url.startswith("sqlite"):
         backup = run_command("peer", "backup", cluster.directory, "a", tmp_path / "backup")
         assert f"up to position {position}." in backup.stdout

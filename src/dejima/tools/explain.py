@@ -14,13 +14,15 @@ from dejima.config.document import suggest_name
 from dejima.config.peer import load_peer
 from dejima.database.connect import get_sqlite_path
 from dejima.database.engine import Engine
-from dejima.database.interface import Step
+from dejima.database.interface import Step, TrialRequest
 from dejima.database.shares import SharedView
 from dejima.errors import DejimaError
 from dejima.rules.locks.constraints import Access, Constant, Lookup, Parameter
+from dejima.rules.locks.statements import StatementPlan, format_key_parameter
 from dejima.rules.putbacks.compile import ROW_NAMES
 from dejima.tools.deployment import Deployment
 from dejima.tools.manifest import RunDirectory, read_manifest
+from dejima.tools.replicas import find_latest_replica, list_database_urls
 from dejima.tools.scratch import create_scratch_space
 from dejima.transactions import Statement
 
@@ -36,7 +38,8 @@ def open_current_copy(
     alliance = load_alliance(directory)
     peer = load_peer(directory, alliance, name)
     if RunDirectory(directory).manifest_file.exists() and (entry := read_manifest(directory).peers.get(name)):
-        peer = structs.replace(peer, database=entry.database_url or peer.database)
+        url = list_database_urls(name, entry)[find_latest_replica(name, entry)]
+        peer = structs.replace(peer, database=url or peer.database)
     elif peer.database is None:
         deployment = Deployment(directory, name, data_directory=data_directory)
         peer = structs.replace(peer, database=deployment.get_embedded_url(alliance))
@@ -76,9 +79,17 @@ def _describe_share(engine: Engine, view: SharedView) -> Iterator[str]:
         yield f"{title}:" if statements else f"{title}: reject"
         for sql in statements:
             yield indent(sql.replace(f"({view.plan.sql})", "(view)"), "  ")
-            if accesses := engine.executor.compile_rule(sql)[1].read_plan.accesses:
-                yield f"    read locks: {', '.join(dict.fromkeys(map(_describe_access, accesses)))}"
+            yield from _describe_locks(engine.executor.compile_rule(sql).lock_plan)
     yield from (f"note: {note}" for note in putback.notes)
+
+
+def _describe_locks(plan: StatementPlan) -> Iterator[str]:
+    plans = {"read locks": plan.read_plan}
+    if plan.claim and plan.claim.limit:
+        plans = {"read locks": plan.claimed_plan, "read locks if too few rows are free": plan.read_plan}
+    for title, reads in plans.items():
+        if reads.accesses:
+            yield f"    {title}: {', '.join(dict.fromkeys(map(_describe_access, reads.accesses)))}"
 
 
 def _describe_access(access: Access) -> str:
@@ -94,12 +105,14 @@ def _describe_access(access: Access) -> str:
 def _describe_value(value: Parameter | Constant | Lookup) -> str:
     if isinstance(value, Lookup):
         return f"{value.access.table.name}.{value.column}"
+    if isinstance(value, Parameter) and str(value.key).startswith(format_key_parameter("")):
+        return "(claimed)"
     return f":{value.key}" if isinstance(value, Parameter) else repr(value.value)
 
 
 def describe_transaction(engine: Engine, statements: list[Statement]) -> Iterator[str]:
     """Yield the lines that describe a trial of `statements`, or raise `DejimaError` with its refusal."""
-    trial = engine.run_trial([Step(statements=statements)])
+    [trial] = engine.run_trials([TrialRequest([Step(statements=statements)])])
     [step] = trial.steps
     if refusal := step.refusal:
         raise DejimaError(

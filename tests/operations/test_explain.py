@@ -1,0 +1,25 @@
+"""`dejima explain` prints the locks that a running peer takes."""
+
+from contextlib import closing
+
+from dejima.database.connect import MEMORY_URL
+from dejima.tools.explain import describe_shares, describe_transaction
+from dejima.transactions import Statement
+from tests.database.members import Member, define_share
+
+SCHEMA = """CREATE TABLE cab (id integer PRIMARY KEY, zone integer, ride integer UNIQUE);
+CREATE INDEX cab_zone ON cab (zone); INSERT INTO cab VALUES (7, 1, NULL)"""
+
+
+def test_claim_locks_its_row_and_not_its_range():
+    view = "SELECT ride AS id FROM cab WHERE ride IS NOT NULL"
+    claim = """UPDATE cab SET ride = new.id
+        WHERE id = (SELECT id FROM cab WHERE zone = 1 AND ride IS NULL LIMIT 1 FOR UPDATE SKIP LOCKED)"""
+    share = define_share("g.ride", "id", view, on_insert=claim, on_update="reject", on_delete="reject")
+    with closing(Member(MEMORY_URL, SCHEMA, share)) as member:
+        rules = "\n".join(describe_shares(member.database, None))
+        lines = list(describe_transaction(member.database, [Statement("INSERT INTO g_ride VALUES (5)")]))
+    assert "read locks: cab(id = (claimed))\n" in rules
+    assert "read locks if too few rows are free: cab(zone = 1)\n" in rules
+    assert "  exclusive cab(id) 7" in lines
+    assert [line for line in lines if "cab(zone)" in line] == ["  write cab(zone) 1"]
