@@ -50,3 +50,8 @@ reacts only to turns over 0.6 s, and stays at 32 or more.
 
 Every peer that waited for a node pinged it again in the tick after each pong. On 76 machines that made pings a visible share of the airport's profile, and in one
 simulated run with duplicated packets their number grew without bound. A node that has answered is now left alone for three ticks, and longer under load.
+
+## Admission windows with few commits
+
+On 76 machines at 5f1013c, a slow app made other origins refuse 0.4 to 2% of their writes with `queue_full`. A fleet commits about three writes per window, so two
+consecutive windows often held only writes that needed the slow member, and the limit fell to 8. A late window now lasts until it has 16 commits, or 0.5 s.

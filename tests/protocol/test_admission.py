@@ -15,7 +15,7 @@ def list_limits(windows, open_count=200):
 
 
 def test_standing_queue_shrinks_the_limit_until_it_drains():
-    limits = list_limits([[0.02]] + [[0.6]] * 5 + [[0.02]] * 40)
+    limits = list_limits([[0.02]] + [[0.6] * 20] * 5 + [[0.02]] * 40)
 
     assert limits[:2] == [MAX_LIMIT, MAX_LIMIT]
     assert 200 > limits[2] > limits[5]
@@ -26,11 +26,19 @@ def test_slow_writes_beside_fast_ones_are_not_overload():
     assert set(list_limits([[0.02, 3.0, 3.0]] * 20)) == {MAX_LIMIT}
 
 
+def test_few_consecutive_slow_writes_are_not_overload():
+    assert set(list_limits(([[0.02]] + [[3.0]] * 4) * 10)) == {MAX_LIMIT}
+
+
+def test_standing_queue_shrinks_the_limit_at_a_low_rate():
+    assert list_limits([[0.02]] + [[0.6]] * 10)[-1] < 200
+
+
 def test_long_round_trip_is_not_overload():
     assert set(list_limits([[0.9]] * 20)) == {MAX_LIMIT}
 
 
 def test_limit_grows_while_pending_writes_occupy_all_of_it():
-    limits = list_limits([[0.02]] + [[0.6]] * 30 + [[]] * 10)
+    limits = list_limits([[0.02]] + [[0.6] * 20] * 30 + [[]] * 10)
 
     assert limits[-1] == limits[30] + 10

@@ -6,6 +6,10 @@ from collections import deque
 from dejima.config.model import Settings
 
 _WINDOW_SECONDS = 0.1
+_MAX_WINDOW_SECONDS = 0.5
+_MIN_SAMPLE_COUNT = 16
+"""A window with fewer commits is extended, because a few writes may all need one slow member."""
+_IDLE_SECONDS = 1.0
 _MAX_BATCH_SECONDS = 0.6
 _MIN_STEP_COUNT = 32
 _MIN_LIMIT = 8
@@ -28,28 +32,35 @@ class AdmissionLimit:
         self._limit = float(self._max_limit)
         self._base_seconds = math.inf
         self._fastest_seconds = math.inf
-        self._window_start = -math.inf
+        self._window_start = self._arrival_time = -math.inf
+        self._sample_count = 0
         self._was_queueing = False
 
     def record_commit(self, latency_seconds: float) -> None:
+        self._sample_count += 1
         if latency_seconds < self._fastest_seconds:
             self._fastest_seconds = latency_seconds
 
     def compute_limit(self, now: float, open_count: int) -> int:
-        if now - self._window_start >= _WINDOW_SECONDS:
+        if now - self._arrival_time > _IDLE_SECONDS:
+            self._limit, self._was_queueing = self._max_limit, False
+        self._arrival_time = now
+        is_uncertain = 0 < self._sample_count < _MIN_SAMPLE_COUNT and self._is_late(self._fastest_seconds)
+        if now - self._window_start >= (_MAX_WINDOW_SECONDS if is_uncertain else _WINDOW_SECONDS):
             self._close_window(now, open_count)
         return int(self._limit)
 
+    def _is_late(self, latency_seconds: float) -> bool:
+        return latency_seconds > self._base_seconds + self._target_delay_seconds
+
     def _close_window(self, now: float, open_count: int) -> None:
         fastest_seconds, self._fastest_seconds = self._fastest_seconds, math.inf
-        if now - self._window_start > 10 * _WINDOW_SECONDS:
-            self._limit, self._was_queueing = self._max_limit, False
-        self._window_start = now
+        self._window_start, self._sample_count = now, 0
         if fastest_seconds == math.inf:
             self._limit = min(self._limit + 1, self._max_limit)
             return
         self._base_seconds = min(self._base_seconds + _BASE_DRIFT_SECONDS, fastest_seconds)
-        is_queueing = fastest_seconds > self._base_seconds + self._target_delay_seconds
+        is_queueing = self._is_late(fastest_seconds)
         if not is_queueing:
             self._limit = self._limit * _INCREASE_FACTOR + 1
         elif self._was_queueing:
