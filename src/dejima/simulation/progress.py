@@ -30,7 +30,7 @@ def wait_until_trimmed(cluster: Cluster, clients: Clients) -> None:
 def retry_until_final(cluster: Cluster, clients: Clients, transactions: Sequence[Transaction]) -> None:
     """Repeat each of `transactions` until it is committed or rejected.
 
-    A peer admits few of them at a time, so the timeout starts again whenever one finishes.
+    A peer admits few of them at a time, so the polling interval starts again whenever one finishes.
     """
 
     def list_unfinished() -> list[Transaction]:
@@ -44,8 +44,9 @@ def retry_until_final(cluster: Cluster, clients: Clients, transactions: Sequence
 
     for transaction in transactions:
         transaction.timeout_seconds = _TIMEOUT_SECONDS
+    deadline = cluster.scheduler.now + _TIMEOUT_SECONDS
     while unfinished := list_unfinished():
-        wait_for_progress(cluster, retry_unfinished)
+        wait_for_progress(cluster, retry_unfinished, deadline - cluster.scheduler.now)
 
 
 def check_no_timeouts(cluster: Cluster, clients: Clients) -> None:
@@ -63,12 +64,16 @@ def check_no_timeouts(cluster: Cluster, clients: Clients) -> None:
                 raise ViolationError(f"progress: {transaction} got {outcome} without any fault")
 
 
-def wait_for_progress(cluster: Cluster, find_remaining_work: Callable[[], Iterator[str]]) -> None:
+def wait_for_progress(
+    cluster: Cluster,
+    find_remaining_work: Callable[[], Iterator[str]],
+    timeout_seconds: float = _TIMEOUT_SECONDS,
+) -> None:
     """Run until `find_remaining_work` yields nothing, or raise `ViolationError` at the timeout."""
     start_time = cluster.scheduler.now
     while remaining_work := list(find_remaining_work()):
         elapsed_seconds = cluster.scheduler.now - start_time
-        if elapsed_seconds > _TIMEOUT_SECONDS:
+        if elapsed_seconds > timeout_seconds:
             raise ViolationError(f"progress: {'; '.join(remaining_work)}")
         cluster.scheduler.run_for(_MIN_CHECK_INTERVAL_SECONDS + elapsed_seconds / 4)
 
