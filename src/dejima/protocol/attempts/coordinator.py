@@ -322,10 +322,11 @@ class Coordinator:
         """Return whether all participants held their locks at one time. If that is unknown, ask them.
 
         A participant that seals or restarts releases its locks, so its deltas may be stale when refused.
-        The only other participant voted while this peer held its locks, unless they were a predecessor's.
+        A single other one voted under this peer's first locks, unless they were shared with a predecessor.
         """
         unchecked = self._list_unchecked_peers(attempt)
-        if not unchecked or (len(attempt.votes) <= 2 and not attempt.participation.predecessors):
+        has_later_locks = attempt.participation.predecessors or attempt.participation.cascade.input_count
+        if not unchecked or (len(attempt.votes) <= 2 and not has_later_locks):
             return True
         if not attempt.is_rechecking:
             attempt.is_rechecking = True
