@@ -159,15 +159,12 @@ class TurnQueue(BatchPolicy):
 
     def _remove_blocking_sessions(self) -> None:
         """An interactive transaction cannot wait for its turn while an earlier turn waits for its locks."""
-        self.sessions = [entry for entry in self.sessions if entry.may_queue and entry.outcome is None]
         for transaction in self.sessions:
-            if (
-                transaction.session is not None
-                and transaction.session.waiters
-                and transaction in self._waiting
-            ):
+            assert transaction.session is not None
+            if (transaction.session.waiters or not transaction.may_queue) and transaction in self._waiting:
                 self._waiting.remove(transaction)
                 self._transactions.schedule_unbatched(transaction)
+        self.sessions = [entry for entry in self.sessions if entry.may_queue and entry.outcome is None]
 
     def _start_batch(self, transactions: list[Transaction], grant: TurnGrant) -> None:
         sort_steps(transactions)
