@@ -37,6 +37,11 @@ class RowUpdate(Struct, frozen=True, array_like=True, gc=False):
     """Plain msgpack data that only `dejima.rules` interprets."""
 
 
+def merge_locks(locks: LockSet, other: LockSet) -> None:
+    for key, mode in other.items():
+        locks[key] = mode | locks.get(key, 0)
+
+
 def create_key_update_marker(table: str, old_key: Row, new_key: Row) -> RowChange:
     return table, old_key + new_key, None, None
 

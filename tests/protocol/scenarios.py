@@ -1,6 +1,6 @@
 """Scripted schedules on the simulator. Times are virtual, so no test depends on the machine's speed."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from unittest.mock import patch
 
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Settings, SharedTable
@@ -152,9 +152,10 @@ class LayoutScenario(Scenario):
 @dataclass(frozen=True)
 class SqlAction:
     sql: str
+    parameters: dict = field(default_factory=dict)
 
     def build_statement(self, number):
-        return Statement(self.sql)
+        return Statement(self.sql, self.parameters)
 
 
 def create_predicate(message_type, sender=None, receiver=None, **fields):

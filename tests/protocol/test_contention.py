@@ -2,13 +2,13 @@ from collections import Counter
 
 import pytest
 
-from dejima.config.model import Settings
+from dejima.config.model import Settings, Share
 from dejima.protocol.messages import Delegate, Delta, Vote, VoteType
 from dejima.protocol.witness_messages import Accept
 from dejima.simulation.actions import ClaimItem, CopyItem, UpdateItem, UpdatePair
 from dejima.simulation.layout import PeerLayout
 from dejima.transactions import Status
-from tests.protocol.scenarios import LayoutScenario
+from tests.protocol.scenarios import LayoutScenario, SqlAction, create_rule_scenario
 
 CHAIN = "ab bc cd de"
 
@@ -217,3 +217,39 @@ def test_interactive_step_does_not_displace_the_tickets_of_its_batch():
     batch = scenario.list_messages(Delta, sender="b")[-1]
     assert (list(batch.steps), list(batch.header.batch.tickets)) == ([0, 1], [1])
     scenario.heal_and_check()
+
+
+def book_in_one_batch(statement):
+    """Run `statement` at `a` for eight ids at once. For each, `b` returns a receipt that updates its row."""
+    schema = "CREATE TABLE job (id INTEGER PRIMARY KEY, value INTEGER, receipt INTEGER {})"
+    request = Share("request", "entry", "SELECT id, value FROM job")
+    on_insert = "UPDATE job SET receipt = new.value WHERE id = new.id"
+    view = "SELECT id, receipt AS value FROM job WHERE receipt IS NOT NULL"
+    receipt = Share("receipt", "entry", view, on_insert, "reject", "reject")
+    scenario = create_rule_scenario(
+        a=(schema.format(""), request, receipt), b=(schema.format("DEFAULT 7"), request, receipt)
+    )
+    for ids in [0], range(1, 9):
+        transactions = [scenario.submit_transaction("a", SqlAction(statement, {"id": each})) for each in ids]
+        scenario.wait_until_idle()
+        assert count_statuses(transactions) == {Status.COMMITTED: len(ids)}
+    returned = [transaction.replies[-1].outcome.results[0].rows[0] for transaction in transactions]
+    assert scenario.select_rows("b", "SELECT value FROM job WHERE id > 0 ORDER BY id") == returned
+    assert scenario.get_counter("coalesced_writes") >= 8
+    scenario.heal_and_check()
+    return scenario, [value for (value,) in returned]
+
+
+def test_batch_of_nondeterministic_writes_commits_although_changes_return_to_its_origin():
+    scenario, _ = book_in_one_batch("INSERT INTO job (id, value) VALUES (:id, random()) RETURNING value")
+
+    assert scenario.get_counter("aborted_attempts") == 0
+
+
+def test_step_of_a_batch_sees_the_change_that_returned_to_an_earlier_step():
+    previous_receipt = "(SELECT coalesce(receipt, -1) FROM job WHERE id = :id - 1)"
+    _, values = book_in_one_batch(
+        f"INSERT INTO job (id, value) VALUES (:id, {previous_receipt}) RETURNING value"
+    )
+
+    assert 7 in values and -1 not in values

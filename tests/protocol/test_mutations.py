@@ -11,6 +11,7 @@ from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.apply.queue import ApplyQueue
 from dejima.protocol.attempts import participant
 from dejima.protocol.attempts.cascade import Cascade
+from dejima.protocol.attempts.client_run import ClientRun
 from dejima.protocol.attempts.coordinator import Coordinator
 from dejima.protocol.attempts.participant import Participant
 from dejima.protocol.attempts.table import AttemptTable
@@ -143,6 +144,10 @@ RANDOM_CASES = {
 }
 
 SCRIPTED_CASES = {
+    "replayed_step_has_read_no_returned_change": (
+        return_constant(ClientRun, "is_replay_valid", True),
+        test_contention.test_step_of_a_batch_sees_the_change_that_returned_to_an_earlier_step,
+    ),
     "refusal_follows_a_recheck": (
         return_constant(Coordinator, "_recheck_votes", True),
         test_commit.test_refusal_of_a_delta_whose_sender_has_released_its_locks_is_not_reported,

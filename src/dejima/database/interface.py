@@ -51,6 +51,8 @@ class Step(Struct, gc=False):
     """An open interactive transaction: skip deferred constraints and view deltas."""
     max_row_count: int = 0
     """If not 0, it replaces `max_changed_rows`, which it must not exceed."""
+    records_locks: bool = False
+    """Ask for `Accepted.locks`."""
 
 
 class Accepted(Struct, gc=False):
@@ -67,6 +69,10 @@ class Accepted(Struct, gc=False):
     """The operations of a large transaction (see `dejima.database.chunks`), in place of `operations`."""
     awaited_groups: dict[str, tuple[str, ...]] | None = None
     """For each group in `changes`, the groups without input here whose input could hide those changes."""
+    locks: LockSet | None = None
+    """The part of `Trial.locks` that this step needs, apart from table locks. None if it is unknown."""
+    putback_locks: LockSet | None = None
+    """If a client's step has incoming changes, the locks of the operations after `client_operations`."""
     refusal: ClassVar[None] = None
 
 

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from msgspec import structs
 
-from dejima.changes import Row, RowChange, RowUpdate, is_key_update_marker
+from dejima.changes import Row, RowChange, RowUpdate, is_key_update_marker, merge_locks
 from dejima.config.model import Settings
 from dejima.database import refusals
 from dejima.database.backend import Operation
@@ -53,6 +53,18 @@ class StepRunner:
 
     def run_step(self, step: Step) -> StepResult:
         """Run `step` in the open trial, and undo it if it is refused or a probe."""
+        if not step.records_locks:
+            return self._run_in_savepoint(step)
+        trial_locks, self._executor.locks = self._executor.locks, {}
+        try:
+            if isinstance(result := self._run_in_savepoint(step), Accepted):
+                result.locks = self._executor.locks
+            return result
+        finally:
+            merge_locks(trial_locks, self._executor.locks)
+            self._executor.locks = trial_locks
+
+    def _run_in_savepoint(self, step: Step) -> StepResult:
         backend = self._backend
         start = len(backend.operations)
         requests: list[Request] = []
@@ -110,6 +122,10 @@ class StepRunner:
         if len(operations) > row_limit:
             raise build_row_limit_error(self._max_changed_rows)
         executor.add_operation_locks(operations, executor.locks)
+        if is_origin and step.incoming:
+            result.putback_locks = {}
+            putback_operations = operations[len(result.client_operations) :]
+            executor.add_operation_locks(putback_operations, result.putback_locks, is_complete=False)
         if step.is_partial:
             return result
         backend.check_deferred_constraints(operations)

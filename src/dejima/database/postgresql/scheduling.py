@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 
-from dejima.changes import EXCLUSIVE, READ, WRITE, LockKey, LockSet
+from dejima.changes import EXCLUSIVE, READ, WRITE, LockKey, LockSet, merge_locks
 from dejima.database import claims
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import Step, StepResult, Trial, TrialRequest
@@ -34,8 +34,7 @@ def _is_small(step: Step) -> bool:
 
 def _merge_locks(tasks: Iterable[StepTask], locks: LockSet) -> LockSet:
     for task in tasks:
-        for key, mode in task.locks.items():
-            locks[key] = locks.get(key, 0) | mode
+        merge_locks(locks, task.locks)
     return locks
 
 

@@ -1,9 +1,10 @@
 """The validation rule of asynchronous reads (model/validation.pml)."""
 
 from collections import deque
+from collections.abc import Iterable
 from itertools import islice
 
-from dejima.changes import READ, WRITE, LockSet
+from dejima.changes import READ, WRITE, LockKey, LockSet
 from dejima.spans import HAS_SPANS, SpanIndex
 
 _MAX_KEY_COUNT = 50_000
@@ -39,18 +40,25 @@ class CommitHistory:
         commit_count = self.position - snapshot_position
         if commit_count <= 0:
             return False
-        read_keys = {key for key, mode in locks.items() if mode & READ & ~protected.get(key, 0)}
         if commit_count > len(self._lock_sets):
-            return bool(read_keys)
-        spans = SpanIndex(dict.fromkeys(read_keys, READ)) if HAS_SPANS in locks else None
-        for commit_locks in islice(self._lock_sets, commit_count):
-            for key in commit_locks.keys() & read_keys:
-                if commit_locks[key] & WRITE:
-                    return True
-            if spans and spans.has_conflict(commit_locks.items()):
+            return bool(_collect_read_keys(locks, protected))
+        return is_overwritten(locks, islice(self._lock_sets, commit_count), protected)
+
+
+def _collect_read_keys(locks: LockSet, protected: LockSet) -> set[LockKey]:
+    return {key for key, mode in locks.items() if mode & READ & ~protected.get(key, 0)}
+
+
+def is_overwritten(locks: LockSet, writers: Iterable[LockSet], protected: LockSet) -> bool:
+    """Return whether one of `writers` writes what `locks` read and `protected` does not."""
+    read_keys = _collect_read_keys(locks, protected)
+    spans = SpanIndex(dict.fromkeys(read_keys, READ)) if HAS_SPANS in locks else None
+    for writer in writers:
+        for key in writer.keys() & read_keys:
+            if writer[key] & WRITE:
                 return True
-            if HAS_SPANS in commit_locks and SpanIndex(commit_locks).has_conflict(
-                (key, READ) for key in read_keys
-            ):
-                return True
-        return False
+        if spans and spans.has_conflict(writer.items()):
+            return True
+        if HAS_SPANS in writer and SpanIndex(writer).has_conflict((key, READ) for key in read_keys):
+            return True
+    return False

@@ -9,6 +9,7 @@ from dejima.database.refusals import TRANSACTION_TOO_LARGE
 from dejima.protocol.apply.history import CommitHistory
 from dejima.protocol.attempts import pipeline
 from dejima.protocol.attempts.cascade import Results
+from dejima.protocol.attempts.client_run import ClientRun
 from dejima.protocol.attempts.large_trials import LargeTrials
 from dejima.protocol.attempts.participant_state import Execution, Failure, ParticipantState, Phase
 from dejima.protocol.attempts.propagation import Propagator
@@ -83,8 +84,11 @@ class Executor:
                     attempts.commit_locally(participation, execution)
                     return origin.withdraw_attempt(participation)
                 origin.publish_attempt(participation)
-            if participation.client_result is None and 0 in participation.transactions:
-                participation.client_result = run.results[0] if type(run.results[0]) is Accepted else None
+            if participation.client_run is None and 0 in participation.transactions:
+                batch = participation.header.batch
+                is_own_batch = origin is not None and batch is not None and not batch.tickets
+                if is_own_batch or type(run.results[0]) is Accepted:
+                    participation.client_run = ClientRun(run.results, run.trial.locks, is_own_batch)
             if cascade.outputs or execution.refusals:
                 yield from self._propagator.propagate_with_checks(participation, execution)
             else:
@@ -98,7 +102,7 @@ class Executor:
     def _run_inputs(self, participation: ParticipantState) -> Evaluation[TrialRun | None]:
         """Return a valid and locked trial of all inputs so far, or None if the attempt has ended."""
         cascade, batch = participation.cascade, participation.header.batch
-        host = batch.host if batch else ""
+        host, client_run = batch.host if batch else "", participation.client_run
         may_follow, conflict_count = self._roster.alliance.settings.pipelining, 0
         while True:
             if cascade.pending_deltas:
@@ -117,10 +121,17 @@ class Executor:
                 yield Wait.POLL
                 continue
             steps, start_time = self._steps.build_steps(participation), self._clock.now
-            if batch is not None and cascade.input_count and self._unbatch_sessions(participation, steps):
+            is_replayed = client_run is not None and client_run.replays_all_steps
+            may_rerun = batch is not None and cascade.input_count and not is_replayed
+            if may_rerun and self._unbatch_sessions(participation, steps):
                 return None
             if (run := (yield from self._trials.run_steps(participation, steps, predecessors))) is None:
                 continue
+            if client_run is not None and is_replayed:
+                is_valid = client_run.is_replay_valid(run.results, participation.transactions)
+                if not is_valid:
+                    client_run.replays_all_steps = False
+                    continue
             refusal = run.results[0].refusal if batch is None else None
             if refusal and refusal.code == TRANSACTION_TOO_LARGE and may_become_large(participation):
                 return (yield from self._run_large_step(participation, run))

@@ -5,9 +5,10 @@ from typing import NamedTuple, Protocol
 
 from msgspec import Struct
 
-from dejima.database.interface import Accepted, Operations, StepResult, Trial
+from dejima.database.interface import Operations, StepResult, Trial
 from dejima.protocol.apply.queue import ApplyLatch, ViewChanges
 from dejima.protocol.attempts.cascade import Cascade
+from dejima.protocol.attempts.client_run import ClientRun
 from dejima.protocol.clock import Clock
 from dejima.protocol.interface import InvalidStateError, check_invariants
 from dejima.protocol.locks import LockOwner
@@ -98,7 +99,7 @@ class ParticipantState(LockOwner):
         "attempt_id",
         "awaited_hints",
         "cascade",
-        "client_result",
+        "client_run",
         "commit_record",
         "connection_id",
         "execution",
@@ -155,8 +156,7 @@ class ParticipantState(LockOwner):
         """Of `execution`, once it is prepared. After the decision, the one that committed."""
         self.timestamp = 0
         self.commit_record: CommitRecord | None = None
-        self.client_result: Accepted | None = None
-        """The first run of step 0's SQL, which later revisions replay."""
+        self.client_run: ClientRun | None = None
 
         self.predecessors: tuple[ParticipantState, ...] = ()
         """The pipelined attempts whose locks it shares, in execution order."""

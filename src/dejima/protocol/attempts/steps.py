@@ -91,17 +91,15 @@ class StepBuilder:
 def _add_transaction(
     participation: ParticipantState, index: int, step: Step, transaction: Transaction
 ) -> None:
-    """Make `step` run this peer's own form of a write.
-
-    Step 0 reads the same state in every revision, so its SQL runs once and is then replayed. Later steps
-    of a batch read what late inputs changed, so they run again, and the add-only check covers them.
-    """
+    """Make `step` run this peer's own form of a write."""
+    client_run = participation.client_run
+    step.records_locks = index > 0 and participation.origin is not None and transaction.source is None
     step.expected = transaction.forwarded_update
     if transaction.source is not None:
         step.prediction = transaction.source.update
     elif transaction.captured is not None:
         step.replay = transaction.captured.operations
-    elif index == 0 and (result := participation.client_result) is not None:
+    elif client_run is not None and (result := client_run.get_replayed_result(index)) is not None:
         step.replay = result.client_operations or [
             operation for chunk in result.chunks for operation in unpack_operations(chunk)
         ]

@@ -321,7 +321,8 @@ def _build_commit(
     for index, transaction in participation.transactions.items():
         if isinstance(result := results[index], Refused) or (batch is not None and index in batch.probes):
             continue
-        source = transaction.captured or (participation.client_result if index == 0 else None) or result
+        replayed = participation.client_run.get_replayed_result(index) if participation.client_run else None
+        source = transaction.captured or replayed or result
         outcome = outcomes[transaction] = Outcome(
             Status.COMMITTED, commit.format_step_id(index), source.results
         )

@@ -10,7 +10,7 @@ from dejima.api.postgres import errors
 from dejima.api.postgres.errors import SqlError, convert_refusal
 from dejima.api.postgres.relay.channel import Channel
 from dejima.api.postgres.relay.values import OPAQUE_VALUE, ValueDecoder
-from dejima.changes import LockSet
+from dejima.changes import LockSet, merge_locks
 from dejima.database.postgresql.sessions.planning import PlannedQuery, SessionPlanner
 from dejima.runtime.service import PeerService
 from dejima.sql import wire
@@ -193,11 +193,6 @@ class TransactionLocks:
             self._on_abort(convert_refusal(outcome.error))
         else:
             self._channel.handle_event()
-
-
-def merge_locks(locks: LockSet, other: LockSet) -> None:
-    for key, mode in other.items():
-        locks[key] = mode | locks.get(key, 0)
 
 
 def _get_lookup_result(

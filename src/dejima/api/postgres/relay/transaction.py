@@ -10,12 +10,12 @@ from dejima.api.postgres.errors import SqlError
 from dejima.api.postgres.relay.channel import Channel, RelayedError
 from dejima.api.postgres.relay.claims import add_claim_locks
 from dejima.api.postgres.relay.idempotency import Transcript
-from dejima.api.postgres.relay.locking import Parameters, TransactionLocks, merge_locks
+from dejima.api.postgres.relay.locking import Parameters, TransactionLocks
 from dejima.api.postgres.relay.migration import Migration
 from dejima.api.postgres.relay.prepared import Execution, Prepared, PreparedStatements
 from dejima.api.postgres.relay.state import Modes, SessionState
 from dejima.api.postgres.relay.values import OPAQUE_VALUE
-from dejima.changes import LockSet
+from dejima.changes import LockSet, merge_locks
 from dejima.database.backend import Operation
 from dejima.database.chunks import MAX_UNPACKED_COUNT, OperationLog
 from dejima.database.memory import MemoryBudget
