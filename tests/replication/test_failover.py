@@ -158,10 +158,18 @@ def test_hazard_53_new_primary_shows_no_write_that_another_standby_lacks(cluster
     event_count = len(cluster.read_log(successor))
     for witness in cluster.manifest.witnesses:
         cluster.pause_node(witness)
-    cluster.kill_node(lagging)
+    cluster.pause_node(lagging)
     insert, query = "INSERT INTO note VALUES (-2, 'in flight')", "SELECT body FROM note WHERE id = -2"
-    assert cluster.submit_transaction(primary, insert, timeout_ms=100)["status"] == "pending"
-    cluster.kill_node(primary)
+    assert cluster.submit_transaction(primary, insert, timeout_ms=1000)["status"] == "pending"
+
+    def has_record(name):
+        segments = Path(cluster.manifest.nodes[name].data_directory).glob("log/*.log")
+        return any(b"in flight" in segment.read_bytes() for segment in segments)
+
+    wait_until(lambda: has_record(successor))
+    for name in (lagging, primary):
+        cluster.kill_node(name)
+    assert not has_record(lagging)
     for witness in cluster.manifest.witnesses:
         cluster.resume_node(witness)
 
