@@ -21,10 +21,26 @@ from tests.support.clusters import RunningCluster
 from tests.support.deployments import DeployedAlliance
 
 LOG_TAIL_LENGTH = 4000
+SLOWEST_FILES = (
+    "tests/bench/test_runs.py",
+    "tests/database/test_view_deltas.py",
+    "tests/examples/test_libraries.py",
+    "tests/history/test_commands.py",
+    "tests/operations/test_reconfigure.py",
+    "tests/protocol/test_mutations.py",
+    "tests/protocol/test_simulation.py",
+    "tests/replication/test_failover.py",
+    "tests/replication/test_schedules.py",
+)
 
 
 def pytest_addoption(parser):
     parser.addoption("--fail-on-skip", action="store_true", help="Fail the run if any test is skipped.")
+
+
+def pytest_collection_modifyitems(items):
+    """Start with `SLOWEST_FILES`, so that all workers finish at about the same time."""
+    items.sort(key=lambda item: not item.nodeid.startswith(SLOWEST_FILES))
 
 
 def pytest_sessionfinish(session):

@@ -73,6 +73,7 @@ def test_sweep_ends_with_a_summary():
     assert output.endswith("2 of 2 seeds passed\n")
 
 
+@pytest.mark.timeout(900)  # The idle periods simulate a million heartbeats.
 def test_costs_do_not_grow_with_the_alliance():
     small, large = measure_alliance(2, seed=0), measure_alliance(6, seed=0)
 
