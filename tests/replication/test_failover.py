@@ -3,6 +3,7 @@
 import itertools
 import shutil
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from functools import partial
@@ -12,6 +13,7 @@ import httpx
 import psycopg
 import pytest
 
+from dejima.protocol.decision.vouching import HEARTBEAT_SECONDS
 from dejima.tools import postgresql
 from dejima.tools.manifest import RunDirectory, StandbyEntry
 from dejima.tools.processes import start_process
@@ -156,8 +158,12 @@ def test_hazard_53_new_primary_shows_no_write_that_another_standby_lacks(cluster
     primary = wait_until_in_sync(cluster)
     successor, lagging = (name for name in REPLICAS if name != primary)
     event_count = len(cluster.read_log(successor))
-    for witness in cluster.manifest.witnesses:
-        cluster.pause_node(witness)
+    # The primary logs b's heartbeats, and an unfinished frame of those would hold back the write's frame.
+    paused_nodes = ["b", *cluster.manifest.witnesses]
+    for name in paused_nodes:
+        cluster.pause_node(name)
+    time.sleep(2 * HEARTBEAT_SECONDS)
+    cluster.commit_transaction(primary, "INSERT INTO note VALUES (-3, 'replicated')")
     cluster.pause_node(lagging)
     insert, query = "INSERT INTO note VALUES (-2, 'in flight')", "SELECT body FROM note WHERE id = -2"
     assert cluster.submit_transaction(primary, insert, timeout_ms=1000)["status"] == "pending"
@@ -170,8 +176,8 @@ def test_hazard_53_new_primary_shows_no_write_that_another_standby_lacks(cluster
     for name in (lagging, primary):
         cluster.kill_node(name)
     assert not has_record(lagging)
-    for witness in cluster.manifest.witnesses:
-        cluster.resume_node(witness)
+    for name in paused_nodes:
+        cluster.resume_node(name)
 
     wait_until(
         lambda: (
