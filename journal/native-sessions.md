@@ -49,3 +49,9 @@ with any others. `python -m benchmarks.sql_port` repeats them.
 | Classifying 800 kB of `VALUES` | 1.7 s, which is why long text is analyzed on a thread |
 
 A booking with an idempotency key has six client round trips and four to its backend: the peer answers `SET` and `BEGIN` itself.
+
+## Open problem
+
+At `SERIALIZABLE`, the server may fail a backend's `COMMIT` after the vote: once in about 1,200 commits of a contended run. The rows
+are then replayed, and the client is told that its session effects are lost. Running such sessions at `REPEATABLE READ`
+would avoid it, but `SHOW transaction_isolation` would then differ from the plain database.
