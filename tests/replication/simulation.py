@@ -400,6 +400,11 @@ class Simulation:
         for other in self.random.sample(names, self.random.choice([1, 3, len(names)])):
             self._release_times[name, other] = self._release_times[other, name] = release_time
 
+    def isolate_node(self, name, seconds):
+        release_time = asyncio.get_running_loop().time() + seconds
+        for other in [*WITNESSES, *(replica.name for replica in self.replicas)]:
+            self._release_times[name, other] = self._release_times[other, name] = release_time
+
     async def _restart_replica(self):
         replica = self.random.choice(self.replicas + [each for each in self.replicas if each.primary])
         await replica.crash()

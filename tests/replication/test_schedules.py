@@ -15,6 +15,7 @@ from tests.replication.simulation import SafetyError, run_seed
 
 SEED_COUNT = 40
 MAX_MUTANT_SEED_COUNT = 1000
+THREE_REPLICA_SEED = 1
 
 
 def test_replicas_lose_no_write_and_recover():
@@ -36,6 +37,28 @@ def test_primary_whose_disk_hangs_gives_way():
     run_seed(0, inject_faults)
 
 
+def test_hazard_53_log_is_replicated_before_its_replay(monkeypatch):
+    async def lose_only_copy_of_a_frame(simulation):
+        primary, successor, lagging = simulation.replicas
+        simulation.isolate_node(lagging.name, 5.0)
+        while len(successor.log.payloads) <= len(lagging.log.payloads):
+            await asyncio.sleep(0.02)
+        await primary.crash()
+        del primary.log.payloads[len(lagging.log.payloads) :]  # Its own sync had not finished.
+        await asyncio.sleep(2.0)
+        await successor.crash()
+        successor.log.payloads = []
+        await lagging.crash()
+        for replica in simulation.replicas:
+            replica.start()
+        await simulation.wait_until_healthy()
+
+    run_seed(THREE_REPLICA_SEED, lose_only_copy_of_a_frame)
+    monkeypatch.setattr(StandbyLink, "has_log", property(lambda _: True, lambda *_: None), raising=False)
+    with pytest.raises(SafetyError):
+        run_seed(THREE_REPLICA_SEED, lose_only_copy_of_a_frame)
+
+
 def forget_register(original, witness, sender, reply):
     original(witness, sender, replace(reply, marks={}))
 
@@ -47,11 +70,6 @@ def stop_waiting_for_silent_standbys(original, primary):
 
 async def trust_own_disk(original, election, configuration):
     return None
-
-
-def assume_replicated_log(original, link, *arguments):
-    original(link, *arguments)
-    link.has_log = True
 
 
 async def accept_removed_standby(original, election, configuration):
@@ -69,7 +87,6 @@ MUTATIONS = {
     "hazard_50_witness_recovers_the_configuration": (Witness, "_handle_recover_reply", forget_register),
     "hazard_51_removal_is_chosen_first": (Primary, "finish_rounds", stop_waiting_for_silent_standbys),
     "hazard_52_restarted_replica_compares_logs": (Election, "_compare_logs", trust_own_disk),
-    "hazard_53_log_is_replicated_before_its_replay": (StandbyLink, "__init__", assume_replicated_log),
     "hazard_54_only_in_sync_replicas_vouch": (Election, "_compare_logs", accept_removed_standby),
     "hazard_55_reads_confirm_the_epoch": (Primary, "confirm_epoch", confirm_at_once),
 }
