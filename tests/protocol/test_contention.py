@@ -181,6 +181,20 @@ def test_batch_that_needs_a_dead_member_is_refused_without_running_each_write_al
     scenario.heal_and_check()
 
 
+def test_row_stays_queued_while_an_outage_refuses_its_writes(default_peer):
+    scenario = LayoutScenario(CHAIN, default_peer)
+    scenario.create_contention("ab")
+    scenario.nodes["e"].crash()
+    for origin in "ab" * 8:
+        assert (
+            scenario.wait_for_status(scenario.submit_transaction(origin, UpdateItem(0))) is Status.UNAVAILABLE
+        )
+        scenario.run_for(1.0)
+
+    assert all(scenario.nodes[origin].get_status().hot_keys for origin in "ab")
+    scenario.heal_and_check()
+
+
 def test_origin_with_one_client_does_not_starve_beside_busy_origins(default_peer):
     scenario = LayoutScenario(CHAIN, default_peer)
     client_counts = {"a": 1, "c": 8, "d": 4, "e": 1}

@@ -198,7 +198,7 @@ class PeerAssembly:
             )
 
         self._router = ContentionRouter(
-            roster, clock, outbox, random, jobs, detector, groups, order, transactions, create_queue
+            roster, clock, outbox, random, jobs, detector, groups, order, transactions, hot_keys, create_queue
         )
         self.reconfiguration = Reconfiguration(
             roster,

@@ -21,9 +21,11 @@ from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.roster import Roster, compute_distances
 from dejima.protocol.messages import Delegate, DelegateReply, TurnGrant
 from dejima.protocol.outbox import Outbox
+from dejima.protocol.transactions.hot_keys import HotKeys
 from dejima.protocol.transactions.table import TransactionTable
 from dejima.protocol.transactions.transaction import Transaction
 from dejima.protocol.transactions.turn_queue import TurnQueue
+from dejima.transactions import Status
 
 _PROBE_TICKS = 4
 _RESEND_TICKS = 50
@@ -49,6 +51,7 @@ class ContentionRouter:
     _groups: Groups
     _order: TimestampOrder
     _transactions: TransactionTable
+    _hot_keys: HotKeys
     _create_queue: Callable[[str], TurnQueue]
 
     def __post_init__(self) -> None:
@@ -186,6 +189,8 @@ class ContentionRouter:
         self._transactions.drop_ticket(transaction)
         if reply is not None and reply.refusal is not None:
             self._transactions.refuse_transaction(transaction, reply.refusal)
+            if reply.refusal.status is not Status.REJECTED:
+                self._hot_keys.record_refusal(delegation.message.host)
         elif reply is None:
             self._get_queue(delegation.message.host).add_transaction(transaction)
         elif transaction.source is not None:

@@ -42,6 +42,7 @@ class HotKeys:
         self._common_participants: RecentMap[int, set[str]] = RecentMap(512)
         self._expiry_times: dict[LockKey, float] = {}
         self._conflict_counts: Counter[LockKey] = Counter()
+        self._refusing_hosts: set[str] = set()
         self._window_end = 0.0
         self._clock.add_timer(self._handle_tick)
 
@@ -95,6 +96,10 @@ class HotKeys:
             return ""
         return next((hosts[key] for key, mode in locks.items() if mode == EXCLUSIVE and hosts.get(key)), "")
 
+    def record_refusal(self, host: str) -> None:
+        """Keep the keys of `host` hot. Its writes take no locks now, and all return when the outage ends."""
+        self._refusing_hosts.add(host)
+
     def list_unhosted_keys(self, locks: LockSet) -> list[LockKey]:
         return [key for key, host in self.hosts.items() if not host and locks.get(key) == EXCLUSIVE]
 
@@ -116,3 +121,6 @@ class HotKeys:
         self.template_hosts = {key: entry for key, entry in self.template_hosts.items() if entry[1] > now}
         for key in [key for key, expiry_time in self._expiry_times.items() if expiry_time < now]:
             del self.hosts[key], self._expiry_times[key]
+        for key in [key for key, host in self.hosts.items() if host in self._refusing_hosts]:
+            self._expiry_times[key] = now + _HOT_SECONDS
+        self._refusing_hosts.clear()

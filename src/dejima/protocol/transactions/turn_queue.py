@@ -36,6 +36,8 @@ _PROBE_TICKS = 3
 _REQUEST_RETRY_TICKS = 15
 _PROBE_FIRST_RATIO = 0.2
 """While other peers refuse more than this share of the steps, new writes start as probes."""
+_HISTORY_PROBE_COUNT = 16
+"""In the estimate of that share, all earlier turns weigh as much as this many new probes."""
 
 
 @dataclass(eq=False)
@@ -148,7 +150,9 @@ class TurnQueue(BatchPolicy):
     def handle_abort(self, attempt: CoordinatorState, reason: AbortReason) -> None:
         if isinstance(reason, StepsRefused):
             self._record_duration(attempt)
-        self._is_failing |= isinstance(reason, Failed)
+        if isinstance(reason, Failed):
+            self._is_failing = True
+            self._hot_keys.record_refusal(self._host)
         self._requeue(self._retries.settle_abort(attempt.participation, reason))
         if attempt is self._attempt:
             self._end_turn(is_aborted=True)
@@ -193,7 +197,9 @@ class TurnQueue(BatchPolicy):
     def _update_refusal_ratio(self, attempt: CoordinatorState, refusals: dict[int, Refusal]) -> None:
         local_count = len(attempt.votes[self._roster.name].refusals or ())
         ratio = (len(refusals) - local_count) / len(attempt.participation.transactions)
-        self._refusal_ratio += (ratio - self._refusal_ratio) / 4
+        probe_count = sum(bool(entry.is_probe) for entry in attempt.participation.transactions.values())
+        weight = max(0.25, probe_count / (probe_count + _HISTORY_PROBE_COUNT))
+        self._refusal_ratio += (ratio - self._refusal_ratio) * weight
 
     def _requeue(self, transactions: list[Transaction]) -> None:
         self._waiting.extendleft(reversed(transactions))
