@@ -6,7 +6,7 @@ from dejima.config.model import Settings, Share
 from dejima.database.interface import Step
 from dejima.database.jobs import Apply, RunTrials, Sync
 from dejima.protocol.interface import Captured
-from dejima.protocol.messages import Delta, Vote
+from dejima.protocol.messages import Delta, TurnRequest, Vote
 from dejima.protocol.witness_messages import Accept
 from dejima.simulation.network import Conditions
 from dejima.transactions import Status
@@ -197,16 +197,37 @@ def test_no_step_of_a_batch_changes_what_an_interactive_one_has_read():
     assert scenario.get_counter("aborted_attempts") == 0
 
 
-def test_change_that_returns_to_one_interactive_step_is_not_overwritten_by_the_next():
+def create_returning_scenario():
+    """An update of item 2 makes `b` change the total, which returns to `a`."""
     total = "CREATE TABLE total (id INTEGER PRIMARY KEY, value INTEGER, note INTEGER);"
     total += "INSERT INTO total VALUES (1, 0, 0);"
     trigger = "CREATE TRIGGER t AFTER UPDATE ON item WHEN new.id = 2 BEGIN UPDATE total SET value = 7; END"
     shares = MEMBER[1], Share("back", "entry", "SELECT id, value FROM total")
-    scenario = create_rule_scenario(a=(SCHEMA + total, *shares), b=(SCHEMA + total + trigger, *shares))
+    onward = Share("bc", "entry", "SELECT id, value FROM item")  # Makes `b` the host of every queue.
+    return create_rule_scenario(
+        a=(SCHEMA + total, *shares), b=(SCHEMA + total + trigger, *shares, onward), c=(SCHEMA, onward)
+    )
 
-    def copy_total(item_id):
-        return SqlAction(f"UPDATE item SET value = 1 + (SELECT value FROM total) WHERE id = {item_id}")
 
+def copy_total(item_id):
+    return SqlAction(f"UPDATE item SET value = 1 + (SELECT value FROM total) WHERE id = {item_id}")
+
+
+def test_interactive_step_that_cannot_be_batched_does_not_wait_for_another_turn():
+    scenario = create_returning_scenario()
+    for _ in range(3):
+        for origin in "ab" * 8:
+            scenario.submit_transaction(origin, add_value(1, 3), add_value(1, 4))
+        scenario.wait_until_idle()
+    both_items = SqlAction("UPDATE item SET value = value + 1 WHERE id IN (2, 4)")
+
+    assert Status.COMMITTED in commit_sessions(scenario, both_items, copy_total(3))
+    assert len(scenario.list_messages(Delta)[0].steps) == 2
+    assert len(scenario.list_messages(TurnRequest)) == 1
+
+
+def test_change_that_returns_to_one_interactive_step_is_not_overwritten_by_the_next():
+    scenario = create_returning_scenario()
     commit_sessions(scenario, copy_total(1))
     statuses = commit_sessions(scenario, copy_total(2), copy_total(3))
 
