@@ -6,7 +6,7 @@ from dejima.config.model import Settings, Share
 from dejima.database.interface import Step
 from dejima.database.jobs import Apply, RunTrials, Sync
 from dejima.protocol.interface import Captured
-from dejima.protocol.messages import Delta, TurnRequest, Vote
+from dejima.protocol.messages import Delta, TurnGrant, Vote
 from dejima.protocol.witness_messages import Accept
 from dejima.simulation.network import Conditions
 from dejima.transactions import Status
@@ -223,7 +223,11 @@ def test_interactive_step_that_cannot_be_batched_does_not_wait_for_another_turn(
 
     assert Status.COMMITTED in commit_sessions(scenario, both_items, copy_total(3))
     assert len(scenario.list_messages(Delta)[0].steps) == 2
-    assert len(scenario.list_messages(TurnRequest)) == 1
+    packets = [
+        packet for packet in scenario.packets if type(packet.message) is TurnGrant or packet.sender == "a"
+    ]
+    order = [type(packet.message) for packet in packets if isinstance(packet.message, TurnGrant | Delta)]
+    assert order[:3] == [TurnGrant, Delta, Delta]
 
 
 def test_change_that_returns_to_one_interactive_step_is_not_overwritten_by_the_next():
