@@ -64,3 +64,9 @@ keep the plans, but adds a trigger to every write and runs the member's code twi
 Unbatched, a shared write of `production` took 5.8 to 7.5 ms of server time in 11.5 round trips over its 4.6 members. A profile
 of the server was flat: 13% in context switches, and no other function above 4%. Statements without a join for one or two rows
 took an apply from 0.76 to 0.67 of a trial's server time.
+
+## The host of a hot row
+
+The two round trips per hot write were fatal. On 76 machines at 0988790, `minimal` on PostgreSQL committed about 130 of 500 hot writes per second, where befe0ab
+committed all: each round trip waits for a pass of a busy event loop. `CheckedCopyRunner` now evaluates the predictions and copies of a batch on cached rows, and sends
+the `reject` rules of all steps in one round trip. A rejection costs one more. Lock sets tell whether a rule has read a changed row, and the batch then runs as SQL.

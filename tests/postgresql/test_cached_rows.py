@@ -7,7 +7,9 @@ from random import Random
 import psycopg
 import pytest
 
+from dejima.config.model import RejectRule
 from dejima.database.interface import Commit, Step
+from dejima.transactions import Statement
 from tests.database.members import Member, build_step, define_share
 from tests.database.test_postgresql import BYPASS_GUARDS
 
@@ -77,13 +79,74 @@ def test_trial_equals_that_of_the_sql(postgresql_url, schema, monkeypatch):
             for _ in range(3):
                 steps = generate_steps(random, dict(rows))
                 with pytest.MonkeyPatch.context() as patch:
-                    patch.setattr(database._copies, "find_plan", lambda step: None)
+                    patch.setattr(database._copies, "find_plan", lambda *_, **__: None)
                     expected = database.run_trial(steps, base)
                 trial = database.run_trial(steps, base)
                 assert describe_trial(trial) == describe_trial(expected)
                 base += trial.operations
                 rows |= {new[0]: new[:3] for _, _, new in trial.operations if new}
             database.apply_commits([Commit("transaction", base, [])], position, 1000.0)
+
+
+RULES = {
+    "other_table": "EXISTS (SELECT 1 FROM quota WHERE id = new.id AND capacity < new.amount)",
+    "same_row": "(SELECT amount FROM item WHERE id = new.id) > 7",
+    "all_rows": "(SELECT sum(amount) FROM item) > 15",
+    "error": "EXISTS (SELECT 1 FROM quota WHERE id = new.id AND capacity / (new.amount - 5) > 2)",
+}
+
+
+def open_checked_member(url, rule):
+    schema = f"""{TABLE}; CREATE TABLE quota (id int PRIMARY KEY, capacity int);
+        INSERT INTO quota VALUES (1, 7), (2, 8)"""
+    options = {"reject": (RejectRule(RULES[rule], "full"),), "delegate": True}
+    share = define_share("pool.item", "id, amount, label:text", SHARE[0].view, **options)
+    return closing(Member(url, schema, share))
+
+
+def predict_step(member, key, addend):
+    statement = Statement("UPDATE item SET amount = amount / 2 + :n WHERE id = :id", {"n": addend, "id": key})
+    return Step(prediction=member.database.predict_updates([statement])[0])
+
+
+@pytest.mark.parametrize("rule", RULES)
+def test_batch_with_rules_and_predictions_equals_that_of_the_sql(postgresql_url, rule):
+    random = Random(rule)
+    with open_checked_member(postgresql_url, rule) as member:
+        database, refusal_count = member.database, 0
+        for position in range(1, 60):
+            change = random.choice(["item SET amount = 1", f"quota SET capacity = {random.randrange(4, 9)}"])
+            base = member.run_statements(f"UPDATE {change} WHERE id = {random.randrange(1, 6)}").operations
+            steps = [predict_step(member, random.randrange(1, 4), random.randrange(1, 8)) for _ in range(6)]
+            for step in steps:
+                step.is_probe = random.random() < 0.2
+            with pytest.MonkeyPatch.context() as patch:
+                patch.setattr(database._copies, "find_plan", lambda *_, **__: None)
+                for step, result in zip(steps, database.run_trial(steps, base).steps, strict=True):
+                    if result.changes and random.random() < 0.3:
+                        step.prediction, step.incoming = None, list(result.changes.items())
+                expected = database.run_trial(steps, base)
+            trial = database.run_trial(steps, base)
+            for actual_step, expected_step in zip(trial.steps, expected.steps, strict=True):
+                assert actual_step == expected_step
+            assert all(
+                mode & ~trial.locks.get(key, 0) == 0
+                for key, mode in expected.locks.items()
+                if None not in key
+            )
+            refusal_count += sum(bool(step.refusal) for step in trial.steps)
+            database.apply_commits([Commit("transaction", base + trial.operations, [])], position, 1000.0)
+        assert refusal_count
+
+
+def test_rules_of_a_batch_on_one_row_share_a_round_trip(postgresql_url):
+    with open_checked_member(postgresql_url, "other_table") as member:
+        steps = [predict_step(member, 1, addend) for addend in [3, 1, 1, 1] * 25]
+        for _ in range(2):
+            member.database.run_trial(steps)
+        round_trip_count = member.database.trial_connection.round_trip_count
+        assert len(member.database.run_trial(steps).operations) > 50
+        assert member.database.trial_connection.round_trip_count <= round_trip_count + 2
 
 
 @pytest.fixture

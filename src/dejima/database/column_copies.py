@@ -43,15 +43,15 @@ class CopyPlan:
         )
         self.view = view
         self._projections = projections
-        self._project_image, views = projections.find_common_projection()
+        self.project_image, views = projections.find_common_projection()
         if view not in views or any(each.reject_checks for each in views if each is not view):
-            self._project_image, views = None, []
+            self.project_image, views = None, []
         self.equal_groups = [each.group for each in views]
         """If not empty, every view of the table shows the same rows, and these are their groups."""
 
     def compute_changes(self, old: Row, new: Row, requested: RowChange) -> dict[str, list[RowChange]] | None:
         """Return the changes by group, if they include `requested` and no other view may reject them."""
-        if project_image := self._project_image:
+        if project_image := self.project_image:
             _, key, before, after = requested
             if project_image(old, self.view) == (key, before) and project_image(new, self.view) == (
                 key,
@@ -82,9 +82,7 @@ class ColumnCopyRunner:
         self._evaluate_update = predictor.evaluate_update
         self._executor = executor
         self._backend = executor.backend
-        self._plans = {
-            name: plan for name, view in runner.views.items() if (plan := self._compile_plan(view))
-        }
+        self.plans = {name: plan for name, view in runner.views.items() if (plan := self._compile_plan(view))}
 
     def _compile_plan(self, view: SharedView) -> CopyPlan | None:
         copy = find_column_copy(view.putback, view.shared_table, self._backend.catalog)
@@ -124,7 +122,7 @@ class ColumnCopyRunner:
         self._backend.operations += unwritten
         return results
 
-    def find_plan(self, step: Step) -> CopyPlan | None:
+    def find_plan(self, step: Step, ignores_rules: bool = False) -> CopyPlan | None:
         """Return None unless the step is one incoming update with a column copy, which no rule rejects."""
         if len(step.incoming) != 1:
             return None
@@ -138,10 +136,10 @@ class ColumnCopyRunner:
         ):
             return None
         shared_table, _, before, after = change = incoming_changes[0]
-        plan = self._plans.get((group, shared_table))
+        plan = self.plans.get((group, shared_table))
         if plan is None or before is None or after is None or before == after:
             return None
-        if plan.view.reject_checks and _may_be_rejected(plan.view, incoming_changes):
+        if plan.view.reject_checks and not ignores_rules and _may_be_rejected(plan.view, incoming_changes):
             return None
         return self._find_delegated_plan(step, plan, change) if step.prediction or step.expected else plan
 
@@ -183,4 +181,4 @@ class ColumnCopyRunner:
         for update in (prediction, expected):
             if update.key != change[1] or self._evaluate_update(update, lambda *_: change[2]) != [change]:
                 return None
-        return self._plans.get((prediction.group, prediction.table))
+        return self.plans.get((prediction.group, prediction.table))

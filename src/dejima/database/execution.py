@@ -40,7 +40,7 @@ class CompiledStatement(NamedTuple):
     claim_runner: ClaimRunner[Any] | OrderedClaimRunner | None
 
 
-def _needs_rows_for_locks(statement: CompiledStatement) -> bool:
+def needs_rows_for_locks(statement: CompiledStatement) -> bool:
     bounds = (bound for access in statement.lock_plan.read_plan.accesses for bound in access.bounds)
     return bool(statement.claim_runner) or any(
         isinstance(each, Lookup) for bound in bounds for each in bound.values
@@ -120,7 +120,7 @@ class SqlExecutor:
     def execute_rules(self, calls: Sequence[tuple[str, Any]], *, are_independent: bool) -> None:
         """Like `execute_rule` for each (SQL, parameters). They form one batch if no lock depends on a row."""
         rules = {sql: self.compile_rule(sql) for sql in dict(calls)}
-        if not isinstance(self.backend, SupportsBatches) or any(map(_needs_rows_for_locks, rules.values())):
+        if not isinstance(self.backend, SupportsBatches) or any(map(needs_rows_for_locks, rules.values())):
             for sql, parameters in calls:
                 self.execute_rule(sql, parameters)
             return

@@ -202,6 +202,15 @@ class PostgresqlBackend:
         for query, parameters in () if has_run else calls:
             self.fetch_rows(query, parameters)
 
+    def fetch_batch(self, calls: Sequence[tuple[Query, Any]]) -> list[list[Row]] | None:
+        """Run queries in a trial of their own, with the result of `TrialState.execute_batch`."""
+        try:
+            self.begin_trial(())
+            with _translate_errors():
+                return _get_state().execute_batch(calls)
+        finally:
+            self.end_trial()
+
     def _translate_error(self, error: StorageError, *, is_client_sql: bool) -> StepError:
         if (
             isinstance(error, ServerError)

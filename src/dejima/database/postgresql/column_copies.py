@@ -1,6 +1,6 @@
 """Runs the steps that are column copies on cached rows, with no write on the server."""
 
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from contextlib import suppress
 from itertools import groupby
 from operator import ne
@@ -56,7 +56,7 @@ class CachedCopyRunner(ColumnCopyRunner):
     ) -> None:
         self._tables = tables
         super().__init__(runner, executor, predictor)
-        self.cache = RowCache({tables[plan.table] for plan in self._plans.values()}, self._backend.fetch_rows)
+        self.cache = RowCache({tables[plan.table] for plan in self.plans.values()}, self._backend.fetch_rows)
         self._tested_variants: set[tuple[object, ...]] = set()
         """Each is a plan and, for every shared column, whether the update changes it."""
         self._run_sql = scheduler.run_steps
@@ -66,10 +66,12 @@ class CachedCopyRunner(ColumnCopyRunner):
         plan = super()._compile_plan(view)
         return plan if plan and _cannot_fail(plan.copy, self._tables[plan.table]) else None
 
-    def find_plan(self, step: Step) -> CopyPlan | None:
+    def find_plan(self, step: Step, ignores_rules: bool = False) -> CopyPlan | None:
         """The first execution is left to the server, which checks privileges and the replica identity."""
         try:
-            plan = super().find_plan(structs.replace(step, is_probe=False) if step.is_probe else step)
+            plan = super().find_plan(
+                structs.replace(step, is_probe=False) if step.is_probe else step, ignores_rules
+            )
         except StepError:
             return None
         if plan is None:
@@ -84,16 +86,21 @@ class CachedCopyRunner(ColumnCopyRunner):
         return plan
 
     def remove_plans(self, tables: Container[str]) -> None:
-        self._plans = {name: plan for name, plan in self._plans.items() if plan.table not in tables}
+        self.plans = {name: plan for name, plan in self.plans.items() if plan.table not in tables}
 
     def load_rows(self, steps: Sequence[Step], plans: _Plans) -> None:
         """Cache the row of each step that has a plan. After a failure, the step runs as SQL."""
+        self.load_keys(
+            (plan.table, plan.get_requested_key(before))
+            for step, plan in zip(steps, plans, strict=True)
+            if plan and (before := step.incoming[0][1][0][2])
+        )
+
+    def load_keys(self, image_keys: Iterable[tuple[str, Row]]) -> None:
         missing_keys: dict[str, set[Row]] = {}
-        for step, plan in zip(steps, plans, strict=True):
-            if plan and (before := step.incoming[0][1][0][2]):
-                image_key = plan.table, plan.get_requested_key(before)
-                if image_key not in self.cache.images:
-                    missing_keys.setdefault(plan.table, set()).add(image_key[1])
+        for image_key in image_keys:
+            if image_key not in self.cache.images:
+                missing_keys.setdefault(image_key[0], set()).add(image_key[1])
         with suppress(StepError):
             for table, keys in missing_keys.items():
                 self.cache.load_rows(table, keys)
@@ -102,7 +109,7 @@ class CachedCopyRunner(ColumnCopyRunner):
         """Return None unless every step is an accepted column copy."""
         trial = Trial([], {})
         self._executor.locks = trial.locks
-        trial.steps = self._evaluate_steps(steps, plans, [], self._build_images(base))
+        trial.steps = self.evaluate_steps(steps, plans, [], self._build_images(base))
         self._executor.add_intention_locks(trial.locks)
         return trial if len(trial.steps) == len(steps) else None
 
@@ -122,7 +129,7 @@ class CachedCopyRunner(ColumnCopyRunner):
                 end = start + run_lengths.pop(0)
                 results += self._run_sql(steps[start:end], ends_trial=not run_lengths)
             else:
-                accepted = self._evaluate_steps(steps[start:], plans[start:], operations, images)
+                accepted = self.evaluate_steps(steps[start:], plans[start:], operations, images)
                 results += accepted or self._run_sql(steps[start:], ends_trial=True)
             self.cache.add_operations(operations[operation_count:], images)
         return results
@@ -132,7 +139,7 @@ class CachedCopyRunner(ColumnCopyRunner):
         self.cache.add_operations(base, images)
         return images
 
-    def _evaluate_steps(
+    def evaluate_steps(
         self, steps: Sequence[Step], plans: _Plans, operations: list[Any], trial_images: Images
     ) -> list[StepResult]:
         """Stop at the first step that is not an accepted column copy."""

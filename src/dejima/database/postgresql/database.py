@@ -18,6 +18,7 @@ from dejima.database.postgresql import installation
 from dejima.database.postgresql.backend import PostgresqlBackend
 from dejima.database.postgresql.blockers import BlockerRemover
 from dejima.database.postgresql.capture import Capture
+from dejima.database.postgresql.checked_copies import CheckedCopyRunner
 from dejima.database.postgresql.column_copies import CachedCopyRunner
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.errors import ServerError, translate_error
@@ -67,6 +68,9 @@ class PostgresqlDatabase(Engine):
         self._scheduler = StepScheduler(self.backend, self._runner, self._executor)
         self._copies = CachedCopyRunner(
             self._runner, self._executor, self._predictor, schema.tables, self._scheduler
+        )
+        self._checked_copies = CheckedCopyRunner(
+            self._config.name, self._copies, self._executor, self.backend, self._predictor
         )
         self.sessions = SessionDatabase(self, self.backend, self.pool, schema)
         self.blockers.abort_session = self.sessions.abort_session
@@ -122,9 +126,17 @@ class PostgresqlDatabase(Engine):
             with suppress(StepError):
                 if trial := self._copies.run_trial(requests[index].steps, plans[index], requests[index].base):
                     trials[index] = trial
+        for index, request in enumerate(requests):
+            is_open_batch = len(request.steps) > 1 and index not in trials
+            if is_open_batch and (trial := self._checked_copies.run_trial(request)):
+                trials[index] = trial
         if len(requests) - len(trials) > 1:
             trials |= self._scheduler.run_independent_trials(
-                {index: request for index, request in enumerate(requests) if not any(plans[index])}
+                {
+                    index: each
+                    for index, each in enumerate(requests)
+                    if not (index in trials or any(plans[index]))
+                }
             )
         return [
             trials.get(index) or self._run_request(request, plans[index])

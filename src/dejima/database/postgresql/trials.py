@@ -95,9 +95,9 @@ class TrialState(ABC):
     def truncate_operations(self, operation_count: int) -> None:
         """Undo all but the first `operation_count` operations, and recover from a failed statement."""
 
-    def execute_batch(self, queries: Sequence[tuple[Query, Any]]) -> bool:
-        """Like `execute_query` for each, in one round trip. Return False if they must run one by one."""
-        return False
+    def execute_batch(self, queries: Sequence[tuple[Query, Any]]) -> list[list[Row]] | None:
+        """Return the rows of each query, in one round trip, or None if they must run one by one."""
+        return None
 
     def begin_step(self, step: Step) -> None:
         self.remaining_statement_count = len(step.statements)
@@ -207,27 +207,25 @@ class TrialRunner(TrialState):
             transaction.sent_count = len(self.operations)
         return result
 
-    def execute_batch(self, queries: Sequence[tuple[Query, Any]]) -> bool:
+    def execute_batch(self, queries: Sequence[tuple[Query, Any]]) -> list[list[Row]] | None:
         try:
             if any(self.auditor.get_scope(query, self.connection) for query, _ in queries):
-                return False
+                return None
             calls = [self.prepare_call(*each) for each in queries]
             self.last_query = None
             try:
                 self.transaction.queue_state()
                 self.connection.start_calls(calls)
-                view_writes = [
-                    write for command, _ in calls for write in self.read_result(command, None, self)[3]
-                ]
+                results = [self.read_result(command, None, self) for command, _ in calls]
             finally:
                 self.connection.finish_calls()
-            if view_writes:
+            if any(view_writes for *_, view_writes in results):
                 raise refusals.build_view_write_error()
         except (ServerError, StepError) as error:
             self._record_failure(error)
             raise
         self.transaction.sent_count = len(self.operations)
-        return True
+        return [rows for _, rows, _, _ in results]
 
     def _record_failure(self, error: ServerError | StepError) -> None:
         self.transaction.has_failed = True
