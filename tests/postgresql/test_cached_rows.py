@@ -100,8 +100,9 @@ def open_checked_member(url, rule):
     schema = f"""{TABLE}; CREATE TABLE quota (id int PRIMARY KEY, capacity int);
         INSERT INTO quota VALUES (1, 7), (2, 8)"""
     options = {"reject": (RejectRule(RULES[rule], "full"),), "delegate": True}
-    share = define_share("pool.item", "id, amount, label:text", SHARE[0].view, **options)
-    return closing(Member(url, schema, share))
+    columns, view = "id, amount, label:text", SHARE[0].view
+    shares = [define_share(f"{group}.item", columns, view, **options) for group in ("pool", "other")]
+    return closing(Member(url, schema, *shares))
 
 
 def predict_step(member, key, addend):
@@ -124,7 +125,7 @@ def test_batch_with_rules_and_predictions_equals_that_of_the_sql(postgresql_url,
                 patch.setattr(database._copies, "find_plan", lambda *_, **__: None)
                 for step, result in zip(steps, database.run_trial(steps, base).steps, strict=True):
                     if result.changes and random.random() < 0.3:
-                        step.prediction, step.incoming = None, list(result.changes.items())
+                        step.prediction, step.incoming = None, list(result.changes.items())[:1]
                 expected = database.run_trial(steps, base)
             trial = database.run_trial(steps, base)
             for actual_step, expected_step in zip(trial.steps, expected.steps, strict=True):

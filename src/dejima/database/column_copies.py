@@ -44,7 +44,7 @@ class CopyPlan:
         self.view = view
         self._projections = projections
         self.project_image, views = projections.find_common_projection()
-        if view not in views or any(each.reject_checks for each in views if each is not view):
+        if view not in views or any(each.reject_checks not in ((), view.reject_checks) for each in views):
             self.project_image, views = None, []
         self.equal_groups = [each.group for each in views]
         """If not empty, every view of the table shows the same rows, and these are their groups."""
