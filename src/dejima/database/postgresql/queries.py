@@ -93,6 +93,21 @@ WHERE contype = 'c' AND (conrelid = ANY (%(oids)s::oid[])
     OR contypid IN (SELECT atttypid FROM pg_attribute WHERE attrelid = ANY (%(oids)s::oid[])))"""
 """Those of the tables `oids`, and of their columns' domains."""
 
+TIME_ZONE_CHECKS = f"""{_WITH_RELATION}
+SELECT DISTINCT root FROM relation r JOIN pg_attribute ON attrelid = r.oid AND attnum > 0,
+LATERAL (
+    WITH RECURSIVE chain (oid) AS (
+        SELECT atttypid UNION SELECT greatest(typbasetype, typelem) FROM chain JOIN pg_type USING (oid))
+    SELECT array_agg(oid) AS type_oids FROM chain) AS types,
+LATERAL (
+    SELECT oid FROM pg_constraint WHERE contype = 'c' AND conrelid = r.oid AND attnum = ANY (conkey)
+    UNION ALL SELECT oid FROM pg_constraint WHERE contype = 'c'
+        AND contypid = ANY (array_remove(type_oids, 0))) AS c
+WHERE 'timestamptz'::regtype = ANY (type_oids) OR pg_get_constraintdef(c.oid)
+    ~ 'with time zone|now[(]|_timestamp|CURRENT_(DATE|TIME)|LOCALTIME|age[(]'
+    OR type_oids && '{{date,time,timetz,timestamp}}'::regtype[]::oid[]"""
+"""The tables with a CHECK, of their own or of a domain, whose result may depend on TimeZone."""
+
 TRIGGERS = f"""{_WITH_RELATION}
 SELECT root, tgname, tgenabled IN ('A', 'R') AS fires_in_replica, pg_get_triggerdef(t.oid) AS sql,
     tgtype, proname, relkind = 'r' AND NOT relispartition AS is_on_plain_table,

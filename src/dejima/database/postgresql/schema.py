@@ -68,6 +68,7 @@ class MemberSchema:
         for oid, name in self._names.items():
             texts = [*(row.default_sql or "" for row in columns[oid]), *(row.sql for row in triggers[oid])]
             self.table_functions[name] += self.system_functions.intersection(split_words(" ".join(texts)))
+        time_zone_checks = _group_by_table(session, queries.TIME_ZONE_CHECKS)
         self.tables = {
             relation.name: StoredTable(
                 relation,
@@ -76,6 +77,7 @@ class MemberSchema:
                 constraints[oid],
                 self._build_triggers(calls[oid]),
                 self._names,
+                has_time_zone_check=oid in time_zone_checks,
             )
             for oid, relation in roots.items()
         }

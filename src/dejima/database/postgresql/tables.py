@@ -22,6 +22,8 @@ class StoredTable:
         constraints: Sequence[Any],
         triggers: Sequence[Trigger],
         names_by_oid: Mapping[int, str],
+        *,
+        has_time_zone_check: bool = False,
     ) -> None:
         self.oid: int = relation.oid
         self.name: str = relation.name
@@ -31,6 +33,7 @@ class StoredTable:
         self.is_partitioned: bool = relation.relkind == "p"
         self.columns = {column.attname: column for column in columns}
         self.constraints = constraints
+        self.has_time_zone_check = has_time_zone_check
         self.sequences: list[str] = [column.sequence_name for column in columns if column.sequence_name]
         """The image of an inserted row ends with the last value of each. Other images have None there."""
         self.has_deferrable_index = not all(index.indimmediate for index in indexes)

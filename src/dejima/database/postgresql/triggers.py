@@ -48,6 +48,28 @@ CREATE UNLOGGED TABLE {_DEFERRALS} (name text, row_id text, statement_time times
 CREATE CONSTRAINT TRIGGER deferrals AFTER INSERT ON {_DEFERRALS} INITIALLY DEFERRED
 FOR EACH ROW EXECUTE FUNCTION {_GUARD_FUNCTION};
 ALTER TABLE {_DEFERRALS} ENABLE ALWAYS TRIGGER deferrals"""
+_CHECK_ROW_BODY = """DECLARE item record; is_satisfied boolean;
+BEGIN
+    IF session_time_zone = current_setting('TimeZone') THEN
+        RETURN true;
+    END IF;
+    EXECUTE format('SELECT $1::%s', pg_typeof(image)) USING image::text; -- Evaluates the domains' checks.
+    FOR item IN SELECT conname, relname, pg_get_expr(conbin, conrelid) AS condition
+        FROM pg_catalog.pg_constraint JOIN pg_catalog.pg_class AS c ON c.oid = conrelid
+        WHERE conrelid = relation AND contype = 'c' AND 0 <> ALL (conkey)
+    LOOP
+        EXECUTE format('SELECT %s FROM (SELECT ($1).*, $2 AS tableoid) AS %I', item.condition, item.relname)
+            INTO is_satisfied USING image, relation;
+        IF NOT is_satisfied THEN
+            RAISE check_violation USING TABLE = item.relname, CONSTRAINT = item.conname,
+                MESSAGE = format('new row for relation "%s" violates check constraint "%s" under TimeZone=%s',
+                    item.relname, item.conname, current_setting('TimeZone')),
+                HINT = 'The peer applies commits under that TimeZone. Use it in this session too.';
+        END IF;
+    END LOOP;
+    RETURN true;
+END"""
+"""Runs under the peer's settings, and so refuses a row whose CHECK would fail once its commit is decided."""
 
 
 class TriggerDefinition(NamedTuple):
@@ -88,6 +110,9 @@ def define_capture_trigger(table: StoredTable, event: str) -> TriggerDefinition:
         "DELETE": "OLD.tableoid, OLD.ctid, OLD.xmax, OLD.*, NULL::text",
     }[event]
     call = f"{OWN_SCHEMA}.dejima_capture_row({quote_text(table.name)}, '{event[0]}', {arguments})"
+    if event != "DELETE" and table.has_time_zone_check:
+        check = f"{OWN_SCHEMA}.dejima_check_row(NEW.tableoid, NEW.*, current_setting('TimeZone'))"
+        call = f"CASE WHEN {check} THEN {call} END"
     if event == "UPDATE" and table.is_partitioned:
         # A row that changes partition is deleted and inserted, and then also updated in the root.
         is_partition = f"OLD.tableoid NOT IN (0, {quote_text(table.sql_name)}::regclass::oid)"
@@ -178,6 +203,8 @@ def _create_functions(session: Session, peer: str) -> None:
             END IF;
             {refuse};
         END""",
+        f"{OWN_SCHEMA}.dejima_check_row(relation oid, image anyelement, session_time_zone text) "
+        f"RETURNS boolean {image_settings}": _CHECK_ROW_BODY,
         f"{_GUARD_FUNCTION} RETURNS trigger SECURITY DEFINER SET search_path = pg_catalog, pg_temp": f"""
         DECLARE name text := TG_TABLE_NAME; row_id text; deferral_count int := 0;
         BEGIN
