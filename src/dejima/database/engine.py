@@ -181,6 +181,9 @@ class Engine:
     def get_results(self, idempotency_keys: Sequence[str]) -> list[bytes | None]:
         return [self._store.get_result(key) for key in idempotency_keys]
 
+    def list_schema_warnings(self) -> Sequence[str]:
+        return self.executor.backend.catalog.warnings
+
     def get_problem(self) -> str:
         return ""
 

@@ -250,6 +250,9 @@ class Database(CommitStore, Protocol):
     def get_results(self, idempotency_keys: Sequence[str]) -> list[bytes | None]:
         """Like `get_result` for each key, but without the connection that applies commits."""
 
+    def list_schema_warnings(self) -> Sequence[str]:
+        """Return a message for each schema object that behaves differently under the peer."""
+
     def get_problem(self) -> str:
         """Return, without waiting, why the database now takes no writes or applies no commits, or ""."""
 

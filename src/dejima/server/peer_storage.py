@@ -138,6 +138,8 @@ class PeerStorage:
         for listener in self.open_listeners:
             listener()
         database = open_database(alliance, config, self._launch.database_url)
+        for warning in database.list_schema_warnings():
+            logger.warning("schema_warning", extra={"cause": warning})
         exempt_tables = {name.lower() for name in config.exempt_tables}
         versions = compute_table_versions(database)
         versions = {name: version for name, version in versions.items() if name.lower() not in exempt_tables}

@@ -86,3 +86,5 @@ class Catalog(Struct, frozen=True):
     """SQLite's full-text and spatial indexes. Only triggers use them, in apply order and without locks."""
     partition_roots: dict[str, str] = {}
     """The partitioned table of each partition."""
+    warnings: tuple[str, ...] = ()
+    """Each names an object that behaves differently under the peer, and the remedy."""

@@ -98,6 +98,7 @@ def _check_peer(space: ScratchSpace, max_bytes: int | None, peer: PeerConfig) ->
     try:
         database, has_rows = space.open_copy(peer, max_bytes)
         with closing(database):
+            result.warnings += [(warning, peer.name) for warning in database.list_schema_warnings()]
             advisor = IndexAdvisor(database)
             for share in peer.shares:
                 view, label = database.views[get_sql_name(share)], _format_share(peer, share)

@@ -14,6 +14,8 @@ from dejima.sql.tree import exp
 
 _Node = tuple[str, str]
 """("function", name), ("table", name), or ("insert", name) for a table that is only appended to."""
+_NOTIFY_PATTERN = re.compile(r"""\bpg_notify"?\s*\(|^(?:(?!--).)*\bnotify\s+[\w"%']""", re.I | re.M)
+"""Also matches in a string literal, which EXECUTE may run."""
 
 
 class AccessGraph:
@@ -29,6 +31,7 @@ class AccessGraph:
             self._relations.setdefault(relation.relname, []).append((relation.nspname, names[relation.root]))
         self._edges: dict[_Node, set[_Node]] = {}
         self._opaque_functions: set[str] = set()
+        self._notifying_functions: set[str] = set()
         self._procedural_functions: set[str] = set()
         """Their accesses are not just those of their SQL statements."""
         for relation in relations:
@@ -43,6 +46,8 @@ class AccessGraph:
         has_handler = re.search(r"\bexception\s+(when|--|/\*)", function.body, re.IGNORECASE) is not None
         if has_handler or declared_tables is not None or not is_readable or "variable_conflict" in words:
             self._procedural_functions.add(function.proname)
+        if _NOTIFY_PATTERN.search(function.body):
+            self._notifying_functions.add(function.proname)
         edges = self._edges.setdefault(("function", function.proname), set())
         if declared_tables is not None:
             edges.update(("table", name) for name in declared_tables)
@@ -95,14 +100,22 @@ class AccessGraph:
         words -= {node.name for node in nodes if isinstance(node, exp.Table)}
         return {("table", name) for word in words for _, name in self._relations.get(word, ())}
 
-    def find_accesses(self, function_names: Iterable[str]) -> tuple[set[str], set[str], set[str]]:
-        """Return the relations that may be read, those only appended to, and the unanalyzable functions."""
+    def may_send_notification(self, function_names: Iterable[str]) -> bool:
+        nodes = self._find_reachable_nodes(function_names)
+        return any(("function", name) in nodes for name in self._notifying_functions)
+
+    def _find_reachable_nodes(self, function_names: Iterable[str]) -> set[_Node]:
         found = {("function", name) for name in function_names}
         pending = list(found)
         while pending:
             nodes = self._edges.get(pending.pop(), set()) - found
             found |= nodes
             pending += nodes
+        return found
+
+    def find_accesses(self, function_names: Iterable[str]) -> tuple[set[str], set[str], set[str]]:
+        """Return the relations that may be read, those only appended to, and the unanalyzable functions."""
+        found = self._find_reachable_nodes(function_names)
         tables, appended, functions = (
             {name for kind, name in found if kind == expected} for expected in ("table", "insert", "function")
         )

@@ -95,6 +95,14 @@ class MemberSchema:
             partition_roots={
                 each.name: self._names[each.root] for each in relations if each.oid != each.root
             },
+            warnings=tuple(
+                f"{label} may send a NOTIFY, which is not delivered for HTTP writes or other members' "
+                "changes: have its listeners read the change feed (GET /v1/changes)"
+                for oid, name in self._names.items()
+                if oid in roots or name in self._views
+                for label, function_names, _ in calls[oid]
+                if self._graph.may_send_notification(function_names)
+            ),
         )
 
     def _refuse_unstable_checks(self, session: Session) -> None:
