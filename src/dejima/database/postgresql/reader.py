@@ -105,6 +105,8 @@ class PostgresqlReader:
 
     def _translate_error(self, error: Exception) -> StepError:
         if isinstance(error, StepError):
+            if error.code == "result_too_large":
+                self.close()  # libpq never shrinks its input buffer, which has held the largest row.
             return error
         if isinstance(error, StatementError):
             return StepError(error.code, error.message, status=Status.INVALID)

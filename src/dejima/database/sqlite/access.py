@@ -8,7 +8,7 @@ from typing import Any
 import apsw
 from msgspec import Struct
 
-from dejima.database.refusals import StepError
+from dejima.database.refusals import MAX_RESULT_BYTES, StepError
 from dejima.database.sqlite.collations import remove_collations
 from dejima.database.sqlite.schema import PROTOCOL_TABLES, list_virtual_tables
 from dejima.sql.tokens import Tokens, fold_name
@@ -43,12 +43,16 @@ _TYPE_PATTERNS = {
     "float": "real|floa|doub",
     "decimal": "dec|numeric",
 }
+_MAX_COMPUTED_ROW_BYTES = 4 * MAX_RESULT_BYTES
+"""SQLite allocates a whole result row before the peer can measure it."""
 
 
 class InspectedStatement(Struct):
     sql: str
     columns: list[str] = []
     column_types: list[str | None] = []
+    max_value_bytes: int | None = None
+    """A lower SQLITE_LIMIT_LENGTH, under which the computed values of a row fit `_MAX_COMPUTED_ROW_BYTES`."""
     is_query: bool = True
     read_tables: set[str] = set()
     """The tables and views that SQLite reports, also through views, triggers and foreign keys."""
@@ -115,6 +119,9 @@ class Inspector:
             description = cursor.get_description()
             statement.columns = [name for name, _ in description]
             statement.column_types = [_get_column_type(declared_type) for _, declared_type in description]
+            computed_count = sum(declared_type is None for _, declared_type in description)
+            if computed_count * MAX_RESULT_BYTES > _MAX_COMPUTED_ROW_BYTES:
+                statement.max_value_bytes = _MAX_COMPUTED_ROW_BYTES // computed_count
             statement.is_query = cursor.is_readonly
             return False
 

@@ -299,11 +299,17 @@ class SqliteBackend:
         view_writes: list[ViewWrite] = []
         self._view_writes = view_writes
         parameters = self._client_state.bind_values(statement, parameters)
+        length_limit = None
+        if statement.max_value_bytes:
+            length_limit = self.connection.limit(apsw.SQLITE_LIMIT_LENGTH)
+            self.connection.limit(apsw.SQLITE_LIMIT_LENGTH, min(length_limit, statement.max_value_bytes))
         try:
             fetch_rows = partial(self.fetch_rows, statement.sql, parameters, is_client_sql=True)
             rows = waiting.run_in_thread(fetch_rows) if statement.may_block else fetch_rows()
         finally:
             self._view_writes = None
+            if length_limit is not None:
+                self.connection.limit(apsw.SQLITE_LIMIT_LENGTH, length_limit)
         row_count = len(rows) if statement.is_query else len(view_writes) or self.connection.changes()
         result = StatementResult(statement.columns, rows, row_count, statement.column_types)
         if not statement.is_query:

@@ -83,6 +83,8 @@ class SqliteReader:
             if inspected.may_block and timeout_seconds <= _MAX_STRICT_TIMEOUT_SECONDS:
                 raise apsw.InterruptError
             self._deadline = time.monotonic() + timeout_seconds
+            if inspected.max_value_bytes:
+                self._connection.limit(apsw.SQLITE_LIMIT_LENGTH, inspected.max_value_bytes)
             rows = collect_result_rows(self._cursor.execute(inspected.sql, parameters))
         except apsw.InterruptError:
             code, message = "query_timeout", f"the query exceeds timeout_seconds={timeout_seconds:g}"
@@ -93,6 +95,7 @@ class SqliteReader:
             raise self._build_error(error) from None
         finally:
             self._deadline = math.inf
+            self._connection.limit(apsw.SQLITE_LIMIT_LENGTH, MAX_RESULT_BYTES)
             if rows is None:
                 self._cursor.close(True)
                 self._cursor = self._connection.cursor()
