@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator, Sequence
 
 from dejima.changes import Row
-from dejima.rules.views.query import Block, Query
+from dejima.rules.views.query import Block, Query, list_queries
 from dejima.rules.views.syntax import UnsupportedViewError, is_aggregate
 from dejima.sql.catalog import Catalog
 from dejima.sql.expressions.source_text import render_sql
@@ -52,7 +52,7 @@ def check_determinism(tree: exp.Expr, query: Query, catalog: Catalog, run_query:
                 f"{call.name}() of the floating-point {_describe_node(argument)} depends on the row order",
                 "cast the argument to numeric",
             )
-    for union in (each for each in _list_queries(query) if len(each.blocks) > 1):
+    for union in (each for each in list_queries(query) if len(each.blocks) > 1):
         for name, *outputs in zip(union.names, *(block.outputs for block in union.blocks), strict=False):
             types = {inspector.get_type(output) for output in filter(_is_row_value, outputs)}
             if len(types) > 1 and not any(types <= compatible for compatible in _COMPATIBLE_TYPES):
@@ -90,19 +90,11 @@ def _is_converted_to_text(node: exp.Expr, tree: exp.Expr) -> bool:
     )
 
 
-def _list_queries(query: Query) -> Iterator[Query]:
-    yield query
-    for block in query.blocks:
-        for inner in (*(each.relation for each in block.sources), *(each.query for each in block.subqueries)):
-            if isinstance(inner, Query):
-                yield from _list_queries(inner)
-
-
 def _list_representatives(tree: exp.Expr, query: Query, catalog: Catalog) -> list[exp.Expr]:
     """Return the expressions of which the database keeps an arbitrary one among equal values."""
     nodes = [
         node
-        for each in _list_queries(query)
+        for each in list_queries(query)
         for block in each.blocks
         for candidates in (block.grouping or [], [] if each.is_concatenation else block.outputs)
         for node in candidates
@@ -130,7 +122,7 @@ class _TypeInspector:
     """Every source of a resolved view has its own alias, so any expression is valid over all of them."""
 
     def __init__(self, query: Query, catalog: Catalog, run_query: RunQuery) -> None:
-        blocks = (block for each in _list_queries(query) for block in each.blocks)
+        blocks = (block for each in list_queries(query) for block in each.blocks)
         self._sources = {source.alias: source for block in blocks for source in block.sources}
         self._catalog = catalog
         self._run_query = run_query

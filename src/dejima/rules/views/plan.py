@@ -13,6 +13,7 @@ from msgspec import Struct
 from dejima.config.model import ColumnType, SharedTable
 from dejima.errors import ConfigurationError
 from dejima.rules.views.aggregates import Aggregation, plan_aggregation
+from dejima.rules.views.coercions import coerce_outputs
 from dejima.rules.views.comparisons import Comparisons
 from dejima.rules.views.determinism import RunQuery, check_determinism, is_summation
 from dejima.rules.views.differences import filter_operands
@@ -105,6 +106,8 @@ def compile_view(
         check_determinism(tree, query, catalog, run_query)
     except UnsupportedViewError as error:
         raise ConfigurationError(file, key, error.cause, error.fix) from None
+    if catalog.dialect == "postgres":
+        coerce_outputs(query, run_query)
     indexes = {name: query.names.index(_get_output_name(name, query)) for name in shared_table.columns}
     columns = tuple(shared_table.columns)
     scan_sql = _select_columns(text, columns)

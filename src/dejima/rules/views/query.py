@@ -54,6 +54,9 @@ class Query(Struct):
     blocks: list[Block]
     is_concatenation: bool
     """The result is all rows of all blocks: there is no DISTINCT and no set operation but UNION ALL."""
+    node: exp.Expr
+    operands: "tuple[Query, ...]" = ()
+    """The two sides of a set operation, else empty."""
 
 
 _Scope = dict[int, Source | Block]
@@ -67,6 +70,14 @@ def resolve_query(tree: exp.Expr, catalog: Catalog) -> Query:
         return _Describer(tree, catalog).describe_query(tree, {})
     except RecursionError:
         raise UnsupportedViewError("the view is recursive or nested too deeply", "simplify it") from None
+
+
+def list_queries(query: Query) -> Iterator[Query]:
+    yield query
+    for block in query.blocks:
+        for inner in (*(each.relation for each in block.sources), *(each.query for each in block.subqueries)):
+            if isinstance(inner, Query):
+                yield from list_queries(inner)
 
 
 def _inline_definitions(tree: exp.Expr, catalog: Catalog) -> None:
@@ -143,11 +154,11 @@ class _Describer:
             left, right = self.describe_query(node.this, outer), self.describe_query(node.expression, outer)
             is_union_all = isinstance(node, exp.Union) and not node.args.get("distinct")
             is_concatenation = is_union_all and left.is_concatenation and right.is_concatenation
-            return Query(left.names, left.blocks + right.blocks, is_concatenation)
+            return Query(left.names, left.blocks + right.blocks, is_concatenation, node, (left, right))
         if not isinstance(node, exp.Select):
             raise UnsupportedViewError("a join in parentheses is not supported", "remove the parentheses")
         block = self._describe_block(node, outer)
-        return Query(block.names, [block], not node.args.get("distinct"))
+        return Query(block.names, [block], not node.args.get("distinct"), node)
 
     def _describe_block(self, select: exp.Select, outer: _Scope) -> Block:
         block = Block()
