@@ -2,6 +2,7 @@
 
 import logging
 import re
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
 from typing import Any, NamedTuple
@@ -25,6 +26,8 @@ TRANSACTION_COUNT = 40
 SLOW_WEIGHT = 0.2
 """The relative frequency of a cause that takes seconds."""
 TRANSIENT_STATUSES = ("unavailable", "overloaded")
+COMMIT_TIMEOUT_MS = 100_000
+"""The largest write takes over 20 s to pass three PostgreSQL members with triggers on a loaded machine."""
 SHARED_WRITE = "UPDATE item SET value = value + 1 WHERE id = 2"
 
 
@@ -200,20 +203,27 @@ class RefusalTest:
         self._commit_statements(origin, ["UPDATE counter SET value = value + 1"])
 
     def _commit_statements(self, origin, statements):
+        results = Counter()
+
         def try_commit():
-            result = self._submit_statements(origin, "http", statements, uuid4().hex)
+            result = self._submit_statements(origin, "http", statements, uuid4().hex, COMMIT_TIMEOUT_MS)
             assert result.status in ("committed", *TRANSIENT_STATUSES), f"{origin=}, {result}, {statements}"
+            results[result] += 1
             return result.status == "committed"
 
-        wait_until(try_commit)
+        try:
+            wait_until(try_commit)
+        except AssertionError as error:
+            error.add_note(f"{origin=}, {statements=}, {results=}")
+            raise
 
-    def _submit_statements(self, origin, port, statements, key):
+    def _submit_statements(self, origin, port, statements, key, timeout_ms=20_000):
         if port != "http":
             return self._submit_to_sql_port(origin, port, statements)
 
         def submit_request():
             outcome = self._cluster.submit_transaction(
-                origin, *statements, idempotency_key=key, timeout_ms=20_000
+                origin, *statements, idempotency_key=key, timeout_ms=timeout_ms
             )
             if outcome["status"] == "pending":
                 return self._cluster.start_all_nodes()
