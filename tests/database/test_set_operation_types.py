@@ -4,6 +4,7 @@ from contextlib import closing
 
 import pytest
 
+from dejima.errors import ConfigurationError
 from dejima.values import RowCanonicalizer
 from tests.database.members import Member, define_share
 
@@ -12,7 +13,7 @@ CREATE COLLATION case_insensitive (provider = icu, locale = 'und-u-ks-level2', d
 CREATE TYPE "Size" AS ENUM ('small', 'large');
 CREATE TABLE a (
     id integer PRIMARY KEY, padded char(4), label varchar(8), ratio real, amount numeric, total bigint,
-    day date, created timestamp, size "Size", name text COLLATE case_insensitive
+    day date, created timestamp, size "Size", name text COLLATE case_insensitive, code text COLLATE "C"
 );
 CREATE TABLE b (id integer PRIMARY KEY);
 """
@@ -92,3 +93,28 @@ def test_deltas_have_the_resolved_type(postgresql_url, connect_directly, shared_
                 shared_rows[key] = new_row
             expected_rows = set(map(canonicalize_row, connection.execute(view)))
             assert set(filter(None, shared_rows.values())) == expected_rows, sql
+
+
+def open_filtered_member(url, condition):
+    putbacks = dict.fromkeys(("on_insert", "on_update", "on_delete"), "reject")
+    return Member(url, SCHEMA, define_share("g.t", "id", f"SELECT id FROM a WHERE {condition}", **putbacks))
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "EXISTS (SELECT 1 FROM a s WHERE s.code IN (s.name, s.name) AND s.total = a.id)",
+        "code || name = 'x'",
+        "nullif(code, name) IS NULL",
+    ],
+)
+def test_comparison_of_conflicting_collations_is_refused(postgresql_url, condition):
+    with pytest.raises(ConfigurationError, match="different collations"):
+        open_filtered_member(postgresql_url, condition)
+
+
+def test_comparisons_with_one_collation_are_accepted(postgresql_url):
+    condition = """code = name COLLATE "C" AND label = name AND code || name IS NOT NULL AND label < 'x'
+        AND (id, code) IN (SELECT id, 'x' FROM b) AND (id, code) = (1, label) AND label LIKE code
+        AND id = ANY (SELECT id FROM b) AND padded BETWEEN label AND code AND size = 'small'"""
+    open_filtered_member(postgresql_url, condition).close()
