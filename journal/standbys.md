@@ -49,14 +49,23 @@ Compiling the rules of a `gimlet` dispatcher would add 0.6 s of CPU time.
 At eb83114, 2,000 simulation seeds and seeds 12 to 19 of the generator passed. A `production` run of 11 members at 40 writes/s
 verified across the kill of a dispatcher's primary and a switchover of the airport. No write failed, and the slowest took 1.28 s.
 
+## State outside the log
+
+A directly created SQLite index was lost at a failover, and a standby could take over with a removed token. The primary now sends its
+non-unique indexes and a configuration digest on the keep-alive connection when they change. That costs one schema read per second,
+and nothing per write.
+
+- A new snapshot after each index change would take the standby out of sync for the whole copy, and would race with a migration.
+  Instead, a migration's replay skips the drop of a missing index and drops a conflicting one, and a promotion builds the rest.
+- Blocking every standby with another digest would leave no candidate during a rolling update. A standby is therefore outdated only
+  if the primary's digest changed after its own.
+- A primary that stepped down at every PostgreSQL outage would restart the replicas in turn. It first asks a standby to connect.
+
 ## Left open
 
 - A standby folds a segment only when it closes, and compiles no rules. A promotion takes as long as a restart without its imports.
-- A standby compares its schema with the primary's only when it connects. A directly created SQLite index is therefore lost at a
-  failover, and a migration that drops it blocks the new primary's replay. The link should compare again before a migration is logged.
-- A promoted replica sends keep-alives while its start is blocked, so one that alone cannot reach PostgreSQL does not give way.
 - The mirror process shares the server, the repair and the fold with standbys, but has its own retry loop in `LogWriter`.
 - `tests/replication/simulation.py` runs the election, the replication and the witnesses on virtual time, but without the commit
   protocol. Only `tests/generators/failover.py` combines the two, on real processes.
-- A standby does not check that its files equal the primary's.
+- The configuration digest omits addresses and certificate generations. A standby whose files changed last may take over although they differ.
 - Latency with standbys, and failover at full size on separate machines, are not measured.

@@ -177,7 +177,7 @@ class SimulatedClient(StandbyClient):
 
 
 class SimulatedKeepAliveSender:
-    wants_switchover = False
+    wants_switchover = is_outdated = False
 
     def __init__(self, client, epoch, get_loop_time):
         self.close = asyncio.create_task(self._send_requests(client, epoch)).cancel
@@ -222,7 +222,8 @@ class Replica:
                 await self._run_primary(*promotion)
 
     async def _run_standby(self):
-        self.server = StandbyServer(self.log, None, self.simulation.failure)
+        state_store = SimpleNamespace(is_outdated=lambda: False)
+        self.server = StandbyServer(self.log, None, self.simulation.failure, state_store, None)
         create_client, timeout_seconds = (
             partial(SimulatedClient, self),
             ALLIANCE.settings.unreachable_timeout_ms / 1000,

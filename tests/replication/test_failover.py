@@ -1,7 +1,11 @@
 """Real replicas of peer a, which lose their primary under load."""
 
 import itertools
+import json
+import os
 import shutil
+import signal
+import sqlite3
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,6 +17,7 @@ import httpx
 import psycopg
 import pytest
 
+from dejima.history.faults.proxy import Proxy
 from dejima.protocol.decision.vouching import HEARTBEAT_SECONDS
 from dejima.tools import postgresql
 from dejima.tools.manifest import RunDirectory, StandbyEntry
@@ -269,3 +274,80 @@ def test_hazard_56_replaced_primary_applies_nothing_to_a_promoted_server(start_a
         postgresql.start_server(servers.standby, servers.standby_port)
 
     wait_until_in_sync(cluster)
+
+
+def test_directly_changed_indexes_survive_a_failover_and_block_no_migration(start_alliance):
+    cluster = start_alliance(create_replicated_alliance())
+    primary = wait_until_in_sync(cluster)
+    standbys = [name for name in REPLICAS if name != primary]
+    directories = {name: Path(cluster.manifest.nodes[name].data_directory) for name in REPLICAS}
+
+    def run_migration(script):
+        (cluster.directory / "peers/a/migration.sql").write_text(script)
+        assert run_command("reconfigure", cluster.directory).returncode == 0
+
+    with closing(sqlite3.connect(directories[primary] / "database.db")) as connection:
+        run_migration(
+            "ALTER TABLE note ADD COLUMN tag TEXT; CREATE INDEX by_tag ON note (tag);"
+            "CREATE INDEX reused ON note (body); CREATE INDEX removed ON note (body);"
+        )
+        connection.executescript("CREATE INDEX direct ON note (body); DROP INDEX by_tag; DROP INDEX reused")
+        run_migration("DROP INDEX direct; ALTER TABLE note DROP COLUMN tag; CREATE INDEX reused ON note (id)")
+        connection.executescript("DROP INDEX removed; CREATE INDEX retained ON note (body)")
+    wait_until(
+        lambda: all(b"retained" in (directories[name] / "primary_state").read_bytes() for name in standbys)
+    )
+
+    cluster.kill_node(primary)
+
+    query = "SELECT name FROM pragma_index_list('note') WHERE name NOT GLOB 'dejima_*' ORDER BY 1"
+    assert cluster.query_database(find_primary(cluster, standbys), query) == [("retained",), ("reused",)]
+
+
+def test_standby_replaces_a_primary_that_alone_cannot_reach_postgresql(
+    create_postgresql_database, start_alliance, request
+):
+    url = create_postgresql_database()
+    port = httpx.URL(url).port
+    cluster = start_alliance(create_replicated_alliance(database=url))
+    for name in REPLICAS:
+        cluster.kill_node(name)
+    peer_file = cluster.directory / "peers/a/peer.toml"
+    peer_text, proxies = peer_file.read_text(), {}
+    for name in REPLICAS:
+        proxies[name] = proxy = Proxy({(name, "database"): port})
+        request.addfinalizer(proxy.close)
+        peer_file.write_text(peer_text.replace(f"127.0.0.1:{port}", proxy.addresses[name, "database"]))
+        cluster.start_node(name, wait=False)
+    primary = wait_until_in_sync(cluster)
+
+    proxies[primary].close()
+
+    successor = find_primary(cluster, [name for name in REPLICAS if name != primary])
+    cluster.commit_when_available(successor, INCREMENT.format(1))
+
+
+def test_standby_with_a_removed_token_takes_over_only_after_its_reload(start_alliance):
+    cluster = start_alliance(create_replicated_alliance(1, min_log_copies=1))
+    primary, standby = REPLICAS[:2]
+
+    def reload_tokens(name, tokens):
+        launch_file = RunDirectory(cluster.directory).get_launch_file(name)
+        launch_file.write_text(json.dumps(json.loads(launch_file.read_text()) | {"read_tokens": tokens}))
+        ready_file = Path(cluster.manifest.nodes[name].data_directory, "ready")
+        os.kill(int(ready_file.read_text()), signal.SIGHUP)
+
+    def wait_for_role(role):
+        wait_until(lambda: cluster.get_status(primary)["replicas"][1]["role"] == role)
+
+    assert wait_until_in_sync(cluster, REPLICAS[:2]) == primary
+    for name, tokens in ((primary, ["x" * 16]), (standby, ["x" * 16]), (primary, [])):
+        reload_tokens(name, tokens)
+        wait_for_role("outdated" if name == primary else "in_sync")
+    assert "a has no standby that could take over" in run_command("status", cluster.directory).stdout
+
+    cluster.kill_node(primary)
+
+    wait_until(lambda: any("tokens differ" in entry.get("cause", "") for entry in cluster.read_log(standby)))
+    reload_tokens(standby, [])
+    cluster.commit_when_available(find_primary(cluster, [standby]), INCREMENT.format(1))

@@ -78,6 +78,8 @@ class Election:
             return f"only replicas {list(expected.in_sync)} are in sync" if expected.epoch else ""
         if not self._is_primary_silent() and expected.primary != self._index:
             return ""
+        if server.describe_state().is_outdated:
+            return "this replica's groups, rules or tokens differ from the primary's: update and reload them"
         if not server.is_verified and (obstacle := await self._compare_logs(expected)) is not None:
             return obstacle
         server.is_campaigning, self.former_primary = True, expected.primary
@@ -102,5 +104,7 @@ class Election:
         return None if own_state == self._server.describe_state() else ""
 
 
-def _rank_candidate(state: StandbyState, index: int) -> tuple[bool, int, bool, int]:
-    return state.is_verified, state.next_sequence, state.has_database_file, -index
+def _rank_candidate(state: StandbyState, index: int) -> tuple[bool, int, bool, bool, int]:
+    """An outdated standby does not campaign, so it ranks like a restarted one: by its log."""
+    is_current = not state.is_outdated
+    return state.is_verified and is_current, state.next_sequence, state.has_database_file, is_current, -index

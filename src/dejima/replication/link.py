@@ -9,7 +9,8 @@ from contextlib import closing, suppress
 from threading import Event, Thread
 from typing import TYPE_CHECKING
 
-from dejima.replication.messages import Follow, KeepAlive, MarkVerified, StandbyClient
+from dejima.replication.messages import Follow, KeepAlive, MarkVerified, StandbyClient, StoreUnloggedState
+from dejima.replication.unlogged_state import UnloggedState
 from dejima.storage.interface import LogFrame, MirrorUnavailableError
 from dejima.storage.log import repair_copy
 from dejima.storage.recovery import refresh_snapshot
@@ -115,7 +116,8 @@ class KeepAliveSender:
     """Runs on a thread, so that a primary is not replaced while it compiles rules or replays its log."""
 
     def __init__(self, client: StandbyClient, epoch: int, get_loop_time: Callable[[], float]) -> None:
-        self.wants_switchover = False
+        self.wants_switchover = self.is_outdated = False
+        self.unlogged_state: UnloggedState | None = None
         self._client = client
         self._stop_event = Event()
         Thread(target=self._send_requests, args=(epoch, get_loop_time), daemon=True).start()
@@ -125,10 +127,17 @@ class KeepAliveSender:
         self._client.close()
 
     def _send_requests(self, epoch: int, get_loop_time: Callable[[], float]) -> None:
+        sent_state = None
         while not self._stop_event.is_set():
             self.wants_switchover = False
+            if not self._client.is_connected:
+                sent_state = None
             if time.monotonic() - get_loop_time() < MAX_STALL_SECONDS:
                 with suppress(MirrorUnavailableError):
                     state = self._client.send_request(KeepAlive(epoch), REQUEST_TIMEOUT_SECONDS)
-                    self.wants_switchover = state.wants_switchover
+                    if (unlogged_state := self.unlogged_state) and unlogged_state != sent_state:
+                        request = StoreUnloggedState(unlogged_state)
+                        state = self._client.send_request(request, REQUEST_TIMEOUT_SECONDS)
+                        sent_state = unlogged_state
+                    self.wants_switchover, self.is_outdated = state.wants_switchover, state.is_outdated
             self._stop_event.wait(KEEP_ALIVE_SECONDS)

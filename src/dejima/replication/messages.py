@@ -2,6 +2,7 @@
 
 from msgspec import Struct, msgpack
 
+from dejima.replication.unlogged_state import UnloggedState
 from dejima.runtime.mirror_client import RemoteMirror
 
 
@@ -35,7 +36,19 @@ class RequestSwitchover(_Message, tag=24):
     """Ask the primary to step down, and be the first to replace it."""
 
 
-StandbyRequest = Follow | KeepAlive | Inspect | MarkVerified | RequestSwitchover
+class StoreUnloggedState(_Message, tag=25):
+    """Valid only on the connection of the current primary's `KeepAlive` requests."""
+
+    state: UnloggedState
+
+
+class ProbeDatabase(_Message, tag=26):
+    """Try to connect to the PostgreSQL server before replying."""
+
+
+StandbyRequest = (
+    Follow | KeepAlive | Inspect | MarkVerified | RequestSwitchover | StoreUnloggedState | ProbeDatabase
+)
 
 
 class StandbyState(_Message):
@@ -43,6 +56,10 @@ class StandbyState(_Message):
     is_verified: bool
     wants_switchover: bool
     has_database_file: bool
+    is_outdated: bool
+    """See `UnloggedStateStore.is_outdated`."""
+    is_database_reachable: bool = False
+    """Set only in the reply to `ProbeDatabase`."""
 
 
 class StandbyClient(RemoteMirror):

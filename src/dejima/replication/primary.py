@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -17,6 +17,7 @@ from dejima.protocol.witness_messages import ReplicaConfiguration
 from dejima.replication.link import KeepAliveSender, StandbyLink
 from dejima.replication.messages import StandbyClient
 from dejima.replication.register import ConfigurationRegister
+from dejima.replication.unlogged_state import UnloggedState
 from dejima.runtime.writer import LogWriter
 from dejima.storage.directory import LogDirectory
 from dejima.storage.interface import LogFrame, MirrorUnavailableError
@@ -55,6 +56,7 @@ class Primary:
         self.is_vouched: Callable[[], bool] = lambda: False
         self.availability_listeners: list[Callable[[bool], None]] = []
         self.switchover_event = asyncio.Event()
+        self.create_client = create_client
         self._index = launch.replica_index
         self._min_copy_count = launch.min_log_copies
         self._timeout_tick_count = launch.alliance.settings.unreachable_timeout_ms / 2000 / TICK_SECONDS
@@ -88,11 +90,15 @@ class Primary:
             self._change_membership(),
             *(link.replicate_log() for link in self._links),
         ]
-        self._tasks = list(map(asyncio.create_task, work))
-        for task in self._tasks:
-            task.add_done_callback(self._handle_task_end)
+        for coroutine in work:
+            self.start_task(coroutine)
         while self._has_unlisted_replica or not all(link.has_log for link in self._required):
             await asyncio.sleep(TICK_SECONDS / 5)
+
+    def start_task(self, coroutine: Coroutine[None, None, None]) -> None:
+        """Run `coroutine` until `close`. Its failure stops the process."""
+        self._tasks.append(task := asyncio.create_task(coroutine))
+        task.add_done_callback(self._handle_task_end)
 
     async def close(self) -> None:
         for task in self._tasks:
@@ -104,16 +110,30 @@ class Primary:
         for sender in self._keep_alive_senders.values():
             sender.close()
 
+    def step_down(self, cause: str) -> None:
+        self.release_standbys()  # Closing the database may hang.
+        self._report_failure(ReplacedError(cause))
+
+    def list_successors(self) -> list[int]:
+        """Return the indexes of the standbys that could take over."""
+        return sorted(
+            link.index
+            for link in self._in_sync
+            if not (self._is_silent(link) or self._keep_alive_senders[link].is_outdated)
+        )
+
+    def send_unlogged_state(self, state: UnloggedState) -> None:
+        for sender in self._keep_alive_senders.values():
+            sender.unlogged_state = state
+
     async def watch_disk(self, writer: LogWriter) -> None:
         """Give way to a standby if one sync of `writer` outlasts `DISK_TIMEOUT_SECONDS`."""
         while True:
             blocked_sync = writer.blocked_sync
             await asyncio.sleep(DISK_TIMEOUT_SECONDS)
             writer.check_completion()
-            has_successor = any(not self._is_silent(link) for link in self._in_sync)
-            if blocked_sync is not None and blocked_sync == writer.blocked_sync and has_successor:
-                self.release_standbys()  # Closing the database may hang too.
-                return self._report_failure(ReplacedError("a sync of the log has not finished"))
+            if blocked_sync is not None and blocked_sync == writer.blocked_sync and self.list_successors():
+                return self.step_down("a sync of the log has not finished")
 
     def start_write(self, frame: LogFrame) -> asyncio.Future[None]:
         """Return a future that is done when `frame` is durable at the standbys. Write one at a time."""
@@ -133,6 +153,8 @@ class Primary:
         statuses = {self._index: ReplicaStatus("primary", 0)}
         for link in self._links:
             role = "in_sync" if link.is_streaming and link in self._in_sync else "catching_up"
+            if self._keep_alive_senders[link].is_outdated:
+                role = "outdated"
             is_reachable = link.is_following and not (link.is_streaming and self._is_silent(link))
             frame_lag = max(0, self.local.next_sequence - link.next_sequence)
             statuses[link.index] = ReplicaStatus(role if is_reachable else "unreachable", frame_lag)

@@ -1,12 +1,14 @@
 """A replica that is not the primary: a mirror whose snapshot is the database that it would take over with."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from typing import Any
 
 from msgspec import msgpack
 
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.replication import messages
+from dejima.replication.unlogged_state import UnloggedStateStore
 from dejima.runtime.connection import Connection
 from dejima.runtime.mirror_protocol import MirrorRequest, RequestChunk, RetainSegments
 from dejima.runtime.mirror_server import MirrorServer
@@ -16,10 +18,18 @@ from dejima.storage.mirror import DirectoryMirror
 
 class StandbyServer(MirrorServer):
     def __init__(
-        self, mirror: DirectoryMirror, identity: TlsIdentity, failure: asyncio.Future[BaseException]
+        self,
+        mirror: DirectoryMirror,
+        identity: TlsIdentity,
+        failure: asyncio.Future[BaseException],
+        state_store: UnloggedStateStore,
+        probe_database: Callable[[], Awaitable[bool]],
     ) -> None:
         super().__init__(mirror, identity, failure)
         self._decoder = msgpack.Decoder(MirrorRequest | RequestChunk | messages.StandbyRequest)
+        self._state_store = state_store
+        self._probe_database = probe_database
+        self._probe_task: asyncio.Task[None] | None = None
         self.epoch = 0
         """The latest that this process has heard of."""
         self.is_verified = False
@@ -35,7 +45,11 @@ class StandbyServer(MirrorServer):
     def describe_state(self) -> messages.StandbyState:
         mirror = self._mirror
         return messages.StandbyState(
-            mirror.next_sequence, self.is_verified, self.wants_switchover, mirror.has_snapshot()
+            mirror.next_sequence,
+            self.is_verified,
+            self.wants_switchover,
+            mirror.has_snapshot(),
+            self._state_store.is_outdated(),
         )
 
     def adopt_epoch(self, epoch: int) -> None:
@@ -59,6 +73,12 @@ class StandbyServer(MirrorServer):
         if connection is self._keep_alive_connection:
             self.has_lost_primary.set()
 
+    async def _answer_probe(self, connection: Connection) -> None:
+        state = self.describe_state()
+        state.is_database_reachable = await self._probe_database()
+        if connection in self._connections:
+            connection.send_frame(msgpack.encode(state))
+
     def _handle_request(self, connection: Connection, request: Any) -> None:
         match request:
             case messages.Follow(epoch) | messages.KeepAlive(epoch) if epoch < self.epoch:
@@ -76,7 +96,15 @@ class StandbyServer(MirrorServer):
             case messages.Inspect(epoch):
                 self.adopt_epoch(epoch)
             case messages.RequestSwitchover():
-                self.wants_switchover = self.is_verified
+                self.wants_switchover = self.is_verified and not self._state_store.is_outdated()
+            case messages.StoreUnloggedState(state) if connection is self._keep_alive_connection:
+                try:
+                    self._state_store.store_state(state)
+                except OSError as error:
+                    return self._failure.set_result(error)
+            case messages.ProbeDatabase():
+                self._probe_task = asyncio.create_task(self._answer_probe(connection))
+                return None
             case messages.MarkVerified() if connection is self._connection:
                 self.is_verified = self.has_met_primary = True
             case _:

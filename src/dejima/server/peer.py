@@ -12,10 +12,13 @@ from dejima.api.server import ClientApis
 from dejima.config.idempotency_secret import read_idempotency_secret
 from dejima.config.launch import Launch, PeerLaunch
 from dejima.database.connect import get_sqlite_path
+from dejima.database.sqlite.indexes import restore_indexes
 from dejima.protocol.membership.plan import Files
 from dejima.protocol.peer import Peer
+from dejima.replication.monitors import publish_unlogged_state, watch_database_server
 from dejima.replication.primary import Primary
 from dejima.replication.transport import PrimaryTransport
+from dejima.replication.unlogged_state import UnloggedStateStore
 from dejima.runtime.mirror_client import RemoteMirror
 from dejima.runtime.transport import Transport
 from dejima.server.node import start_driver
@@ -43,10 +46,17 @@ async def start_peer(process: NodeProcess, launch: PeerLaunch, primary: Primary 
     if primary is not None:
         resources.push_async_callback(primary.close)
         await primary.replicate_log(storage.local)
+        if primary.database_path is None:
+            primary.start_task(watch_database_server(primary, launch.database_url, storage.managed_database))
     recovery = await storage.retry_while_unavailable(
         partial(storage.recover_database, takes_over=primary is not None)
     )
     managed_database = resources.enter_context(closing(storage.managed_database))
+    if primary is not None:
+        state_store = UnloggedStateStore(process.data_directory, process.reloader.get_accepted_launch)
+        if primary.database_path and state_store.state.indexes:
+            await asyncio.to_thread(restore_indexes, primary.database_path, state_store.state.indexes)
+        primary.start_task(publish_unlogged_state(primary, state_store))
     scans = resources.enter_context(closing(ChildScanRunner(launch.database_url, managed_database)))
 
     files = Files(launch.alliance, launch.peer)

@@ -28,6 +28,9 @@ class Reloader:
         self._active: Activation | None = None
         self._accepted: Activation | None = None
 
+    def get_accepted_launch(self) -> Launch:
+        return self._accepted_launch
+
     def load_initial_files(self) -> None:
         """Prepare the return to the first launch. Call this after adding the loaders."""
         self._active = self._accepted = self._prepare_activation(self._launch)

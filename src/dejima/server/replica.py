@@ -16,9 +16,11 @@ from dejima.errors import ReplacedError
 from dejima.protocol.witness_messages import ReplicaConfiguration, ReplicaReply
 from dejima.replication.election import Election
 from dejima.replication.messages import StandbyClient
+from dejima.replication.monitors import probe_database
 from dejima.replication.primary import Primary
 from dejima.replication.register import ConfigurationRegister
 from dejima.replication.standby import StandbyServer
+from dejima.replication.unlogged_state import UnloggedStateStore
 from dejima.runtime.framing import Origin
 from dejima.runtime.sockets import start_listener
 from dejima.runtime.transport import Transport
@@ -88,7 +90,15 @@ async def _run_standby(
             compaction_segment_count=1,
         )
         resources.enter_context(closing(mirror))
-        server = resources.enter_context(closing(StandbyServer(mirror, process.identity, process.failure)))
+        state_store = UnloggedStateStore(process.data_directory, process.reloader.get_accepted_launch)
+        server = StandbyServer(
+            mirror,
+            process.identity,
+            process.failure,
+            state_store,
+            partial(probe_database, launch.database_url),
+        )
+        resources.callback(server.close)
         resources.callback((await start_listener(server.create_connection, launch.listen_address)).close)
         api = await start_standby_api(launch)
         resources.push_async_callback(api.close)

@@ -34,11 +34,12 @@ def switch_primary(launch: PeerLaunch) -> str:
         states = {address: send_request(address, Inspect(0)) for address in addresses}
         return {address for address, state in states.items() if state and state.is_verified}
 
+    def request_switchover(address: str) -> bool:
+        state = send_request(address, RequestSwitchover())
+        return state is not None and state.wants_switchover
+
     former_standbys = list_standbys()
-    target = next(
-        (each for each in addresses if each in former_standbys and send_request(each, RequestSwitchover())),
-        None,
-    )
+    target = next((each for each in addresses if each in former_standbys and request_switchover(each)), None)
     if target is None:
         raise DejimaError(f"{launch.name} has no standby that is up to date; see `dejima status`")
     deadline = time.monotonic() + TIMEOUT_SECONDS

@@ -15,8 +15,9 @@ from dejima.database.metadata import FEED_SCHEMAS, INSTALLATION_ID
 from dejima.database.refusals import MAX_RESULT_BYTES
 from dejima.database.sqlite import triggers
 from dejima.database.sqlite.checkpoints import Checkpointer
-from dejima.database.sqlite.connection import run_script, wait_while_busy
+from dejima.database.sqlite.connection import wait_while_busy
 from dejima.database.sqlite.damage import is_corruption, mark_corrupt
+from dejima.database.sqlite.indexes import run_migration
 from dejima.database.sqlite.replay import Replayer
 from dejima.database.sqlite.rowids import RowidAllocator
 from dejima.database.sqlite.schema import read_tables
@@ -128,7 +129,7 @@ class SqliteStore:
             with self._open_transaction():
                 self._index_results([], now)
                 triggers.drop_copies(connection)
-                run_script(connection, commit.migration)
+                run_migration(connection, commit.migration)
                 schemas = add_feed_schema(self.get_metadata(FEED_SCHEMAS), position, self.list_tables())
                 connection.execute(_SET_METADATA_SQL, (FEED_SCHEMAS, schemas))
                 feed, byte_count = encode_batch([commit])
