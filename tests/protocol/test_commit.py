@@ -130,6 +130,33 @@ def test_coordinator_that_reaches_no_witness_does_not_keep_locks_held(restarts):
     assert scenario.get_values("abc") == [1, 1, 1]
 
 
+def test_vote_survives_a_power_loss_right_after_it_is_sent():
+    scenario = LayoutScenario("ab")
+    transaction = scenario.submit_transaction("a", UpdateItem(0))
+    scenario.wait_for_message(Vote, sender="b")
+    scenario.nodes["b"].crash()
+    scenario.wait_until(lambda: scenario.get_values("a") == [1])
+
+    scenario.nodes["b"].start()
+
+    assert scenario.wait_for_status(transaction) is Status.COMMITTED
+    assert scenario.get_values("ab") == [1, 1]
+    scenario.heal_and_check()
+
+
+def test_local_write_is_in_the_durable_log_once_it_is_visible():
+    scenario = LayoutScenario("ab:1")
+    scenario.nodes["a"].max_sync_delay = 0.1
+    transaction = scenario.submit_transaction("a", UpdateItem(0))
+    scenario.wait_until(lambda: scenario.get_values("a") == [1])
+
+    scenario.restart_node("a")
+
+    assert scenario.repeat_transaction(transaction) is Status.COMMITTED
+    assert scenario.get_values("a") == [1]
+    scenario.heal_and_check()
+
+
 def test_every_peer_that_votes_to_abort_learns_the_decision_without_a_query():
     scenario = LayoutScenario("ab bc bd")
     scenario.hold_messages(Vote, sender="b")

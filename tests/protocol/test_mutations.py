@@ -130,8 +130,6 @@ def register_old_log(original, fencing, reason):
 
 
 RANDOM_CASES = {
-    "vote_follows_sync": (vote_before_sync, f"{SAFETY}|fenced"),
-    "apply_follows_sync": (apply_before_sync, f"{SAFETY}|fenced"),
     "checksums_must_agree": (ignore_checksums, SAFETY),
     "apply_follows_timestamp_order": (apply_in_decision_order, "^P3"),
     "coordinator_keeps_its_floor": (forget_floor, "^P3"),
@@ -144,6 +142,14 @@ RANDOM_CASES = {
 }
 
 SCRIPTED_CASES = {
+    "vote_follows_sync": (
+        vote_before_sync,
+        test_commit.test_vote_survives_a_power_loss_right_after_it_is_sent,
+    ),
+    "apply_follows_sync": (
+        apply_before_sync,
+        test_commit.test_local_write_is_in_the_durable_log_once_it_is_visible,
+    ),
     "replayed_step_has_read_no_returned_change": (
         return_constant(ClientRun, "is_replay_valid", True),
         test_contention.test_step_of_a_batch_sees_the_change_that_returned_to_an_earlier_step,
