@@ -20,3 +20,16 @@ Interactive transactions left the batch for the same reason. The first guess, sl
 
 If the check fails, the revision runs the SQL again, as before. Table locks count for every step, because PostgreSQL reports what functions read only for a
 whole trial.
+
+## Turns for each dispatcher: slower
+
+A statement template enters a queue only if all its writes reach the contended member. The bookings of `production` go to four dispatchers, so they never do, and the
+ordered claims of the busiest zone stay a chain of single attempts. Commit e6a45eb routes them to a queue at each neighbor that reports contention, interactive ones too.
+On 76 machines, standard p50/p99 in ms, single runs:
+
+| Rate | Without | With |
+|---|---|---|
+| 700/s | 76/296, 71/155, 58/113 | 72/178 |
+| 1,000/s | 93/547 | 103/1,503 |
+
+It did not sustain 1,500/s either, so it was reverted.

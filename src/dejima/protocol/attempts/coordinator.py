@@ -211,8 +211,7 @@ class Coordinator:
     def handle_contended(self, sender: str, message: Contended) -> None:
         if (attempt := self.collecting.get(message.number)) is not None:
             participation = attempt.participation
-            transactions = list(participation.transactions.values())
-            if self._hot_keys.add_contended(transactions, sender, participation.cascade.checksums):
+            if self._hot_keys.add_contended(list(participation.transactions.values()), sender):
                 self.abort_attempt(attempt, Conflict())  # Its writes would keep the turns waiting.
 
     def handle_floor_request(self, sender: str, request: FloorRequest) -> None:

@@ -16,7 +16,6 @@ _HOT_SECONDS = 10.0
 _HOT_TEMPLATE_SECONDS = 1.0
 MIN_RIVAL_COUNT = 6
 """Fewer attempts that need one lock only pipeline, because turns would also order unrelated writes."""
-_MIN_QUEUED_COUNT = 3
 _MAX_INSPECTED_LOCKS = 256
 
 
@@ -26,11 +25,6 @@ def _find_center(groups: list[Group]) -> str:
         return max(distances), sum(distances), peer
 
     return min({member for group in groups for member in group.members}, key=rank_peer)
-
-
-def _get_template(transaction: Transaction) -> int:
-    """The protocol does not see the SQL of interactive transactions, so they all count as one template."""
-    return 0 if transaction.session else transaction.get_template()
 
 
 class HotKeys:
@@ -43,8 +37,8 @@ class HotKeys:
         """The host of each hot key, or "" until an attempt has shown which peers share it."""
         self.queued_templates: RecentMap[int, bool] = RecentMap(512)
         """The statement templates whose trial has changed shared rows under a hot key."""
-        self.template_hosts: dict[tuple[int, str], float] = {}
-        """The expiry time of each (template, host) whose writes contend only at that other peer."""
+        self.template_hosts: dict[int, tuple[str, float]] = {}
+        """The host and the expiry time of each template whose writes contend only at that other peer."""
         self._common_participants: RecentMap[int, set[str]] = RecentMap(512)
         self._expiry_times: dict[LockKey, float] = {}
         self._conflict_counts: Counter[LockKey] = Counter()
@@ -62,44 +56,38 @@ class HotKeys:
                     self.hosts[key] = host or self.hosts.get(key, "")
                     self._expiry_times[key] = self._clock.now + _HOT_SECONDS
 
-    def record_participants(self, transaction: Transaction, participants: Iterable[str]) -> None:
-        template = _get_template(transaction)
+    def record_participants(self, template: int, participants: Iterable[str]) -> None:
         common = self._common_participants.get(template)
         if common is None:
             self._common_participants.put(template, set(participants))
         else:
             common.intersection_update(participants)
 
-    def add_contended(self, transactions: list[Transaction], host: str, groups: Iterable[str]) -> bool:
-        """Queue the one template of `transactions` at `host` and return True, if its writes can be routed."""
-        templates = set(map(_get_template, transactions))
-        if len(templates) != 1 or not self._roster.alliance.settings.contention_queues:
+    def add_contended(self, transactions: list[Transaction], host: str) -> bool:
+        """Queue the one template of `transactions` at `host` and return True, if all its writes go there."""
+        templates = {None if entry.session else entry.get_template() for entry in transactions}
+        template = templates.pop() if len(templates) == 1 else None
+        if template is None or not (
+            self._roster.alliance.settings.contention_queues and transactions[0].may_queue
+        ):
             return False
-        template = templates.pop()
-        if transactions[0].hints or not (transactions[0].may_queue and self._reaches(template, groups, host)):
+        if host not in (self._common_participants.get(template) or (host,)) or transactions[0].hints:
             return False
-        self.template_hosts[template, host] = self._clock.now + _HOT_TEMPLATE_SECONDS
+        self._add_template(template, host)
         return True
 
-    def find_template_host(self, transaction: Transaction, groups: Iterable[str] = ()) -> str:
+    def _add_template(self, template: int, host: str) -> None:
         """Origins that hear from several peers agree on the first by name."""
-        template = _get_template(transaction)
-        hosts = [host for key, host in self.template_hosts if key == template]
-        return min((host for host in hosts if self._reaches(template, groups, host)), default="")
+        host = min(host, self.template_hosts.get(template, (host,))[0])
+        self.template_hosts[template] = host, self._clock.now + _HOT_TEMPLATE_SECONDS
 
-    def _reaches(self, template: int, groups: Iterable[str], host: str) -> bool:
-        """Return whether a write that changes `groups` goes to `host`."""
-        return host in (self._common_participants.get(template) or (host,)) or any(
-            host in self._roster.alliance.groups[group].members for group in groups
-        )
-
-    def renew_templates(self, queued: Iterable[Transaction], host: str) -> bool:
-        """Return whether `queued` has a hot template. Each stays hot while many of its writes share turns."""
-        counts = Counter(map(_get_template, queued) if self.template_hosts else ())
-        templates = [template for template in counts if (template, host) in self.template_hosts]
-        if sum(counts[template] for template in templates) >= _MIN_QUEUED_COUNT:
-            for template in templates:
-                self.template_hosts[template, host] = self._clock.now + _HOT_TEMPLATE_SECONDS
+    def renew_templates(self, batch: list[Transaction]) -> bool:
+        """Return whether `batch` has a hot template. Each stays hot while many of its writes share turns."""
+        counts = Counter(entry.get_template() for entry in batch) if self.template_hosts else Counter[int]()
+        templates = counts.keys() & self.template_hosts.keys()
+        for template in templates:
+            if counts[template] >= MIN_RIVAL_COUNT:
+                self._add_template(template, self.template_hosts[template][0])
         return bool(templates)
 
     def find_host(self, locks: LockSet) -> str:
@@ -130,7 +118,7 @@ class HotKeys:
             return
         self._window_end = now + 1.0
         self._conflict_counts.clear()
-        self.template_hosts = {key: time for key, time in self.template_hosts.items() if time > now}
+        self.template_hosts = {key: entry for key, entry in self.template_hosts.items() if entry[1] > now}
         for key in [key for key, expiry_time in self._expiry_times.items() if expiry_time < now]:
             del self.hosts[key], self._expiry_times[key]
         for key in [key for key, host in self.hosts.items() if host in self._refusing_hosts]:

@@ -77,13 +77,10 @@ class Scheduler(BatchPolicy):
 
     def check_trial(self, attempt: CoordinatorState, trial: Trial) -> AbortReason | None:
         """Move a shared write that needs a hot key to its contention queue."""
-        if not (self._hot_keys.hosts or self._hot_keys.template_hosts):
+        if not self._hot_keys.hosts:
             return None
         transaction, result = attempt.participation.transactions[0], trial.steps[0]
         host = self._hot_keys.find_host(trial.locks)
-        if not host and result.changes and transaction.may_queue and not transaction.hints:
-            host = self._hot_keys.find_template_host(transaction, result.changes)
-            return Diverted(host) if host else None
         if not (host and transaction.may_queue and (result.changes or result.refusal)):
             return None
         if result.changes and transaction.statements:
@@ -100,7 +97,7 @@ class Scheduler(BatchPolicy):
 
     def handle_commit(self, attempt: CoordinatorState) -> None:
         transaction = attempt.participation.transactions[0]
-        self._hot_keys.record_participants(transaction, attempt.votes)
+        self._hot_keys.record_participants(transaction.get_template(), attempt.votes)
         needs_own_attempt = transaction.hints or (
             transaction.session and attempt.participation.cascade.input_count
         )
@@ -125,8 +122,10 @@ class Scheduler(BatchPolicy):
         """Return the queue host if the write is known to need a hot key, to save a trial."""
         if transaction.hints or not transaction.may_queue:
             return ""
-        if not transaction.session and (host := self._hot_keys.find_template_host(transaction)):
-            return host
+        if not transaction.session and (
+            entry := self._hot_keys.template_hosts.get(transaction.get_template())
+        ):
+            return entry[0]
         if not self._hot_keys.queued_templates.get(transaction.get_template()):
             return ""
         return self._hot_keys.find_host(

@@ -7,7 +7,6 @@ then sorts out any number of rejections, and probes that pass run for real in th
 
 from collections import deque
 from dataclasses import dataclass
-from itertools import chain
 
 from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.attempts.coordinator import Coordinator
@@ -118,8 +117,6 @@ class TurnQueue(BatchPolicy):
             self._end_turn(is_aborted=False)
 
     def handle_tick(self) -> None:
-        running = self._attempt.participation.transactions.values() if self._attempt else ()
-        self._hot_keys.renew_templates(chain(running, self._waiting), self._host)
         age_ticks = self._clock.tick - self._request_tick
         if self._turn is None or self._attempt is not None or age_ticks < _PROBE_TICKS:
             return
@@ -175,7 +172,7 @@ class TurnQueue(BatchPolicy):
 
     def _start_batch(self, transactions: list[Transaction], grant: TurnGrant) -> None:
         sort_steps(transactions)
-        has_hot_template = self._hot_keys.renew_templates(transactions, self._host)
+        has_hot_template = self._hot_keys.renew_templates(transactions)
         batch = Batch(
             self._host,
             (grant.is_contended or len(transactions) > 1) and not has_hot_template,
