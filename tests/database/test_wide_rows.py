@@ -14,9 +14,8 @@ def member(open_member):
     return open_member("CREATE TABLE t (id int PRIMARY KEY)", define_share("g.t", "id", "SELECT id FROM t"))
 
 
+@pytest.mark.parametrize("database_url", ["sqlite"], indirect=True)
 def test_sqlite_refuses_a_wide_row_before_allocating_it(member):
-    if member.database.executor.backend.catalog.dialect != "sqlite":
-        pytest.skip("libpq has no limit on the row size")
     sql = "SELECT " + ", ".join(["zeroblob(30000000)"] * 10)
     tracemalloc.start()
     try:
@@ -31,9 +30,8 @@ def test_sqlite_refuses_a_wide_row_before_allocating_it(member):
     assert member.get_refusal("SELECT 1, 2, 3, 4, 5, 6", sql) is None
 
 
+@pytest.mark.parametrize("database_url", ["postgresql"], indirect=True)
 def test_postgresql_reader_releases_the_buffer_of_a_refused_result(member, monkeypatch):
-    if member.database.executor.backend.catalog.dialect != "postgres":
-        pytest.skip("SQLite has no input buffer")
     monkeypatch.setattr(refusals, "MAX_RESULT_BYTES", 1000)
     with pytest.raises(RefusalError):
         member.reader.execute_query(Statement("SELECT repeat('x', 2000)"), 5)
