@@ -90,7 +90,7 @@ class Node(Protocol):
 
 class ReplicaStatus(Struct):
     role: str
-    """"primary", "in_sync", "catching_up" or "unreachable"."""
+    """"primary", "in_sync", "catching_up", "outdated" or "unreachable"."""
     frame_lag: int
     """The log frames of the primary that this replica is not known to have."""
 
