@@ -210,8 +210,8 @@ verified figure either.
 
 ## Rates and faults: c142f68
 
-CPython 3.14, `--warmup 4 --duration 8`, all verified. docs/performance.md has the p99s and the fault matrix.
-docs/latency.svg shows the 32-core runs up to 10,000/s: the median of three, or the worse of two.
+CPython 3.14, `--warmup 4 --duration 8`, all verified. earlier-figures.md has the p99s and the fault matrix.
+latency.svg shows the 32-core runs up to 10,000/s: the median of three, or the worse of two.
 
 | Cores | Rate | Standard p50 | Hot p50 | Busy | Steal |
 |---|---|---|---|---|---|

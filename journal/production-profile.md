@@ -1,0 +1,65 @@
+# The production profile
+
+The `minimal` profile has no index, trigger, claim or interactive transaction, so tuning for it said little about real members.
+Latencies are p50/p99 in milliseconds. docs/performance.md has the conditions of the runs on 76 machines.
+
+## Design of the workload
+
+| Problem | Rejected | Chosen |
+|---|---|---|
+| The app must learn a vehicle that the dispatcher picks | Columns of the request row: a putback may not change an incoming row | A second shared table, `assignment`. The client's statements end before it arrives, so a read follows the commit. |
+| "No free vehicle" must be told from a wrong `SKIP LOCKED` | Accepting every such refusal; at 1% of the data, the last zones have one vehicle per dispatcher | Each open ride reserves one vehicle's capacity in its zone, so that refusal is always wrong |
+| A driver's break names a vehicle that a dispatcher may have picked | Accepting those refusals | Duty is independent of the ride, and the check is that no booking lies within a break |
+| Observed participants | Change feeds, which keep only 64 MiB | The members' audit logs, which also show a trigger that fired twice |
+| An interactive client learns no transaction id | One more round trip after `COMMIT`, which a lost connection prevents | The private insert identifies the commit in the feed |
+| SQL connections | Pools that grow: the generator lagged by 2.3 s under overload, probably from SCRAM | Fixed pools, opened before the load |
+
+## Where it started
+
+befe0ab with this benchmark, on one 32-core machine over loopback at `--scale 0.01`, one verified run each:
+
+| Writes/s | 10 | 25 | 50 | 100 |
+|---|---|---|---|---|
+| Standard | 46/174 | 41/268 | 46/344 | 22/s commit, and the dispatchers count as unreachable |
+
+Each claim locked the whole vehicle table, and a booking took 24 round trips at a dispatcher with only 6 fleets. `benchmarks.dispatcher --scale 0.1`
+committed 43.5 ordered claims/s for 4 clients with 2 fleets, 6.6/s with 60 fleets, and at most 0.5/s for 256 clients.
+
+## On 76 machines
+
+One run per cell, with 2,000 or 8,000 vehicles. The machines' speed drifted, so only large differences count.
+
+| Commit or experiment | 700/s | 1,000/s | 1,500/s |
+|---|---|---|---|
+| 74e1069 (70/156 at 500/s) | | 552/s commit | |
+| c0394ec | 682/s commit | 614/s commit | |
+| 80d1d47 without `Contended` | | 806/s commit | 764/s commit |
+| 44c3046 without `Contended` and escalation, with one exclusive key per zone | | 907/s commit | |
+| 44c3046 with `SKIP LOCKED` at all dispatchers | | | Standard 117/769; 68% of hot writes refused |
+| 405bed2 | 71/199 | 104/3,112 | 859/s commit |
+| 64451aa, which gives ordered claims turns per dispatcher | 72/178 | 103/1,503 | 1,111/s commit |
+| 37164aa, alternating with 64451aa | 71/155 | 93/547 | |
+
+At c0394ec, one contended zone put an app's bookings for all dispatchers into one queue. Without that, only the busiest zone of the busiest
+ordered dispatcher falls behind. Its bookings then occupy the apps' SQL connections, and other work waits for those.
+
+A skeleton with the same messages, syncs and databases but no rules or conflicts ran afterwards on the same machines at 3,000/s, not alternating.
+The medians of three slices of 3 s, standard and hot, were 43/77 and 77/109 on SQLite, 53/106 and 99/174 on PostgreSQL, and 60/129 and 97/163
+with interactive transactions.
+
+## Wrong guesses and regressions
+
+- Leads looked like the cause of the slower `minimal` profile. At 5f6e0fa it had 86/172 and 80/194 with them, 82/180 and 85/159 without, and
+  befe0ab had 55/131 and 55/96. The healthy runs had no lead. The two busiest dispatchers used 88% of a core against 63%.
+- py-spy's default mode stops the process for each sample, which by itself overloaded a busy peer. Use `--nonblocking`.
+- On PostgreSQL, 0988790 ran 59 turns of the hot rows in three runs, against 541 at befe0ab. Fewer round trips at the airport (080240d) did not
+  cure it in three runs on noisier machines. The cause is open.
+- Before 55d82c8, 41% of the hot writes still failed 5 to 10 s after a 30 s pause of the airport. The dispatcher's pause was not repeated after that commit.
+
+## History checks
+
+`dejima history run` with interactive sessions found reads of a partial cascade in the former emulated read-only transactions, a SQLite
+`INTEGER` that the SQL port described as 32 bits, and hot writes that were rejected as `mispredicted` under faults. Its P4 check now accepts three
+more codes for a local refusal, because a peer keeps running while its own database is down. It gained a check that no write is rejected without cause.
+
+Runs of 200 faults had no violation at 405bed2 (mixed databases, seed 2; `production`, seed 6) and at 37164aa (mixed, seed 3; `production`, seed 7).
