@@ -166,6 +166,22 @@ def test_only_uncached_rows_take_a_round_trip(member, rows, expected_count):
     assert member.database.trial_connection.round_trip_count == round_trip_count + expected_count
 
 
+def test_copies_of_an_uncached_hot_row_between_statements_run_no_sql(member, monkeypatch):
+    steps, sql_steps = [], []
+    for amount in range(2, 22, 2):
+        steps.append(build_update((2, amount, "b"), (2, amount + 1, "b")))
+        steps.append(build_step("UPDATE item SET amount = amount + 1 WHERE id = 2"))
+    run_sql = member.database._copies._run_sql
+
+    def record_steps(steps, ends_trial):
+        sql_steps.extend(steps)
+        return run_sql(steps, ends_trial=ends_trial)
+
+    monkeypatch.setattr(member.database._copies, "_run_sql", record_steps)
+    assert member.database.run_trial(steps).operations[-1][2][:2] == (2, 22)
+    assert sql_steps == steps[1::2]
+
+
 def test_copy_before_a_statement_keeps_a_private_change_of_its_base(member):
     database = member.database
     base = member.run_statements("UPDATE item SET note = NULL WHERE id = 1").operations

@@ -45,6 +45,12 @@ def _cannot_fail(copy: ColumnCopy, table: StoredTable) -> bool:
     )
 
 
+def has_repeated_rows(steps: Sequence[Step], plans: _Plans) -> bool:
+    """As SQL, the copies of one row would wait for each other."""
+    rows = [step.incoming[0][1][0][:2] for step, plan in zip(steps, plans, strict=True) if plan]
+    return len(set(rows)) < len(rows)
+
+
 class CachedCopyRunner(ColumnCopyRunner):
     def __init__(
         self,
@@ -119,7 +125,8 @@ class CachedCopyRunner(ColumnCopyRunner):
         if not any(plans):
             return self._run_sql(steps, ends_trial=True)
         run_lengths = [len(list(run)) for is_copy, run in groupby(plans, bool) if not is_copy]
-        if len(steps) - sum(run_lengths) < _COPIES_PER_ROUND_TRIP * (len(run_lengths) - 1):
+        has_few_copies = len(steps) - sum(run_lengths) < _COPIES_PER_ROUND_TRIP * (len(run_lengths) - 1)
+        if has_few_copies and not has_repeated_rows(steps, plans):
             return self._run_sql(steps, ends_trial=True)
         images = self._build_images(base)
         results: list[StepResult] = []

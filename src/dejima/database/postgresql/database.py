@@ -19,7 +19,7 @@ from dejima.database.postgresql.backend import PostgresqlBackend
 from dejima.database.postgresql.blockers import BlockerRemover
 from dejima.database.postgresql.capture import Capture
 from dejima.database.postgresql.checked_copies import CheckedCopyRunner
-from dejima.database.postgresql.column_copies import CachedCopyRunner
+from dejima.database.postgresql.column_copies import CachedCopyRunner, has_repeated_rows
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.errors import ServerError, translate_error
 from dejima.database.postgresql.pool import RunnerPool
@@ -146,6 +146,8 @@ class PostgresqlDatabase(Engine):
     def _run_request(self, request: TrialRequest, plans: Sequence[CopyPlan | None]) -> Trial:
         locks = self._executor.locks = {}
         claims.current_request.set(request)
+        if has_repeated_rows(request.steps, plans):
+            self._copies.load_rows(request.steps, plans)
         try:
             self.backend.begin_trial(request.base)
             if request.steps[0].is_partial:
