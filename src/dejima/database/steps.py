@@ -97,7 +97,8 @@ class StepRunner:
     def _execute_step(self, step: Step, start: int, requests: list[Request]) -> Accepted:
         result = Accepted([], {})
         backend, executor = self._backend, self._executor
-        expected_changes = self._evaluate_update(step.expected) if step.expected else []
+        echo = self._find_echo(step, step.expected) if step.expected else []
+        expected_changes = echo or (self._evaluate_update(step.expected) if step.expected else [])
         is_origin = step.replay is not None or bool(step.statements)
         row_limit = step.max_row_count or self._max_changed_rows
         backend.set_row_limit(row_limit)
@@ -116,7 +117,10 @@ class StepRunner:
         if step.incoming:
             if step.expected:
                 _check_prediction(step.expected, expected_changes, self._compute_changes(start))
-            self._apply_incoming(step.incoming, start, requests, markers, is_origin)
+            if echo:
+                requests += self._list_requests(step.incoming, markers)
+            else:
+                self._apply_incoming(step.incoming, start, requests, markers, is_origin)
 
         operations = result.operations = backend.operations[start:]
         if len(operations) > row_limit:
@@ -155,6 +159,14 @@ class StepRunner:
             )
         add_group_changes(changes, result.changes)
         return result
+
+    def _find_echo(self, step: Step, update: RowUpdate) -> list[RowChange]:
+        """Return the input of a client's step if it is just what `update` predicts. It needs no lookup."""
+        match step.incoming:
+            case [(update.group, [(update.table, update.key, before, _) as change])] if step.statements:
+                if self._evaluate_update(update, lambda *_: before) == [change]:
+                    return [change]
+        return []
 
     def _apply_incoming(
         self, incoming: _Incoming, start: int, requests: list[Request], markers: Markers, is_origin: bool
