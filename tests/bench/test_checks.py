@@ -8,6 +8,7 @@ import pytest
 from dejima.bench.gimlet.checks import check_breaks, check_exclusive_claims
 from dejima.bench.gimlet.participants import Participants
 from dejima.bench.history import Sample
+from dejima.bench.promises import check_refusals
 from dejima.bench.serial_order import check_serial_order
 from dejima.bench.verification import check_outcome
 from dejima.bench.workload import LatencyClass
@@ -97,3 +98,20 @@ def test_audit_logs_give_the_participants_and_must_match_the_route(audited_peers
 
     assert set(participants.list_peers(write)) == set(audited_peers)
     assert len(list(participants.check_routes([history]))) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("status", "is_expected", "expected_violation_count"),
+    [
+        (Status.REJECTED, False, 1),
+        (Status.INVALID, False, 1),
+        (Status.REJECTED, True, 0),
+        (Status.UNAVAILABLE, False, 0),
+        (Status.OVERLOADED, False, 0),
+    ],
+)
+def test_only_unwarranted_final_refusal_is_a_violation(status, is_expected, expected_violation_count):
+    sample = create_sample("hot", {}, 0.0, 1.0, status)
+    sample.is_expected = is_expected
+    history = SimpleNamespace(read_samples=lambda: [sample])
+    assert len(list(check_refusals(history))) == expected_violation_count
