@@ -182,6 +182,14 @@ def test_copies_of_an_uncached_hot_row_between_statements_run_no_sql(member, mon
     assert sql_steps == steps[1::2]
 
 
+def test_changes_that_follow_a_missing_one_are_refused_in_few_round_trips(member):
+    steps = [build_update((1, amount, "a"), (1, amount + 1, "a")) for amount in [5, *range(7, 107)]]
+    round_trip_count = member.database.trial_connection.round_trip_count
+    first, *others = member.database.run_trial(steps).steps
+    assert first.refusal is None and {result.refusal.code for result in others} == {"copies_differ"}
+    assert member.database.trial_connection.round_trip_count < round_trip_count + 10
+
+
 def test_copy_before_a_statement_keeps_a_private_change_of_its_base(member):
     database = member.database
     base = member.run_statements("UPDATE item SET note = NULL WHERE id = 1").operations

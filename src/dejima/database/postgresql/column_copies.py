@@ -24,6 +24,7 @@ from dejima.sql.tokens import split_words
 
 _Plans = Sequence[CopyPlan | None]
 """The result of `find_plan` for each step."""
+_Mismatches = dict[tuple[CopyPlan, Row], StepResult]
 
 _KEY_TYPES = ("smallint", "integer", "bigint", "text", "character varying")
 _MAX_COLUMN_COUNT = 100
@@ -126,20 +127,45 @@ class CachedCopyRunner(ColumnCopyRunner):
             return self._run_sql(steps, ends_trial=True)
         run_lengths = [len(list(run)) for is_copy, run in groupby(plans, bool) if not is_copy]
         has_few_copies = len(steps) - sum(run_lengths) < _COPIES_PER_ROUND_TRIP * (len(run_lengths) - 1)
-        if has_few_copies and not has_repeated_rows(steps, plans):
+        is_hot = has_repeated_rows(steps, plans)
+        if has_few_copies and not is_hot:
             return self._run_sql(steps, ends_trial=True)
         images = self._build_images(base)
         results: list[StepResult] = []
+        mismatches: _Mismatches = {}
         while (start := len(results)) < len(steps):
             operation_count = len(operations)
-            if plans[start] is None:
+            if (plan := plans[start]) is None:
                 end = start + run_lengths.pop(0)
                 results += self._run_sql(steps[start:end], ends_trial=not run_lengths)
             else:
                 accepted = self.evaluate_steps(steps[start:], plans[start:], operations, images)
-                results += accepted or self._run_sql(steps[start:], ends_trial=True)
+                if accepted or not is_hot:
+                    results += accepted or self._run_sql(steps[start:], ends_trial=True)
+                else:
+                    results.append(self._run_failed_copy(steps[start], plan, images, mismatches))
             self.cache.add_operations(operations[operation_count:], images)
         return results
+
+    def _run_failed_copy(
+        self, step: Step, plan: CopyPlan, images: Images, mismatches: _Mismatches
+    ) -> StepResult:
+        """After one refused change of a row, all later ones have a wrong before image. Only the first runs."""
+        change: Any = step.incoming[0][1][0]
+        _, key, before, after = change
+        self._trial_images = images
+        image = self._fetch_image(plan, plan.get_requested_key(before))
+        is_mismatch = False
+        with suppress(StepError):
+            if image and plan.project_image and (new := plan.compute_image(image, after)):
+                rows = plan.project_image(image, plan.view), plan.project_image(new, plan.view)
+                is_mismatch = rows[0] != (key, before) and rows[1] == (key, after)
+        if is_mismatch and (plan, key) in mismatches:
+            return mismatches[plan, key]
+        [result] = self._run_sql([step], ends_trial=False)
+        if is_mismatch and result.refusal and result.refusal.code == "copies_differ":
+            mismatches[plan, key] = result
+        return result
 
     def _build_images(self, base: Sequence[Any]) -> Images:
         images: Images = {}
