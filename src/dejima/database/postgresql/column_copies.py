@@ -150,7 +150,7 @@ class CachedCopyRunner(ColumnCopyRunner):
     def _run_failed_copy(
         self, step: Step, plan: CopyPlan, images: Images, mismatches: _Mismatches
     ) -> StepResult:
-        """After one refused change of a row, all later ones have a wrong before image. Only the first runs."""
+        """After a refused change of a row, all later ones have a wrong before image. Only one runs."""
         change: Any = step.incoming[0][1][0]
         _, key, before, after = change
         self._trial_images = images
