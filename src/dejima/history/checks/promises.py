@@ -15,7 +15,7 @@ LOCAL_UNAVAILABLE_CODES = (
     "draining",
     "mirror_unavailable",
     "storage_failure",
-    "database_busy",
+    "database_busy: the connection to the database was lost",
     "database_unavailable",
 )
 """The causes of `unavailable` that lie within the origin's own member."""
