@@ -76,3 +76,28 @@ P1 on SQLite adds one sync of the database between the apply and the confirmatio
   about 7,000 seeds showed it.
 - Turns for a contended template first took every write of that template. In the `production` profile, one ordered dispatcher thus serialized
   the bookings of all four, from about 150 per second. A template is now queued only at a peer that all its writes have reached.
+
+## Cost on 76 machines
+
+`minimal` on SQLite at 3,000/s, p50/p99 in ms, medians of three alternating runs:
+
+| Version | Standard | Hot | Frames |
+|---|---|---|---|
+| befe0ab | 48/87 | 94/143 | 1.17 million |
+| 27c952b without the sync of the database file | 59/126 | 117/192 | 1.82 million |
+| 27c952b | 73/149 | 136/217 | 1.62 million |
+
+The sync explains half of the rise of the median. The jobs, the link probes and the key digests were not measured separately.
+
+Earlier runs, as rate or database, commit, committed writes/s, standard and hot latencies:
+
+| Case | Commit | Committed/s | Standard | Hot |
+|---|---|---|---|---|
+| **700** | 37164aa | All | 76/296, **71/155**, 58/113 | 165/451, **145/237**, 93/154 |
+| 1,000 | 37164aa | All | 93/547 | 258/443 |
+| 1,000, with 9 to 17% steal time at the load's machine | 080240d | 652, 956, 996 | 204/infinite, 124/infinite, 109/380 | Infinite, 438/1,015, 272/554 |
+| SQLite | 0988790 | All | 93/178, 70/169, 72/127 | 177/266, 144/288, 132/202 |
+| SQLite | befe0ab | All | 54/94, 42/75, 49/102 | 104/155, 71/118, 85/205 |
+| PostgreSQL | 0988790 | 2,437, 2,651, 2,576 | 139/infinite, 95/316, 149/684 | 66 to 84% infinite |
+| PostgreSQL | befe0ab | All | 89/275, 100/271, 103/331 | 176/420, 217/527, 251/463 |
+| PostgreSQL, with 9 to 11% steal time | 080240d | 2,173, 2,860, 2,280 | 3 to 16% infinite | 7 to 100% infinite |

@@ -70,3 +70,15 @@ took an apply from 0.76 to 0.67 of a trial's server time.
 The two round trips per hot write were fatal. On 76 machines at 0988790, `minimal` on PostgreSQL committed about 130 of 500 hot writes per second, where befe0ab
 committed all: each round trip waits for a pass of a busy event loop. `CheckedCopyRunner` now evaluates the predictions and copies of a batch on cached rows, and sends
 the `reject` rules of all steps in one round trip. A rejection costs one more. Lock sets tell whether a rule has read a changed row, and the batch then runs as SQL.
+
+That was not enough: 080240d still committed only 2,173 to 2,860 of 3,000 writes per second. Three more cases had been cheap under the lookahead.
+
+| Case | Before | Change |
+|---|---|---|
+| An origin has more than one step in nine, or its row cache was just cleared | The whole batch ran as SQL: 116 ms of CPU time for 128 steps | Batches that repeat a row always use the cache: 6 ms |
+| An origin's own step | 3 round trips | 1, because the delta supplies the before image |
+| One step of a turn is refused, so every later one has a wrong before image | Each ran as SQL and failed: 460 to 1,000 ms for 240 steps. The backlog made the next turn as large. | Only the first mismatch of a row runs |
+
+With the first two (a630ff2), two of three runs still refused 24% and 60% of the hot writes. A trace of every turn then showed the third. With it (27c952b), three of three
+runs committed everything, at a standard p50/p99 of 120/393 ms against 91/165 ms at befe0ab. They had 335 turns against about 750, and 905 wounded attempts against 159.
+That gap is not explained. The first guess, the time limit of a batch, was wrong.
