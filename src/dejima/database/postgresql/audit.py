@@ -122,15 +122,15 @@ class Auditor:
             self._table_calls.setdefault(name.rpartition(".")[2], set()).update(schema.table_functions[name])
         self.version: object = None
         self._code = _MemberCode((), self._system_functions)
-        self._initial_views: Mapping[str, set[str]] | None = None
+        self.initial_views: dict[str, set[str]] | None = None
 
     def refresh_code(self, connection: Connection) -> None:
         """Read the member's functions and views again if they have changed."""
         if (version := connection.fetch_rows(CODE_VERSION_SQL)) != self.version:
             self._code = _MemberCode(connection.fetch_rows(_CODE_SQL), self._system_functions)
             self.version = version
-            if self._initial_views is None:
-                self._initial_views = self._code.views
+            if self.initial_views is None:
+                self.initial_views = self._code.views
 
     def has_complex_code(self) -> bool:
         """Return whether some function can catch errors, or has effects that its text does not show."""
@@ -170,7 +170,7 @@ class Auditor:
         if shared_names := function_words & self._shared_views.keys():
             reachable_tables |= self._find_tables(self._find_names(shared_names, {}))
         for name in reached & code.views.keys():
-            if code.views[name] != (self._initial_views or {}).get(name):
+            if code.views[name] != (self.initial_views or {}).get(name):
                 reachable_tables |= self._find_tables(self._find_names([name], {}))
         uses_session = not self._system_functions.isdisjoint(
             words.union(*(self._table_calls.get(name, ()) for name in reached if is_write))

@@ -13,7 +13,6 @@ from dejima.database.memory import MemoryBudget
 from dejima.database.postgresql.tables import StoredTable
 from dejima.database.postgresql.triggers import (
     CONFIRMATION_NOTICE,
-    CONFIRMATION_SECRET,
     CONFIRMATION_SQL,
     NOTICE_CODES,
     ROW_NOTICE,
@@ -127,10 +126,12 @@ class Capture:
         view_type_oids: Mapping[str, Sequence[int]],
         max_changed_rows: int,
         budget: MemoryBudget,
+        confirmation_secret: bytes,
         *,
         needs_confirmation: bool,
     ) -> None:
         self.needs_confirmation = needs_confirmation
+        self.confirmation_secret = confirmation_secret
         self.max_changed_rows = self.row_limit = max_changed_rows
         self.budget = budget
         """Counts every change. A trial replaces it with that of each step."""
@@ -274,7 +275,7 @@ class Capture:
     def build_confirmation(self) -> tuple[str, list[bytes]]:
         """Return SQL and its bind parameters. After it, COMMIT succeeds until the next write."""
         self._confirmed_row_ids.clear()
-        return CONFIRMATION_SQL, [CONFIRMATION_SECRET, ", ".join(self._trigger_names).encode()]
+        return CONFIRMATION_SQL, [self.confirmation_secret, ", ".join(self._trigger_names).encode()]
 
     def take_confirmed_operations(self, *, is_whole_transaction: bool = True) -> OperationLog:
         """Return the provisional operations that the server has confirmed, in execution order.

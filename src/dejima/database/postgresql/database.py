@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from contextlib import ExitStack, closing, suppress
 from functools import partial
+from itertools import chain
 from typing import Any
 
 import psycopg
@@ -15,6 +16,7 @@ from dejima.database.column_copies import CopyPlan
 from dejima.database.engine import Engine
 from dejima.database.interface import Commit, OpenCommit, Refused, Step, Trial, TrialRequest
 from dejima.database.postgresql import installation
+from dejima.database.postgresql.attachment import Attachment
 from dejima.database.postgresql.backend import PostgresqlBackend
 from dejima.database.postgresql.blockers import BlockerRemover
 from dejima.database.postgresql.capture import Capture
@@ -26,8 +28,9 @@ from dejima.database.postgresql.pool import RunnerPool
 from dejima.database.postgresql.scheduling import StepScheduler
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.sessions.database import SessionDatabase
-from dejima.database.postgresql.store import RETRY_INTERVAL_SECONDS, PostgresqlStore
+from dejima.database.postgresql.store import RETRY_INTERVAL_SECONDS, AttachedStore, PostgresqlStore
 from dejima.database.refusals import StepError
+from dejima.database.shares import get_sql_name
 from dejima.errors import ConfigurationError, StorageError
 
 _MIN_SERVER_VERSION = 15_00_00
@@ -37,17 +40,24 @@ _MAX_TRIAL_CONNECTION_COUNT = 4
 class PostgresqlDatabase(Engine):
     """Pooled connections run trials with triggers on, and another applies commits with triggers off."""
 
-    def __init__(self, url: str, connection: Connection, alliance: Alliance, config: PeerConfig) -> None:
-        installation.lock_database(connection)
-        with connection.open_session() as session:
-            installation.create_schema(session, url, config)
-            schema = self.schema = MemberSchema(session, config)
-            session.execute("SET session_replication_role = origin")  # Tests the privilege before installing.
-            installation.install_objects(session, schema, config.name)
+    def __init__(
+        self,
+        url: str,
+        connection: Connection,
+        alliance: Alliance,
+        config: PeerConfig,
+        attachment: Attachment | None = None,
+    ) -> None:
+        """Without `attachment`, become the database's writer."""
         settings = alliance.settings
-        self.store = PostgresqlStore(url, connection, schema.tables, settings.idempotency_retention_seconds)
+        if attachment is None:
+            schema = _install_schema(url, connection, config)
+            store = PostgresqlStore(url, connection, schema.tables, settings.idempotency_retention_seconds)
+        else:
+            schema, store = attachment.schema, AttachedStore(attachment, connection)
+        self._url, self._alliance, self.schema, self.store = url, alliance, schema, store
         view_sql = "\n".join(share.view or "" for share in config.shares)
-        self.pool = RunnerPool(url, schema, self.store, settings.max_changed_rows, view_sql)
+        self.pool = RunnerPool(url, schema, self.store, settings.max_changed_rows, view_sql, attachment)
         self.backend = PostgresqlBackend(url, config.name, schema, self.store, self.pool)
         with ExitStack() as cleanup:
             cleanup.callback(self.pool.close_unused_runners)
@@ -59,9 +69,9 @@ class PostgresqlDatabase(Engine):
         self.pool.monitor.shared_tables = {
             table for view in self.views.values() for table in view.base_tables
         }
-        self.blockers = BlockerRemover(
-            url, lambda pid: any(each.connection.backend_pid == pid for each in self.pool.runners)
-        )
+        self.attached_backend_pids: dict[object, list[int]] = {}
+        """The trial connections of each attached process."""
+        self.blockers = BlockerRemover(url, self._is_trial_backend)
         connection.on_wait = lambda seconds: self.blockers.remove_blockers(
             self.store.connection.backend_pid, seconds
         )
@@ -74,6 +84,23 @@ class PostgresqlDatabase(Engine):
         )
         self.sessions = SessionDatabase(self, self.backend, self.pool, schema)
         self.blockers.abort_session = self.sessions.abort_session
+
+    def create_attachment(self) -> Attachment:
+        """Return the argument of `attach_database`, which is valid until this adapter closes."""
+        return Attachment(
+            self._url,
+            self._alliance,
+            self._config,
+            self.store.connection.settings,
+            self.store.session_key,
+            self.pool.confirmation_secret,
+            self.schema,
+            self.pool.monitor,
+            self.pool.auditor.initial_views,
+        )
+
+    def _is_trial_backend(self, pid: int) -> bool:
+        return pid in chain(self.pool.list_backend_pids(), *self.attached_backend_pids.values())
 
     @property
     def trial_connection(self) -> Connection:
@@ -239,6 +266,32 @@ class PostgresqlDatabase(Engine):
             runner.connection.close()
         self.blockers.close()
         super().close()
+
+
+def _install_schema(url: str, connection: Connection, config: PeerConfig) -> MemberSchema:
+    installation.lock_database(connection)
+    with connection.open_session() as session:
+        installation.create_schema(session, url, config)
+        schema = MemberSchema(session, config)
+        session.execute("SET session_replication_role = origin")  # Tests the privilege before installing.
+        installation.install_objects(session, schema, config.name)
+    return schema
+
+
+def attach_database(attachment: Attachment) -> PostgresqlDatabase:
+    """Return an adapter for trials, sessions and readers that derives the same locks as the writer's.
+
+    It cannot apply commits. Call `check_server` periodically. A failure raises `DejimaError`.
+    """
+    for share in attachment.config.shares:
+        del attachment.schema.catalog.views[get_sql_name(share)]  # Compiling the shares adds them again.
+    with ExitStack() as cleanup:
+        connection = cleanup.enter_context(closing(Connection(attachment.url, attachment.settings)))
+        database = PostgresqlDatabase(
+            attachment.url, connection, attachment.alliance, attachment.config, attachment
+        )
+        cleanup.pop_all()
+    return database
 
 
 def open_postgresql_database(

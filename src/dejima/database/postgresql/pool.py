@@ -1,10 +1,11 @@
 """The connections on which trials run."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from weakref import WeakSet
 
 from dejima.database.memory import MemoryBudget
+from dejima.database.postgresql.attachment import Attachment
 from dejima.database.postgresql.audit import Auditor
 from dejima.database.postgresql.capture import Capture
 from dejima.database.postgresql.connection import Connection
@@ -15,6 +16,7 @@ from dejima.database.postgresql.statements import create_shared_view
 from dejima.database.postgresql.store import PostgresqlStore, check_writer_session
 from dejima.database.postgresql.transaction import TrialTransaction
 from dejima.database.postgresql.trials import TrialRunner, build_trial_settings
+from dejima.database.postgresql.triggers import CONFIRMATION_SECRET
 from dejima.errors import DatabaseUnavailableError
 
 _PINNED_SETTINGS_SQL = (
@@ -27,15 +29,27 @@ class RunnerPool:
     """Opens a connection when all others are in use or lost."""
 
     def __init__(
-        self, url: str, schema: MemberSchema, store: PostgresqlStore, max_changed_rows: int, view_sql: str
+        self,
+        url: str,
+        schema: MemberSchema,
+        store: PostgresqlStore,
+        max_changed_rows: int,
+        view_sql: str,
+        attachment: Attachment | None,
     ) -> None:
         """`view_sql` is the text of all shared views."""
         self.shared_views: SharedViews = {}
         self.auditor = Auditor(schema, self.shared_views)
         self.auditor.refresh_code(store.connection)
-        self.monitor = SchemaMonitor(
-            store.connection, schema, self.auditor.list_reachable_functions(view_sql)
-        )
+        if attachment is None:
+            function_names = self.auditor.list_reachable_functions(view_sql)
+            self.monitor = SchemaMonitor(store.connection, schema, function_names)
+            self.confirmation_secret = CONFIRMATION_SECRET
+        else:
+            self.monitor, self.confirmation_secret = attachment.monitor, attachment.confirmation_secret
+            self.auditor.initial_views = attachment.initial_views
+        self.on_open: Callable[[], None] = lambda: None
+        """Called when `runners` has gained a connection."""
         self.runners: list[TrialRunner] = []
         self._used_runners: set[TrialRunner] = set()
         self._runners_without_views: WeakSet[TrialRunner] = WeakSet()
@@ -57,6 +71,7 @@ class RunnerPool:
             self._view_type_oids,
             self._max_changed_rows,
             MemoryBudget(self.max_transaction_bytes),
+            self.confirmation_secret,
             needs_confirmation=needs_confirmation,
         )
 
@@ -74,6 +89,7 @@ class RunnerPool:
                 break
         else:
             self.runners.append(runner := self._open_runner())
+            self.on_open()
             if self.shared_views:
                 self._runners_without_views.add(runner)
         self._used_runners.add(runner)
@@ -85,6 +101,9 @@ class RunnerPool:
                 self._runners_without_views.remove(runner)
                 cleanup.pop_all()
         return runner
+
+    def list_backend_pids(self) -> list[int]:
+        return [runner.connection.backend_pid for runner in self.runners]
 
     def require_shared_views(self) -> bool:
         """Define the views on each connection from now on. Return whether a used connection lacks them."""

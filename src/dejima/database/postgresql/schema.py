@@ -3,9 +3,11 @@
 import re
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from types import SimpleNamespace
 from typing import Any
 
 from msgspec import structs
+from psycopg.rows import kwargs_row
 
 from dejima.config.model import PeerConfig
 from dejima.database.postgresql import queries
@@ -33,7 +35,7 @@ class MemberSchema:
 
     def __init__(self, session: Session, config: PeerConfig) -> None:
         self._config = config
-        relations = session.execute(queries.RELATIONS).fetchall()
+        relations = _fetch_records(session, queries.RELATIONS)
         self._names = {relation.oid: relation.name for relation in relations if relation.oid == relation.root}
         roots = {
             relation.oid: relation
@@ -44,7 +46,7 @@ class MemberSchema:
         }
         self._managed_names = {relation.name for relation in roots.values()}
         self._views = {each.name: each.view_sql.strip(" ;") for each in relations if each.view_sql}
-        functions = session.execute(queries.FUNCTIONS).fetchall()
+        functions = _fetch_records(session, queries.FUNCTIONS)
         self._graph = AccessGraph(relations, functions, config.function_tables)
         self.guarded_relations = [relation for relation in relations if relation.root in roots]
         """The managed tables and their partitions."""
@@ -208,8 +210,13 @@ class MemberSchema:
         return function_tables
 
 
+def _fetch_records(session: Session, sql: str) -> list[Any]:
+    """Unlike psycopg's named tuples, the rows can be pickled."""
+    return session.cursor(row_factory=kwargs_row(SimpleNamespace)).execute(sql).fetchall()
+
+
 def _group_by_table(session: Session, sql: str) -> dict[int, list[Any]]:
     rows = defaultdict(list)
-    for row in session.execute(sql):
+    for row in _fetch_records(session, sql):
         rows[row.root].append(row)
     return rows

@@ -1,6 +1,7 @@
 """Applies commits, and stores the applied position, the change feed and idempotency results with them."""
 
 import logging
+import math
 import secrets
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, nullcontext, suppress
@@ -14,6 +15,7 @@ from dejima.database.chunks import iterate_operations
 from dejima.database.feed import add_feed_schema, encode_batch
 from dejima.database.interface import Commit, Operations
 from dejima.database.metadata import FEED_SCHEMAS
+from dejima.database.postgresql.attachment import Attachment
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.errors import DEADLOCK_DETECTED, QUERY_CANCELED, ServerError, describe_cause
 from dejima.database.postgresql.expiry import Expiry
@@ -110,15 +112,18 @@ class PostgresqlStore:
         self.repeats_failures = False
         """If set, a failed apply sets `problem` and is repeated until it succeeds."""
         self.problem = ""
-        self.session_key = secrets.randbits(63)
-        """An advisory lock that is held while the connection lasts, once its server has been verified."""
         self.running_position: int | None = None
         """The position that is being applied."""
         self._url = url
         self._tables = tables
         self._expiry = Expiry(result_retention_seconds)
         self._state = self._read_state(connection)
-        connection.fetch_rows("SELECT pg_advisory_lock($1::bigint)", self.session_key)
+        self._begin_session()
+
+    def _begin_session(self) -> None:
+        self.session_key = secrets.randbits(63)
+        """An advisory lock that is held while the connection lasts, once its server has been verified."""
+        self.connection.fetch_rows("SELECT pg_advisory_lock($1::bigint)", self.session_key)
         self.key_filter = KeyFilter(
             lambda *values: [row[0] for row in self.connection.fetch_rows(_DIGESTS_SQL, *values)]
         )
@@ -303,3 +308,26 @@ class PostgresqlStore:
 
     def close(self) -> None:
         self.connection.close()
+
+
+class AttachedStore(PostgresqlStore):
+    """The store of a process beside the writer. It neither applies commits nor looks up their results."""
+
+    def __init__(self, attachment: Attachment, connection: Connection) -> None:
+        self.session_key = attachment.session_key
+        super().__init__(attachment.url, connection, attachment.schema.tables, math.inf)
+
+    def _begin_session(self) -> None:
+        check_writer_session(self.connection, self.session_key)
+
+    def check_server(self) -> bool:
+        """Reopen a lost connection. Return whether there is one to the writer's server."""
+        with suppress(StorageError):
+            self._begin_session()
+            return True
+        self.connection.close()
+        with suppress(StorageError):
+            self.connection = Connection(self._url, self.connection.settings)
+            self._begin_session()
+            return True
+        return False
