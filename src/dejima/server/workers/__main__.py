@@ -1,26 +1,27 @@
-"""The entry point of an HTTP worker. Its arguments are the peer's pid and those of `run_worker`."""
+"""The entry point of a worker. Its arguments are a module, the peer's pid and those of its `run_worker`."""
 
 import ctypes
 import gc
 import os
 import signal
 import sys
+from importlib import import_module
 
 PR_SET_PDEATHSIG = 1
 
 if __name__ == "__main__":
-    peer_pid, *descriptors = map(int, sys.argv[1:])
+    peer_pid, *descriptors = map(int, sys.argv[2:])
     # A terminal or a service manager signals every process of the peer, which then drains its workers.
     for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, signal.SIG_IGN)
     if ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL)) or os.getppid() != peer_pid:
-        sys.exit(f"error: the HTTP worker cannot follow the lifetime of {peer_pid=}")
+        sys.exit(f"error: the worker cannot follow the lifetime of {peer_pid=}")
 
     import uvloop
 
     from dejima.runtime.memory import retain_free_memory
-    from dejima.server.workers.worker_side import run_worker
 
+    run_worker = import_module(sys.argv[1]).run_worker
     gc.freeze()
     retain_free_memory()
     uvloop.run(run_worker(*descriptors))

@@ -1,9 +1,10 @@
-"""The socket pair and the shared memory that connect a peer to an HTTP worker."""
+"""The socket pair and the shared memory that connect a peer to a worker."""
 
 import asyncio
 import mmap
 import os
 import tempfile
+from collections.abc import Callable
 from typing import Any, cast
 
 from msgspec import msgpack
@@ -14,7 +15,7 @@ FULL_FRAME_BYTES = 1 << 20
 """A batch continues after each frame of this size, so its own size has no limit."""
 VERSION_BYTES = 8
 
-_encode_batch = msgpack.Encoder().encode
+_encode_msgpack = msgpack.Encoder().encode
 
 
 def create_shared_version(directory: str) -> int:
@@ -32,10 +33,13 @@ def map_shared_version(descriptor: int) -> memoryview:
 class Channel(asyncio.Protocol):
     """Sends the messages of one event-loop pass as one batch. Any error closes the channel."""
 
-    def __init__(self, decoder: msgpack.Decoder[Any]) -> None:
+    def __init__(
+        self, decode_batch: Callable[[bytes], Any], encode_batch: Callable[[Any], bytes] = _encode_msgpack
+    ) -> None:
         self.closed = asyncio.Event()
         self._loop = asyncio.get_running_loop()
-        self._decode_batch = decoder.decode
+        self._decode_batch = decode_batch
+        self._encode_batch = encode_batch
         self._frames = FrameDecoder()
         self._incoming: list[bytes] = []
         self._outgoing: list[object] = []
@@ -55,7 +59,7 @@ class Channel(asyncio.Protocol):
         if self._transport.is_closing():
             return
         try:
-            batch = _encode_batch(messages)
+            batch = self._encode_batch(messages)
             for offset in range(0, len(batch) + 1, FULL_FRAME_BYTES):
                 self._transport.write(encode_frame(batch[offset : offset + FULL_FRAME_BYTES]))
         except Exception:

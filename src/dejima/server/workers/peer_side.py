@@ -31,7 +31,7 @@ _decoder = msgpack.Decoder(list[MessageToPeer])
 
 class ChannelToWorker(Channel):
     def __init__(self, apis: ClientApis, channel_socket: socket.socket) -> None:
-        super().__init__(_decoder)
+        super().__init__(_decoder.decode)
         self.has_started = False
         self.streaming: dict[int, Responder] = {}
         self._context = apis.context

@@ -2,11 +2,9 @@
 
 import asyncio
 import logging
-import os
 import pickle
 import socket
 import subprocess
-import sys
 from contextlib import closing
 from functools import partial
 from typing import Protocol, cast
@@ -20,6 +18,7 @@ from dejima.server.reloads import Activation
 from dejima.server.workers.channel import create_shared_version, map_shared_version
 from dejima.server.workers.messages import Credentials, Drain, MessageToWorker, PeerReady
 from dejima.server.workers.peer_side import ChannelToWorker
+from dejima.server.workers.process import start_worker_process
 
 MAX_FAILED_START_COUNT = 3
 
@@ -141,8 +140,4 @@ class WorkerPool:
     def _start_process(self, worker_socket: socket.socket) -> subprocess.Popen[bytes]:
         sockets = [worker_socket, *self._apis.http_sockets]
         descriptors = [self._version_descriptor, *map(socket.socket.fileno, sockets)]
-        return subprocess.Popen(
-            [sys.executable, "-P", "-m", "dejima.server.workers", *map(str, [os.getpid(), *descriptors])],
-            stdin=subprocess.DEVNULL,
-            pass_fds=[*descriptors, self._lock_descriptor],
-        )
+        return start_worker_process("dejima.server.workers.worker_side", descriptors, [self._lock_descriptor])

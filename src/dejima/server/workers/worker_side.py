@@ -53,7 +53,7 @@ class Worker(Channel):
     _context: DataContext
 
     def __init__(self, shared_version: memoryview) -> None:
-        super().__init__(msgpack.Decoder(list[MessageToWorker]))
+        super().__init__(msgpack.Decoder(list[MessageToWorker]).decode)
         self.rules_version = -1
         self.create_reader: Callable[[], Reader] | None = None
         self._shared_version = shared_version
