@@ -68,7 +68,7 @@ def test_claim_waits_if_it_finds_too_few_rows(database):
 
 def test_repeated_trial_claims_the_row_that_it_holds(database):
     _, second = database.run_trials([request_ride(10), request_ride(11)])
-    [repeated] = database.run_trials([request_ride(11, held_locks=second.locks)])
+    [repeated] = database.run_trials([request_ride(11, second, held_locks=second.locks)])
     assert get_claimed_cab(repeated) == get_claimed_cab(second)
 
 

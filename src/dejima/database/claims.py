@@ -6,7 +6,7 @@ transactions hold at the peer, and those that other trials have claimed but not 
 
 import math
 from collections import Counter
-from collections.abc import Callable, Collection, Iterator, Set
+from collections.abc import Callable, Collection, Iterable, Iterator, Set
 from contextlib import contextmanager
 from contextvars import ContextVar
 from functools import cache
@@ -36,7 +36,14 @@ class ClaimRegistry:
 
     def __init__(self) -> None:
         self.claimants: dict[LockKey, TrialRequest] = {}
+        self.key_names: set[str] = set()
+        """The first component of each key that a compiled claim looks up in a request."""
         self._excluded_keys: dict[str, list[LockKey]] = {}
+
+    def select_keys(self, keys: Iterable[LockKey]) -> set[LockKey]:
+        """Return those of `keys` that have one of `key_names`."""
+        names = self.key_names
+        return {key for key in keys if key[0] in names} if names else set()
 
     @contextmanager
     def open_batch(self, requests: Collection[TrialRequest]) -> Iterator[None]:
@@ -61,7 +68,8 @@ class ClaimRegistry:
         return keys + [key for key, each in self.claimants.items() if key[0] == name and each is not request]
 
     def is_excluded(self, request: TrialRequest, key: LockKey) -> bool:
-        return self.claimants.get(key, request) is not request or key in request.excluded_keys
+        is_held_by_other = key in request.excluded_keys and key not in request.held_locks
+        return is_held_by_other or self.claimants.get(key, request) is not request
 
 
 class ClaimRunner(Generic[T]):
@@ -80,6 +88,7 @@ class ClaimRunner(Generic[T]):
         self._plan = plan
         self._backend = backend
         self._registry = registry
+        registry.key_names.add(claim.identity.name)
         self._run_statement = run_statement
         dialect = backend.catalog.dialect
         self._get_statement = cache(
@@ -206,7 +215,12 @@ class ClaimRunner(Generic[T]):
 class OrderedClaimRunner:
     """Runs a rule that writes the first rows of a range (see `dejima.rules.locks.orders`)."""
 
-    def __init__(self, plan: OrderedClaimPlan, backend: Backend, prepared: Any) -> None:
+    def __init__(
+        self, plan: OrderedClaimPlan, backend: Backend, registry: ClaimRegistry, prepared: Any
+    ) -> None:
+        registry.key_names.update(
+            (access.prefix or plan.order.table).name for access in plan.range_reads.accesses
+        )
         self._plan = plan
         self._backend = backend
         self._prepared = prepared

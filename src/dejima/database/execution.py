@@ -18,7 +18,7 @@ from dejima.rules.locks.reads import NO_LOOKUPS, RowSource
 from dejima.rules.locks.statements import StatementPlan
 from dejima.sql.errors import StatementError
 from dejima.sql.locking import remove_locking_clauses
-from dejima.sql.templates import StatementCache
+from dejima.sql.templates import StatementCache, Template
 from dejima.transactions import Statement, StatementResult, Status
 
 _MAX_RULE_COUNT = 4096
@@ -82,7 +82,7 @@ class SqlExecutor:
         if not compiled.claim_runner and (plan := compiled.lock_plan.plan_ordered_claim()):
             self.planner.add_order(plan.order)
             compiled = compiled._replace(
-                claim_runner=OrderedClaimRunner(plan, self.backend, compiled.prepared)
+                claim_runner=OrderedClaimRunner(plan, self.backend, self.claims, compiled.prepared)
             )
         if len(self._rules) >= _MAX_RULE_COUNT:
             del self._rules[next(iter(self._rules))]
@@ -138,9 +138,9 @@ class SqlExecutor:
                 rules[sql].lock_plan.add_failure_locks(parameters, locks)
             raise
 
-    def execute_statement(self, statement: Statement) -> tuple[StatementResult, str, list[ViewWrite]]:
-        """Run client SQL. Return its result, its target and, for a shared table, the requested writes."""
-        backend, locks = self.backend, self.locks
+    def compile_client_statement(self, statement: Statement) -> tuple[Template, dict[str, Any]]:
+        """Return the template of `statement`, which then has a plan, and its parameters."""
+        backend = self.backend
         try:
             template, parameters = self.statement_cache.prepare_statement(statement.sql, statement.parameters)
             if template.plan is None:
@@ -149,6 +149,12 @@ class SqlExecutor:
                 )
         except StatementError as error:
             raise StepError(error.code, error.message, status=Status.INVALID) from None
+        return template, parameters
+
+    def execute_statement(self, statement: Statement) -> tuple[StatementResult, str, list[ViewWrite]]:
+        """Run client SQL. Return its result, its target and, for a shared table, the requested writes."""
+        backend, locks = self.backend, self.locks
+        template, parameters = self.compile_client_statement(statement)
         prepared, lock_plan, claim_runner = template.plan
         try:
             outcome = claim_runner and claim_runner.run_claim(

@@ -7,12 +7,20 @@ import mmap
 import time
 from pathlib import Path
 
+GC_THRESHOLDS = (10_000, 10, 100)
 MAX_FREE_HEAP_BYTES = 4 << 20
 IDLE_INTERVAL_SECONDS = 5.0
 MAX_IDLE_CPU_SECONDS = 0.02
 MIN_GROWTH_BYTES = 2 << 20
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
+
+
+def freeze_heap() -> None:
+    """Call this after the start. Its objects are never collected, and later collections are rare."""
+    gc.collect()
+    gc.freeze()
+    gc.set_threshold(*GC_THRESHOLDS)
 
 
 def retain_free_memory() -> None:

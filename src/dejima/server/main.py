@@ -16,12 +16,11 @@ import uvloop
 from dejima.config.launch import Launch, PeerLaunch, WitnessLaunch
 from dejima.errors import DatabaseUnavailableError, DejimaError, ReplacedError, StorageError
 from dejima.runtime.descriptors import raise_descriptor_limit
-from dejima.runtime.memory import compact_heap, compact_heap_when_idle, retain_free_memory
+from dejima.runtime.memory import compact_heap, compact_heap_when_idle, freeze_heap, retain_free_memory
 from dejima.server.logs import configure_logging
 from dejima.server.process import NodeProcess
 
 PROFILE_DIRECTORY_VARIABLE = "DEJIMA_PROFILE_DIRECTORY"
-GC_THRESHOLDS = (10_000, 10, 100)
 
 logger = logging.getLogger(__name__)
 
@@ -61,9 +60,7 @@ async def _serve(launch: Launch, reload_launch: Callable[[], Launch]) -> None:
         gc.freeze()
         gc.enable()  # The syntax trees of compiled rules are cyclic garbage, and would fragment the heap.
         await _start_role(process, process.launch)
-        gc.collect()
-        gc.freeze()
-        gc.set_threshold(*GC_THRESHOLDS)
+        freeze_heap()
         retain_free_memory()
         compact_heap()
         resources.callback(asyncio.create_task(compact_heap_when_idle()).cancel)

@@ -1,9 +1,10 @@
 """Opens a member's PostgreSQL database."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from itertools import chain
+from time import monotonic
 from typing import Any
 
 import psycopg
@@ -32,9 +33,11 @@ from dejima.database.postgresql.store import RETRY_INTERVAL_SECONDS, AttachedSto
 from dejima.database.refusals import StepError
 from dejima.database.shares import get_sql_name
 from dejima.errors import ConfigurationError, StorageError
+from dejima.sql.templates import LONG_SQL_LENGTH
 
 _MIN_SERVER_VERSION = 15_00_00
 _MAX_TRIAL_CONNECTION_COUNT = 4
+_MAX_PLANNING_SECONDS = 0.01
 
 
 class PostgresqlDatabase(Engine):
@@ -69,6 +72,8 @@ class PostgresqlDatabase(Engine):
         self.pool.monitor.shared_tables = {
             table for view in self.views.values() for table in view.base_tables
         }
+        self.is_closed = False
+        self.close_listeners: dict[object, Callable[[], None]] = {}
         self.attached_backend_pids: dict[object, list[int]] = {}
         """The trial connections of each attached process."""
         self.blockers = BlockerRemover(url, self._is_trial_backend)
@@ -79,6 +84,7 @@ class PostgresqlDatabase(Engine):
         self._copies = CachedCopyRunner(
             self._runner, self._executor, self._predictor, schema.tables, self._scheduler
         )
+        self.row_cache = self._copies.cache
         self._checked_copies = CheckedCopyRunner(
             self._config.name, self._copies, self._executor, self.backend, self._predictor
         )
@@ -98,6 +104,19 @@ class PostgresqlDatabase(Engine):
             self.pool.monitor,
             self.pool.auditor.initial_views,
         )
+
+    def can_attach_trials(self) -> bool:
+        """Return False if trials depend on totals, which only the process that applies commits can keep."""
+        return not (self._totals or self.is_closed)
+
+    def prepare_attached_trials(self, steps: Sequence[Step]) -> None:
+        """Call this before another process runs `steps`. It lets `estimate_locks` know their usual SQL."""
+        self.store.is_recovering = False
+        deadline = monotonic() + _MAX_PLANNING_SECONDS
+        for statement in (each for step in steps for each in step.statements):
+            if len(statement.sql) < LONG_SQL_LENGTH and monotonic() < deadline:
+                with suppress(StepError):
+                    self._executor.compile_client_statement(statement)
 
     def _is_trial_backend(self, pid: int) -> bool:
         return pid in chain(self.pool.list_backend_pids(), *self.attached_backend_pids.values())
@@ -125,16 +144,18 @@ class PostgresqlDatabase(Engine):
             self.backend.check_writability()
             with self._executor.claims.open_batch(requests):
                 trials = self._run_requests(requests)
-            if any(
-                step.refusal and step.refusal.code == "database_busy"
-                for each in trials
-                for step in each.steps
-            ):
-                self.sessions.abort_waiting_writers()
+            self.unblock_trials(trials)
             self._complete_trials(requests, trials)
         except StepError as error:
             return [self._build_refused_trial(request, error, {}) for request in requests]
         return trials
+
+    def unblock_trials(self, trials: Sequence[Trial]) -> None:
+        """If a server lock made one of `trials` fail, abort the sessions that may hold it."""
+        if any(
+            step.refusal and step.refusal.code == "database_busy" for each in trials for step in each.steps
+        ):
+            self.sessions.abort_waiting_writers()
 
     def _run_requests(self, requests: Sequence[TrialRequest]) -> list[Trial]:
         """Try cached rows first, then one transaction for all remaining trials, and then one for each."""
@@ -245,10 +266,10 @@ class PostgresqlDatabase(Engine):
                 totals.forget_groups()
         else:
             super().apply_commits(commits, position, now)
-        self._copies.cache.add_commits(commits)
+        self.row_cache.add_committed_operations(self.row_cache.select_operations(commits))
 
     def check_server(self) -> None:
-        self._copies.cache.images = {}  # Bounds how long a change that bypasses the guards goes unnoticed.
+        self.row_cache.images = {}  # Bounds how long a change that bypasses the guards goes unnoticed.
         if self.store.check_server():
             with suppress(StorageError):  # The next call reconnects, or finds a locked table free.
                 self.pool.auditor.refresh_code(self.store.connection)
@@ -261,6 +282,9 @@ class PostgresqlDatabase(Engine):
         self._copies.remove_plans(self.pool.monitor.tables_with_new_checks)
 
     def close(self) -> None:
+        self.is_closed = True
+        for listener in self.close_listeners.values():
+            listener()
         self.sessions.close()
         for runner in self.pool.runners:
             runner.connection.close()

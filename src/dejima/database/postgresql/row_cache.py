@@ -6,7 +6,7 @@ from typing import Any
 from msgspec import json
 
 from dejima.changes import Row
-from dejima.database.interface import Commit
+from dejima.database.interface import Commit, Operations
 from dejima.database.postgresql.tables import StoredTable
 from dejima.rules.rows import build_index_getter
 from dejima.sql.text import quote_name, quote_names
@@ -57,8 +57,14 @@ class RowCache:
                 if new:
                     images[name, tuple(table.get_key(new))] = tuple(new[: table.width]) + table.padding
 
-    def add_commits(self, commits: Sequence[Commit]) -> None:
-        for commit in commits:
-            self.add_operations(commit.operations, self.images)
-            if commit.chunks or len(self.images) > _MAX_ROW_COUNT:
-                self.images = {}
+    def select_operations(self, commits: Sequence[Commit]) -> Operations | None:
+        """Return the operations of `commits` on cached tables, or None if some are compressed."""
+        if any(commit.chunks for commit in commits):
+            return None
+        return [each for commit in commits for each in commit.operations if each[0] in self._tables]
+
+    def add_committed_operations(self, operations: Operations | None) -> None:
+        """`operations` is a result of `select_operations`."""
+        self.add_operations(operations or (), self.images)
+        if operations is None or len(self.images) > _MAX_ROW_COUNT:
+            self.images = {}

@@ -43,6 +43,7 @@ class SequenceTracker:
         self.logged_names = set(self._unqualified_names)
         """The sequences that something other than an INSERT into their own table may advance."""
         self._value_ranges: dict[str, tuple[int, int]] = {}
+        self._taken_ranges: dict[str, tuple[int, int]] = {}
         if not connection.fetch_rows(_CALLERS_SQL):
             self.logged_names.difference_update(*(table.sequences for table in tables.values()))
 
@@ -131,6 +132,12 @@ class SequenceTracker:
                     minimum, maximum = ranges.get(name, (value, value))
                     ranges[name], has_values = (min(minimum, value), max(maximum, value)), True
         return has_values
+
+    def take_new_values(self) -> list[Operation]:
+        """Return operations that give another tracker the values recorded since the last call."""
+        changed = self._value_ranges.items() - self._taken_ranges.items()
+        self._taken_ranges.update(changed)
+        return [(SEQUENCE_TABLE, None, (name, value)) for name, values in changed for value in values]
 
     def advance_sequences(self, connection: Connection) -> None:
         for name, values in list(self._value_ranges.items()):
