@@ -9,7 +9,6 @@ import pytest
 from dejima.database import refusals
 from dejima.database.connect import MEMORY_URL, get_sqlite_path
 from dejima.database.interface import Commit, Step, TrialRequest
-from dejima.database.sqlite import store
 from dejima.database.sqlite.snapshots import copy_database, open_snapshot
 from dejima.errors import ConfigurationError, StorageError
 from dejima.transactions import RefusalError, Statement, Status
@@ -312,19 +311,6 @@ def test_value_that_cannot_arrive_unchanged_is_rejected_with_its_column(open_mem
     assert member.run_incoming(("g", [("t", (1,), None, (1, "0.1"))])).steps[0].refusal is None
     step = member.run_incoming(("g", [("t", (1,), None, (1, "0.12345678901234567890123"))])).steps[0]
     assert "column price" in step.refusal.message
-
-
-def test_change_feed_reports_an_expired_cursor(open_member, monkeypatch):
-    monkeypatch.setattr(store, "FEED_RETENTION_BYTES", 200)
-    member = open_member(SCHEMA)
-    for now in range(10):
-        member.apply_trial(member.run_statements("INSERT INTO scratch VALUES ('x')"), now=now)
-    assert member.reader.read_changes(9, 10)[0].transactions == {
-        "transaction-10": [("scratch", None, {"note": "x"})]
-    }
-    with pytest.raises(RefusalError) as raised:
-        member.reader.read_changes(0, 10)
-    assert raised.value.refusal.code == "cursor_expired"
 
 
 def test_apply_of_a_missing_row_stores_nothing(open_member):

@@ -2,6 +2,7 @@
 
 import pytest
 
+from dejima.config.model import Retention
 from dejima.database.interface import Commit
 from dejima.database.metadata import INSTALLATION_ID, TIMELINES
 from dejima.transactions import RefusalError, Statement
@@ -37,10 +38,29 @@ def test_latest_result_of_each_key_survives_restarts_at_any_point(open_member):
 
 
 def test_results_expire_after_their_retention(open_member):
-    member = open_member(SCHEMA, idempotency_retention_seconds=100)
-    for key, now in (("old", 1000.0), ("recent", 1050.0), ("new", 1120.0)):
+    member = open_member(SCHEMA)
+    for key, now in (("old", 1000.0), ("recent", 1050.0)):
         member.apply_trial(member.run_statements(), [(key, b"result")], now)
+    member.database.expire_rows(1120.0, Retention(log_seconds=500, feed_seconds=500, result_seconds=100))
+    member.restart()
     assert [member.database.get_result(key) for key in ("old", "recent")] == [None, b"result"]
+    assert len(member.reader.read_changes(0, 10)) == 2
+
+
+def test_feed_expires_by_age_and_keeps_the_position_and_newer_results(open_member):
+    member = open_member(SCHEMA)
+    for number in (1, 2, 3):
+        trial = member.run_statements(f"INSERT INTO cab VALUES ({number}, 'a')")
+        member.apply_trial(trial, [(str(number), b"result")], 1000.0 * number)
+    for now, expired_count in ((1050.0, 0), (2150.0, 2), (2160.0, 2), (3150.0, 3)):
+        member.database.expire_rows(now, Retention(log_seconds=100, feed_seconds=100, result_seconds=9000))
+        assert len(member.reader.read_changes(expired_count, 10)) == 3 - expired_count
+        for position in range(expired_count):
+            with pytest.raises(RefusalError, match="no longer retained"):
+                member.reader.read_changes(position, 10)
+    member.restart()
+    assert member.database.get_applied_position() == 3
+    assert member.database.get_results(["1", "2", "3"]) == 3 * [b"result"]
 
 
 def test_change_feed_splits_a_commit_into_its_steps(open_member):

@@ -10,7 +10,7 @@ import pytest
 from dejima.config.launch import PeerLaunch
 from dejima.config.model import Alliance, PeerConfig, Settings
 from dejima.database.interface import Commit
-from dejima.database.jobs import Apply
+from dejima.database.jobs import Apply, CheckServer
 from dejima.protocol.records import PeerCheckpoint, Written
 from dejima.server.peer_storage import PeerStorage
 from dejima.storage import mirror
@@ -43,6 +43,7 @@ class RunningStorage:
         self._log.append_records([Written(position, commit)])
         self._log.write_frames()
         self.database.run_job(Apply([commit], position, time.time()))
+        self.database.run_job(CheckServer())
         self._log.append_checkpoint([PeerCheckpoint(position, 0, {}, [])])
         self._log.write_frames()
         self._storage.mirror.wait_for_compaction()

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from dejima.config.model import Alliance, PeerConfig
+from dejima.config.model import Alliance, PeerConfig, Retention
 
 
 class NodeLaunch(Struct, frozen=True, kw_only=True, tag=True):
@@ -45,6 +45,10 @@ class PeerLaunch(NodeLaunch, frozen=True, kw_only=True):
     @property
     def replica_count(self) -> int:
         return 1 + len(self.alliance.standby_addresses.get(self.name, ()))
+
+    @property
+    def retention(self) -> Retention:
+        return Retention.from_files(self.alliance.settings, self.peer)
 
     @property
     def min_log_copies(self) -> int:

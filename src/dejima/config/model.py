@@ -2,12 +2,14 @@
 
 from enum import StrEnum
 from functools import cached_property
-from typing import Literal
+from typing import Annotated, Literal, Self
 
-from msgspec import Struct, field
+from msgspec import Meta, Struct, field
 
 FAILOVER_TIMEOUT_SECONDS = 3.0
 """A peer with standbys may be silent this much longer before others refuse the writes that need it."""
+
+Seconds = Annotated[int, Meta(ge=1, le=10**10)]
 
 
 class ColumnType(StrEnum):
@@ -154,3 +156,27 @@ class PeerConfig(Struct, frozen=True):
     client_private_key_file: str | None = None
     min_log_copies: int | None = None
     """The in-sync replicas, the primary included, without which the peer takes no writes."""
+    log_retention_seconds: Seconds = 129_600
+    """The default covers a nightly backup, and half a day in which to finish or repeat it."""
+    feed_retention_seconds: Seconds = 86_400
+
+
+class Retention(Struct, frozen=True, array_like=True):
+    """For how many seconds of its running time a peer keeps each store's old row values."""
+
+    log_seconds: int
+    feed_seconds: int
+    result_seconds: int
+
+    @classmethod
+    def from_files(cls, settings: Settings, config: PeerConfig) -> Self:
+        return cls(
+            config.log_retention_seconds,
+            config.feed_retention_seconds,
+            settings.idempotency_retention_seconds,
+        )
+
+    @property
+    def sweep_seconds(self) -> float:
+        """The interval at which files are cleared of values that have expired or been overwritten."""
+        return max(1, min(3600, min(self.log_seconds, self.feed_seconds, self.result_seconds) / 10))

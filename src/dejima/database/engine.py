@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 from dejima.changes import LockSet, Row, RowUpdate
-from dejima.config.model import Alliance, PeerConfig, SharedTable
+from dejima.config.model import Alliance, PeerConfig, Retention, SharedTable
 from dejima.database import audit
 from dejima.database.backend import Backend, SupportsSerialChunks, SupportsSpilling
 from dejima.database.chunks import ChunkList, PackedEffects
@@ -165,6 +165,9 @@ class Engine:
 
     def apply_migration(self, commit: Commit, position: int, now: float) -> None:
         self._store.apply_migration(commit, position, now)
+
+    def expire_rows(self, now: float, retention: Retention) -> bool:
+        return self._store.expire_rows(now, retention)
 
     def sync_commits(self) -> None:
         self._store.sync_commits()

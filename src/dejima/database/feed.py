@@ -13,7 +13,10 @@ from dejima.database.refusals import StepError
 from dejima.sql.catalog import Table
 from dejima.transactions import Status
 
-FEED_RETENTION_BYTES = 64 * 2**20
+MAX_ENTRY_BYTES = 64 * 2**20
+EXPIRED_ENTRY = msgpack.encode([])
+MIN_EXPIRY_ROW_COUNT = 4096
+"""The feed entries, and the results, that one step of expiry may delete."""
 MAX_FEED_ROW_COUNT = 100_000
 """A reader expands a whole commit in memory, so the feed does not retain a larger one."""
 MAX_PAGE_BYTES = 2**20
@@ -23,7 +26,7 @@ _ROW_OVERHEAD_BYTES = 32
 
 
 def encode_batch(commits: Sequence[Commit]) -> tuple[bytes, int]:
-    """Return the feed entry of `commits`, and the number of bytes that it counts toward retention."""
+    """Return the feed entry of `commits`, and the size of its row in bytes."""
     entries = []
     for commit in commits:
         operations = commit.operations
@@ -34,7 +37,7 @@ def encode_batch(commits: Sequence[Commit]) -> tuple[bytes, int]:
             entries.clear()
     feed = msgpack.encode(entries)
     byte_count = len(feed) + _ROW_OVERHEAD_BYTES if commits else 0
-    return feed if len(feed) <= FEED_RETENTION_BYTES else msgpack.encode([]), byte_count
+    return feed if len(feed) <= MAX_ENTRY_BYTES else EXPIRED_ENTRY, byte_count
 
 
 def add_feed_schema(encoded_schemas: bytes, position: int, tables: Iterable[Table]) -> bytes:

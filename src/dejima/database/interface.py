@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any, ClassVar, Protocol
 from msgspec import Struct
 
 from dejima.changes import LockKey, LockSet, Row, RowChange, RowUpdate
-from dejima.config.model import SharedTable
+from dejima.config.model import Retention, SharedTable
 from dejima.transactions import Refusal, Statement, StatementResult
 
 if TYPE_CHECKING:
@@ -174,13 +174,16 @@ class CommitStore(Protocol):
     """A database or a mirror's snapshot of it. An I/O failure raises `StorageError`."""
 
     def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
-        """Store `commits` and `position` in one transaction, and expire old results.
+        """Store `commits` and `position` in one transaction.
 
         `position` counts all commits ever applied, so it is the position of the last of `commits`.
         """
 
     def apply_migration(self, commit: Commit, position: int, now: float) -> None:
-        """Run `commit.migration` and store `position` in one transaction. The older change feed expires."""
+        """Run `commit.migration` and store `position` in one transaction."""
+
+    def expire_rows(self, now: float, retention: Retention) -> bool:
+        """Delete a bounded number of expired feed entries and results. Return whether more may be due."""
 
     def sync_commits(self) -> None:
         """Make the applied commits durable. Until then, a power loss may undo the latest ones."""

@@ -7,7 +7,7 @@ from typing import Any, Self
 from msgspec.structs import replace
 
 from dejima.changes import LockSet
-from dejima.config.model import Alliance, PeerConfig
+from dejima.config.model import Alliance, PeerConfig, Retention
 from dejima.database import jobs
 from dejima.database.chunks import iterate_operations
 from dejima.database.interface import Commit, Database, Operations, Refused, Trial, apply_in_order
@@ -34,6 +34,7 @@ class ManagedDatabase:
     ) -> None:
         self._open_adapter = open_adapter
         self._alliance, self.config = alliance, config
+        self._retention = Retention.from_files(alliance.settings, config)
         self.position = 0
         """That of the last commit whose apply has finished."""
         self.read_time: Callable[[], float] | None = None
@@ -78,7 +79,9 @@ class ManagedDatabase:
             case jobs.PredictUpdates():
                 return [self.adapter.predict_updates(*source) for source in job.sources]
             case jobs.CheckServer():
-                return self.adapter.check_server()
+                self.adapter.check_server()
+                if self.read_time is not None:
+                    self.expire_rows(self.read_time(), self._retention)
             case jobs.CaptureStep() | jobs.RunLargeStep():
                 return self._run_large_job(job)
             case jobs.ReadSharedRows():
@@ -127,6 +130,9 @@ class ManagedDatabase:
     def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
         self.adapter.apply_commits(commits, position, now)
         self.position = position
+
+    def expire_rows(self, now: float, retention: Retention) -> bool:
+        return self.adapter.expire_rows(now, retention)
 
     def sync_commits(self) -> None:
         self.adapter.sync_commits()

@@ -18,6 +18,7 @@ from dejima.runtime.exchanges import EventLoopExchange, Exchange, retry_until_re
 from dejima.runtime.framing import MIRROR_GREETING, FrameDecoder, check_greeting, encode_frame
 from dejima.runtime.sockets import CONNECT_TIMEOUT_SECONDS, configure_socket, parse_address
 from dejima.runtime.tls import MAX_RECORD_BYTES, TlsIdentity, read_certificate
+from dejima.storage.archive import decode_archived_segment
 from dejima.storage.interface import LogFrame, LogSummary, MirrorUnavailableError
 from dejima.storage.segments import decode_segment
 
@@ -73,6 +74,13 @@ class RemoteMirror:
     def read_segment(self, first_sequence: int) -> list[bytes]:
         data = b"".join(self._read_chunks(partial(requests.ReadSegmentChunk, first_sequence)))
         return decode_segment(data, f"segment {first_sequence} of the mirror at {self._address}")[0]
+
+    def list_archived_segments(self) -> list[int]:
+        return msgpack.decode(self._execute(requests.ListArchivedSegments()), type=list[int])
+
+    def read_archived_segment(self, first_sequence: int) -> list[bytes]:
+        data = b"".join(self._read_chunks(partial(requests.ReadArchivedChunk, first_sequence)))
+        return decode_archived_segment(data, f"archived segment {first_sequence} at {self._address}")
 
     def install_segment(self, first_sequence: int, payloads: list[bytes]) -> None:
         self._execute(requests.InstallSegment(first_sequence, payloads))

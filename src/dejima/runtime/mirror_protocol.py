@@ -82,6 +82,19 @@ class Ping(_Request, tag=10):
         """The reply shows an idle peer that its mirror is available."""
 
 
+class ListArchivedSegments(_Request, tag=12):
+    def execute(self, mirror: DirectoryMirror) -> list[int]:
+        return mirror.list_archived_segments()
+
+
+class ReadArchivedChunk(_Request, tag=13):
+    first_sequence: int
+    offset: int
+
+    def execute(self, mirror: DirectoryMirror) -> bytes:
+        return _read_chunk(mirror.archive.get_segment_path(self.first_sequence), self.offset)
+
+
 MirrorRequest = (
     WriteFrame
     | DescribeLog
@@ -93,6 +106,8 @@ MirrorRequest = (
     | StageSnapshotChunk
     | InstallStagedSnapshot
     | Ping
+    | ListArchivedSegments
+    | ReadArchivedChunk
 )
 
 

@@ -28,6 +28,7 @@ from dejima.server.process import NodeProcess
 from dejima.server.reloads import Activation
 from dejima.server.scans import ChildScanRunner
 from dejima.server.service import RunningPeer
+from dejima.server.sweeps import run_sweeps
 from dejima.server.workers.pool import WorkerPool
 
 
@@ -75,6 +76,8 @@ async def start_peer(process: NodeProcess, launch: PeerLaunch, primary: Primary 
     create_service = RunningPeer if primary is None else partial(PrimaryService, primary)
     service = create_service(launch, peer, managed_database, driver, storage.history)
     resources.callback(asyncio.create_task(service.watch_database()).cancel)
+    sweeps = run_sweeps(launch, driver, recovery.clock.read_time, service.is_ready)
+    resources.callback(asyncio.create_task(sweeps).cancel)
     storage.open_listeners.append(service.defer_reads)
     apis = ClientApis(service, launch)
     if primary is not None:

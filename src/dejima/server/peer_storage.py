@@ -26,7 +26,7 @@ from dejima.runtime.tls import TlsIdentity
 from dejima.runtime.writer import MIRROR_RETRY_SECONDS, LogWriter, RemoteCopy
 from dejima.server.process import get_directory_owner
 from dejima.storage.directory import LogDirectory
-from dejima.storage.interface import Mirror, MirrorUnavailableError
+from dejima.storage.interface import Expiry, Mirror, MirrorUnavailableError
 from dejima.storage.log import Log
 from dejima.storage.mirror import RETAINED_SEGMENT_COUNT_WITHOUT_SNAPSHOT, DirectoryMirror, read_definitions
 from dejima.storage.recovery import Recovery, recover_database, resynchronize_mirror
@@ -53,7 +53,10 @@ class PeerStorage:
         retained_count = RETAINED_SEGMENT_COUNT_WITHOUT_SNAPSHOT if launch.mirror == NO_MIRROR else 1
         with ExitStack() as resources:
             self.local = LogDirectory(
-                Path(launch.data_directory), get_directory_owner(launch), retained_count
+                Path(launch.data_directory),
+                get_directory_owner(launch),
+                retained_count,
+                archives_segments=launch.mirror == NO_MIRROR,
             )
             resources.callback(self.local.close)
             self.mirror = _open_mirror(launch, identity)
@@ -109,6 +112,9 @@ class PeerStorage:
             writer.start_sync(failure.set_result)
             if error := await asyncio.shield(failure):
                 raise error
+        self._log.create_expiry = lambda is_sweep: Expiry(
+            recovery.clock.read_time(), self._launch.retention, is_sweep
+        )
         if not state.is_log_stale:
             write_history(database, self.history)
             database.sync_commits()

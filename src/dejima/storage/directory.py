@@ -1,15 +1,18 @@
 """One copy of a log, as segment files in a locked directory."""
 
+import math
 import os
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, wait
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from threading import Lock
 
 from dejima.errors import StorageError
+from dejima.storage.archive import SegmentArchive, decode_archived_segment
 from dejima.storage.files import create_directory, lock_directory, open_descriptor, sync_path, write_fully
-from dejima.storage.interface import LogFrame, LogSummary
+from dejima.storage.interface import Expiry, LogFrame, LogSummary
 from dejima.storage.segments import CorruptLogError, SegmentEncoder, decode_segment
 from dejima.storage.spares import SparePool
 
@@ -26,7 +29,10 @@ WriteStep = int | Future[Path]
 class LogDirectory:
     """Implements `LogCopy`. Another thread may list, read and release closed segments during a write."""
 
-    def __init__(self, path: Path, owner: str, retained_segment_count: int = 0) -> None:
+    def __init__(
+        self, path: Path, owner: str, retained_segment_count: int = 0, *, archives_segments: bool = False
+    ) -> None:
+        """With `archives_segments`, those beyond `retained_segment_count` stay for the log's retention."""
         self.lock_descriptor = lock_directory(path, owner)
         self.full_segment = -1
         """The first sequence number of the newest segment that has filled up."""
@@ -43,7 +49,13 @@ class LogDirectory:
         create_directory(self._path)
         self._spares = SparePool(self._path, MAX_SEGMENT_BYTES)
         self._next_spare: Future[Path] | None = None
+        self.archive = SegmentArchive(self._path)
+        self._archives_segments = archives_segments
+        self._expiry: Expiry | None = None
+        """That of the last checkpoint."""
         self._load_segments()
+        self._swept_sequence = self._tail.next_sequence - 1
+        """No file of a segment that starts up to here is reused, since older frames may follow its own."""
 
     @property
     def next_sequence(self) -> int:
@@ -65,7 +77,15 @@ class LogDirectory:
     def start_segment(self, checkpoint: LogFrame) -> Iterator[WriteStep]:
         """Write a checkpoint, and leave every wait for the disk to the caller."""
         self._check_sequence(checkpoint)
+        self._expiry = checkpoint.expiry
+        if self._is_sweep() and self._next_spare is None:
+            self._next_capacity = MIN_SEGMENT_BYTES
         yield from self._write_segment(checkpoint.sequence, [checkpoint.payload])
+        if (expiry := checkpoint.expiry) and expiry.is_sweep:
+            self._swept_sequence = checkpoint.sequence
+            self._spares.delete_spares()
+            self.archive.expire_segments(expiry.now - expiry.retention.log_seconds)
+        self.archive.check_failure()
         self._apply_retention()
 
     def append_frame(self, frame: LogFrame) -> int:
@@ -96,11 +116,22 @@ class LogDirectory:
         with self.get_segment_path(first_sequence).open("rb") as file:
             return decode_segment(file.read(self._segments[first_sequence].end_offset), file.name)[0]
 
+    def list_archived_segments(self) -> list[int]:
+        return self.archive.list_segments()
+
+    def read_archived_segment(self, first_sequence: int) -> list[bytes]:
+        path = self.archive.get_segment_path(first_sequence)
+        return decode_archived_segment(path.read_bytes(), str(path))
+
     def install_segment(self, first_sequence: int, payloads: list[bytes]) -> None:
+        self.archive.wait_until_idle()
         self._spares.wait_until_idle()
         self._run_steps(self._write_segment(first_sequence, payloads))
 
     def retain_segments(self, first_sequences: list[int]) -> None:
+        if not first_sequences:
+            self.archive.expire_segments(math.inf)
+        self.archive.wait_until_idle()
         self._spares.wait_until_idle()
         for first_sequence in set(self._list_segment_files()).difference(first_sequences):
             self.get_segment_path(first_sequence).unlink()
@@ -113,17 +144,23 @@ class LogDirectory:
         with self._segments_lock:
             return sorted(self._segments)[:-1]
 
-    def release_segments(self, first_sequences: list[int]) -> None:
-        """Recycle the oldest segments, given in order."""
+    def release_segments(self, first_sequences: list[int], archive_time: float | None = None) -> None:
+        """Recycle the oldest segments, given in order. With `archive_time`, archive each one first."""
         for first_sequence in first_sequences:
             with self._segments_lock:
-                del self._segments[first_sequence]
-            self._spares.recycle_file(self.get_segment_path(first_sequence))
+                byte_count = self._segments.pop(first_sequence).end_offset
+            path = self.get_segment_path(first_sequence)
+            recycle_file = partial(self._spares.recycle_file, path, first_sequence > self._swept_sequence)
+            if archive_time is None:
+                recycle_file()
+            else:
+                self.archive.add_segment(path, byte_count, archive_time, recycle_file)
 
     def get_segment_path(self, first_sequence: int) -> Path:
         return self._path / f"{first_sequence:020}.log"
 
     def close(self) -> None:
+        self.archive.close()
         self._spares.close()
         self._close_tail()
         os.close(self.lock_descriptor)
@@ -164,9 +201,14 @@ class LogDirectory:
         if frame.sequence != (expected := self._tail.next_sequence):
             raise StorageError(f"{self._path}: got sequence={frame.sequence}; expected {expected}")
 
+    def _is_sweep(self) -> bool:
+        return self._expiry is not None and self._expiry.is_sweep
+
     def _apply_retention(self) -> None:
         closed_segments = [] if self._pin_count else self.list_closed_segments()
-        self.release_segments(closed_segments[: max(0, len(closed_segments) - self._retained_segment_count)])
+        retained_count = 1 if self._is_sweep() else self._retained_segment_count
+        archive_time = self._expiry.now if self._expiry and self._archives_segments else None
+        self.release_segments(closed_segments[: max(0, len(closed_segments) - retained_count)], archive_time)
 
     def _list_segment_files(self) -> list[int]:
         return sorted(int(path.stem) for path in self._path.glob("[0-9]" * 20 + ".log"))

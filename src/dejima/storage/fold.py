@@ -1,4 +1,4 @@
-"""`python -m dejima.storage.fold SNAPSHOT NOW RETENTION_SECONDS SEGMENT...` advances a mirror's snapshot.
+"""`python -m dejima.storage.fold SNAPSHOT EXPIRY_JSON SEGMENT...` advances a mirror's snapshot.
 
 It exits when its standard input closes, so it never outlives the node that started it.
 """
@@ -10,11 +10,13 @@ from contextlib import closing
 from pathlib import Path
 from threading import Thread
 
-from dejima.config.model import Settings
+from msgspec import json
+
 from dejima.database.sqlite.snapshots import open_snapshot
 from dejima.errors import DejimaError
 from dejima.protocol.records import Record
 from dejima.storage.directory import read_segment_file
+from dejima.storage.interface import Expiry
 from dejima.storage.log import decode_records
 from dejima.storage.replay import replay_records
 
@@ -26,15 +28,17 @@ def _exit_with_parent() -> None:
     os._exit(1)
 
 
-def _fold_segments(snapshot_file: str, now: str, retention_seconds: str, *segment_files: str) -> None:
+def _fold_segments(snapshot_file: str, expiry_json: str, *segment_files: str) -> None:
     Thread(target=_exit_with_parent, daemon=True).start()
     os.nice(FOLD_NICENESS)
     gc.disable()
-    settings = Settings(idempotency_retention_seconds=int(retention_seconds))
+    expiry = json.decode(expiry_json, type=Expiry)
     try:
-        with closing(open_snapshot(Path(snapshot_file), settings)) as snapshot:
+        with closing(open_snapshot(Path(snapshot_file))) as snapshot:
             for file in segment_files:
-                replay_records(decode_records(read_segment_file(Path(file)), Record), snapshot, float(now))
+                replay_records(decode_records(read_segment_file(Path(file)), Record), snapshot, expiry.now)
+            while snapshot.expire_rows(expiry.now, expiry.retention):
+                pass
             snapshot.sync_commits()
     except DejimaError as error:
         sys.exit(str(error))

@@ -5,6 +5,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
+from dejima.config.model import Retention
 from dejima.errors import DejimaError
 from dejima.storage.segments import SegmentSummary
 
@@ -13,11 +14,23 @@ class MirrorUnavailableError(DejimaError):
     """The connection to a mirror process failed. The request may have been executed."""
 
 
+class Expiry(Struct, frozen=True, array_like=True):
+    """Lets every copy of a peer's log expire data by the peer's own clock and settings."""
+
+    now: float
+    """A reading of the `RetentionClock`."""
+    retention: Retention
+    is_sweep: bool
+    """The copy releases its closed segments now, and reuses no file that may hold their contents."""
+
+
 class LogFrame(Struct, array_like=True, gc=False):
     sequence: int
     payload: bytes
     is_checkpoint: bool
     """A checkpoint starts a new segment."""
+    expiry: Expiry | None = None
+    """Set in the checkpoints of a peer. It is not stored."""
 
 
 class LogSummary(Struct):
@@ -36,11 +49,16 @@ class LogCopy(Protocol):
 
     def read_segment(self, first_sequence: int) -> list[bytes]: ...
 
+    def list_archived_segments(self) -> list[int]:
+        """Return the first sequence numbers of the released segments that are retained, oldest first."""
+
+    def read_archived_segment(self, first_sequence: int) -> list[bytes]: ...
+
     def install_segment(self, first_sequence: int, payloads: list[bytes]) -> None:
         """Atomically add or replace a segment."""
 
     def retain_segments(self, first_sequences: list[int]) -> None:
-        """Delete all other segments, corrupt ones included."""
+        """Delete all other segments, corrupt ones included. With none left, delete the archived ones too."""
 
     def close(self) -> None: ...
 

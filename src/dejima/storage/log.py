@@ -8,7 +8,7 @@ from msgspec import DecodeError, Raw, msgpack
 
 from dejima.errors import StorageError
 from dejima.storage.directory import LogDirectory
-from dejima.storage.interface import LogCopy, LogFrame, LogSummary
+from dejima.storage.interface import Expiry, LogCopy, LogFrame, LogSummary
 from dejima.storage.segments import CorruptLogError, SegmentSummary
 
 MAX_BUFFERED_BYTES = 256 << 10
@@ -37,13 +37,16 @@ class Log:
         self.record_count = 0
         self.needs_flush = False
         """Whether frames should be written even though no record has to be durable yet."""
+        self.needs_sweep = False
+        """Whether a checkpoint with `Expiry.is_sweep` is due, however little the segment holds."""
+        self.create_expiry: Callable[[bool], Expiry | None] = lambda is_sweep: None
         self._local = local
         self._encode = msgpack.Encoder().encode
         self._batches: list[Raw] = []
         self._buffered_bytes = 0
         self._frames: list[LogFrame] = []
         self._next_sequence = local.describe_log().next_sequence
-        self._closed_segment = -1
+        self._closed_sequence = -1
         self._add_frame(self._encode_header(), is_checkpoint=self._next_sequence == 0)
         if writes_first_frame:
             self.write_frames()
@@ -62,14 +65,15 @@ class Log:
         self._batches += self._encode_header()
 
     def needs_checkpoint(self) -> bool:
-        return self._local.full_segment > self._closed_segment
+        return self.needs_sweep or self._local.full_segment > self._closed_sequence
 
     def append_checkpoint(self, records: list[Any]) -> None:
         """Start a new segment with `records`. Buffered records end the previous one."""
-        self._closed_segment = self._local.full_segment
         self._close_frame()
+        self._closed_sequence = self._next_sequence - 1
         self._add_frame([*self._encode_header(), records], is_checkpoint=True)
-        self.needs_flush = True
+        self._frames[-1].expiry = self.create_expiry(self.needs_sweep)
+        self.needs_flush, self.needs_sweep = True, False
 
     def take_frames(self) -> list[LogFrame]:
         """Return everything that is buffered. The caller must write it before taking more."""

@@ -5,22 +5,20 @@ import logging
 import shutil
 import subprocess
 import sys
-from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import closing
 from pathlib import Path
 
 import apsw
+from msgspec import json
 
 from dejima.database.sqlite.snapshots import copy_database, open_snapshot
 from dejima.database.timelines import TimelineHistory
 from dejima.errors import StorageError
-from dejima.protocol.records import LogHeader, Record
 from dejima.protocol.recovery import recover_state
-from dejima.storage.directory import LogDirectory, WriteStep
+from dejima.storage.directory import LogDirectory
 from dejima.storage.files import replace_file, sync_path
-from dejima.storage.interface import LogFrame, LogSummary
-from dejima.storage.log import decode_records
+from dejima.storage.interface import Expiry, LogSummary
 from dejima.storage.replay import check_ancestor, read_current_records, read_start_position
 
 COMPACTION_SEGMENT_COUNT = 4
@@ -48,21 +46,16 @@ class DirectoryMirror(LogDirectory):
         snapshot_path: Path | None = None,
         compaction_segment_count: int | None = None,
     ) -> None:
-        super().__init__(path, owner, RETAINED_SEGMENT_COUNT_WITHOUT_SNAPSHOT)
+        super().__init__(path, owner, RETAINED_SEGMENT_COUNT_WITHOUT_SNAPSHOT, archives_segments=True)
         self.snapshot_path = snapshot_path or path / "snapshot.db"
         self.staging_path = self.snapshot_path.with_suffix(".staging")
+        self.staging_path.unlink(missing_ok=True)
         self._compaction_segment_count = compaction_segment_count or COMPACTION_SEGMENT_COUNT
         self._database_path = database_path
         self._executor = ThreadPoolExecutor(1, "mirror-compaction")
         self._compaction: Future[None] | None = None
         self._fold_process: subprocess.Popen[str] | None = None
         self._is_closing = False
-        self._last_checkpoint = b""
-
-    def start_segment(self, checkpoint: LogFrame) -> Iterator[WriteStep]:
-        self._last_checkpoint = checkpoint.payload
-        yield from super().start_segment(checkpoint)
-        self._last_checkpoint = b""
 
     def describe_log(self) -> LogSummary:
         self.wait_for_compaction()
@@ -117,29 +110,31 @@ class DirectoryMirror(LogDirectory):
         super().close()
 
     def _apply_retention(self) -> None:
-        if self._compaction is not None:
-            if not self._compaction.done():
+        previous = self._compaction
+        if previous is not None and not previous.done():
+            if not self._is_sweep():
                 return
-            if error := self._compaction.exception():
-                raise CompactionError(f"cannot advance {self.snapshot_path}: {error}") from error
+        elif previous is not None and (error := previous.exception()):
+            raise CompactionError(f"cannot advance {self.snapshot_path}: {error}") from error
         closed_segments = self.list_closed_segments()
         if self._database_path is None and not self.has_snapshot():
             super()._apply_retention()
-        elif len(closed_segments) >= self._compaction_segment_count:
-            self._compaction = self._executor.submit(
-                self._compact_segments, closed_segments, self._last_checkpoint
-            )
+        elif self._expiry and (self._is_sweep() or len(closed_segments) >= self._compaction_segment_count):
+            self._compaction = self._executor.submit(self._compact_segments, closed_segments, self._expiry)
 
-    def _compact_segments(self, first_sequences: list[int], checkpoint: bytes) -> None:
+    def _compact_segments(self, closed_segments: list[int], expiry: Expiry) -> None:
+        first_sequences = sorted(set(closed_segments).intersection(self.list_closed_segments()))
+        if self._is_closing or not first_sequences:
+            return
         paths = [self.get_segment_path(first_sequence) for first_sequence in first_sequences]
         database_path = self._database_path
         if database_path is None:
-            self._fold_segments(paths, checkpoint)
+            self._fold_segments(paths, expiry)
         elif database_path.stat().st_size <= MAX_COPY_RATIO * sum(path.stat().st_size for path in paths):
             self.store_snapshot(database_path)
         else:
             try:
-                self._fold_segments(paths, checkpoint)
+                self._fold_segments(paths, expiry)
             except CompactionError as error:
                 if self._is_closing:
                     return
@@ -147,15 +142,11 @@ class DirectoryMirror(LogDirectory):
                 self.store_snapshot(database_path)
         self.release_segments(first_sequences)
 
-    def _fold_segments(self, paths: list[Path], checkpoint: bytes) -> None:
-        """Replay in a child process: a thread would hold the interpreter lock against the write path.
-
-        Results expire by the peer's own clock and retention, from the `checkpoint` that follows `paths`.
-        """
-        header: LogHeader = decode_records([checkpoint], Record)[0]
-        expiry = [repr(header.time), str(header.result_retention_seconds)]
+    def _fold_segments(self, paths: list[Path], expiry: Expiry) -> None:
+        """Replay in a child process: a thread would hold the interpreter lock against the write path."""
+        arguments = [str(self.snapshot_path), json.encode(expiry).decode(), *map(str, paths)]
         with subprocess.Popen(
-            [sys.executable, "-P", "-m", "dejima.storage.fold", self.snapshot_path, *expiry, *paths],
+            [sys.executable, "-P", "-m", "dejima.storage.fold", *arguments],
             stdin=subprocess.PIPE,
             stderr=subprocess.PIPE,
             text=True,

@@ -1,6 +1,8 @@
 """Brings a database up to date from log records, if they continue its history and fit its schema."""
 
+from bisect import bisect_right
 from collections.abc import Iterable, Sequence
+from functools import partial
 from hashlib import blake2b
 
 from msgspec import msgpack
@@ -97,15 +99,22 @@ def adopt_header(database: CommitStore, header: LogHeader, commits: Sequence[Com
 
 def replay_segments(copy: LogCopy, database: CommitStore, now: float) -> None:
     """Advance `database` to the end of `copy`, from the last checkpoint that it has reached."""
+    position = database.get_applied_position()
     starts = [segment.first_sequence for segment in list_segments(copy)]
-    index = len(starts) - 1
-    while index > 0 and read_start_position(copy, starts[index]) > database.get_applied_position():
-        index -= 1
-    for start in starts[index:]:
-        replay_records(decode_records(copy.read_segment(start), Record), database, now)
+    readers = [partial(copy.read_segment, start) for start in starts]
+    if _decode_start_position(readers[0]()) > position:
+        archived_starts = [start for start in copy.list_archived_segments() if start < starts[0]]
+        readers[:0] = [partial(copy.read_archived_segment, start) for start in archived_starts]
+    reached_count = bisect_right(readers, position, key=lambda read: _decode_start_position(read()))
+    for read_payloads in readers[max(0, reached_count - 1) :]:
+        replay_records(decode_records(read_payloads(), Record), database, now)
 
 
 def read_start_position(copy: LogCopy, first_sequence: int) -> int:
     """Return the position of the oldest database that a segment continues."""
-    records = decode_records(copy.read_segment(first_sequence)[:1], Record)
+    return _decode_start_position(copy.read_segment(first_sequence))
+
+
+def _decode_start_position(payloads: list[bytes]) -> int:
+    records = decode_records(payloads[:1], Record)
     return next((record.position for record in records if isinstance(record, PeerCheckpoint)), 0)

@@ -26,9 +26,13 @@ class SparePool:
         """Prepare a file of any contents and at least `size_bytes`. It supersedes the request `previous`."""
         return self._executor.submit(self._prepare_spare, size_bytes, previous)
 
-    def recycle_file(self, path: Path) -> None:
+    def recycle_file(self, path: Path, is_reusable: bool) -> None:
         """Remove `path` in the background. A failure fails all later requests."""
-        self._executor.submit(self._recycle_file, path)
+        self._executor.submit(self._recycle_file, path, is_reusable)
+
+    def delete_spares(self) -> None:
+        """Delete the idle files, which hold old frames, in the background."""
+        self._executor.submit(self._delete_spares)
 
     def wait_until_idle(self) -> None:
         self._executor.submit(self._check_recycling).result()
@@ -49,10 +53,14 @@ class SparePool:
             _load_pages(descriptor, self._max_idle_bytes)
         return self._spares.pop()
 
-    def _recycle_file(self, path: Path) -> None:
+    def _delete_spares(self) -> None:
+        while self._spares:
+            self._recycle_file(self._spares.pop(), is_reusable=False)
+
+    def _recycle_file(self, path: Path, is_reusable: bool) -> None:
         try:
             self._check_recycling()  # Removing a later segment would leave a gap in the log.
-            if len(self._spares) < MAX_SPARE_COUNT:
+            if is_reusable and len(self._spares) < MAX_SPARE_COUNT:
                 self._spares.append(path.replace(self._generate_path()))
             else:
                 path.unlink()

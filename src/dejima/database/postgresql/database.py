@@ -55,7 +55,7 @@ class PostgresqlDatabase(Engine):
         settings = alliance.settings
         if attachment is None:
             schema = _install_schema(url, connection, config)
-            store = PostgresqlStore(url, connection, schema.tables, settings.idempotency_retention_seconds)
+            store = PostgresqlStore(url, connection, schema.tables)
         else:
             schema, store = attachment.schema, AttachedStore(attachment, connection)
         self._url, self._alliance, self.schema, self.store = url, alliance, schema, store

@@ -2,33 +2,42 @@
 
 import math
 
-from dejima.database.feed import FEED_RETENTION_BYTES
+from dejima.config.model import Retention
+from dejima.database.feed import EXPIRED_ENTRY, MIN_EXPIRY_ROW_COUNT
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.queries import COMMITS_TABLE, RESULTS_TABLE
 
-_INTERVAL_SECONDS = 1.0
-_MIN_ROW_COUNT = 64
 _EXPIRY_SQL = f"""
-WITH first_kept AS (
-    SELECT position FROM {COMMITS_TABLE} WHERE position >= $1 AND end_offset > $2 ORDER BY position LIMIT 1
-), feed AS (
-    DELETE FROM {COMMITS_TABLE} WHERE position >= $1 AND position < (TABLE first_kept)
+WITH RECURSIVE expired (position, batch_count) AS (
+    SELECT $1::bigint, 0 UNION ALL
+    SELECT next.position, batch_count + 1 FROM expired, LATERAL (
+        SELECT position, applied_at FROM {COMMITS_TABLE} AS batch WHERE batch.position > expired.position
+        ORDER BY position LIMIT 1) AS next
+    WHERE applied_at < $2::float8 AND batch_count < $5::int
+), last_expired AS (
+    SELECT max(position) FROM expired
+), deleted AS (
+    DELETE FROM {COMMITS_TABLE} WHERE position >= $1 AND position < (TABLE last_expired)
+), cleared AS (
+    UPDATE {COMMITS_TABLE} SET commits = decode('{EXPIRED_ENTRY.hex()}', 'hex')
+    WHERE position > $1 AND position = (TABLE last_expired)
 ), results AS (
     DELETE FROM {RESULTS_TABLE} WHERE ctid = ANY (ARRAY(SELECT ctid FROM {RESULTS_TABLE}
         WHERE stored_at >= $3::float8 AND stored_at < $4::float8 ORDER BY stored_at LIMIT $5))
     RETURNING stored_at
 )
-SELECT coalesce((TABLE first_kept), $1), CASE count(*) WHEN $5 THEN max(stored_at) ELSE $4::float8 END,
+SELECT (TABLE last_expired), CASE count(*) WHEN $5 THEN max(stored_at) ELSE $4::float8 END,
     set_config('synchronous_commit', 'off', true)
 FROM results"""
 
 
-class Expiry:
-    """Each step starts where the last one ended: an old snapshot keeps the deleted rows in the indexes."""
+class RowExpiry:
+    """Each step starts where the last one ended: an old snapshot keeps the deleted rows in the indexes.
 
-    def __init__(self, result_retention_seconds: float) -> None:
-        self._retention_seconds = result_retention_seconds
-        self._last_time = 0.0
+    The newest expired batch keeps its row without contents, because it may hold the applied position.
+    """
+
+    def __init__(self) -> None:
         self._new_result_count = 0
         self._min_position, self._min_stored_time = 0, -math.inf
 
@@ -36,13 +45,12 @@ class Expiry:
         self._new_result_count += result_count
         self._min_stored_time = min(self._min_stored_time, now)
 
-    def expire_rows(self, connection: Connection, end_offset: int, now: float) -> None:
-        """If a step is due, delete up to twice as many results as were added, so that expiry keeps up."""
-        if abs(now - self._last_time) < _INTERVAL_SECONDS:
-            return
-        row_count = _MIN_ROW_COUNT + 2 * self._new_result_count
-        self._last_time, self._new_result_count = now, 0
-        feed_range = self._min_position, end_offset - FEED_RETENTION_BYTES
+    def expire_rows(self, connection: Connection, now: float, retention: Retention) -> bool:
+        """Take one step, whose limit grows with the new results. Return whether more rows may be due."""
+        max_count, self._new_result_count = MIN_EXPIRY_ROW_COUNT + 2 * self._new_result_count, 0
+        feed_range = self._min_position, now - retention.feed_seconds
+        result_range = self._min_stored_time, now - retention.result_seconds
         [(self._min_position, self._min_stored_time, _)] = connection.fetch_rows(
-            _EXPIRY_SQL, *feed_range, self._min_stored_time, now - self._retention_seconds, row_count
+            _EXPIRY_SQL, *feed_range, *result_range, max_count
         )
+        return bool(self._min_position > feed_range[0] or self._min_stored_time < result_range[1])

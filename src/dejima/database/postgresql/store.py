@@ -1,7 +1,6 @@
 """Applies commits, and stores the applied position, the change feed and idempotency results with them."""
 
 import logging
-import math
 import secrets
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, nullcontext, suppress
@@ -10,6 +9,7 @@ from typing import NamedTuple
 
 from msgspec import json
 
+from dejima.config.model import Retention
 from dejima.database import waiting
 from dejima.database.chunks import iterate_operations
 from dejima.database.feed import add_feed_schema, encode_batch
@@ -18,7 +18,7 @@ from dejima.database.metadata import FEED_SCHEMAS
 from dejima.database.postgresql.attachment import Attachment
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.errors import DEADLOCK_DETECTED, QUERY_CANCELED, ServerError, describe_cause
-from dejima.database.postgresql.expiry import Expiry
+from dejima.database.postgresql.expiry import RowExpiry
 from dejima.database.postgresql.installation import lock_database
 from dejima.database.postgresql.key_filter import KeyFilter
 from dejima.database.postgresql.queries import COMMITS_TABLE, OWN_SCHEMA, RESULTS_TABLE
@@ -96,13 +96,7 @@ def _group_operations(commits: Sequence[Commit]) -> Iterable[Operations]:
 class PostgresqlStore:
     """Implements `CommitStore` on a connection with triggers and foreign keys off."""
 
-    def __init__(
-        self,
-        url: str,
-        connection: Connection,
-        tables: Mapping[str, StoredTable],
-        result_retention_seconds: float,
-    ) -> None:
+    def __init__(self, url: str, connection: Connection, tables: Mapping[str, StoredTable]) -> None:
         connection.change_settings(_SETTINGS)
         self.connection = connection
         self.replayer = Replayer(tables)
@@ -116,7 +110,7 @@ class PostgresqlStore:
         """The position that is being applied."""
         self._url = url
         self._tables = tables
-        self._expiry = Expiry(result_retention_seconds)
+        self._expiry = RowExpiry()
         self._state = self._read_state(connection)
         self._begin_session()
 
@@ -158,10 +152,12 @@ class PostgresqlStore:
             statements += [(sql, [rows]) for sql, rows in self.replayer.list_statements(operations)]
             waiting.yield_if_due()
         self._store_state(statements, state)
-        with suppress(
-            StorageError
-        ):  # The next step repeats it, and a lasting failure also stops the applies.
-            self._expiry.expire_rows(self.connection, state.end_offset, now)
+
+    def expire_rows(self, now: float, retention: Retention) -> bool:
+        try:
+            return self._expiry.expire_rows(self.connection, now, retention)
+        except StorageError:  # The next step repeats it, and a lasting failure also stops the applies.
+            return True
 
     def apply_migration(self, commit: Commit, position: int, now: float) -> None:
         batch_statement, state = self._encode_batch([commit], position, now)
@@ -315,7 +311,7 @@ class AttachedStore(PostgresqlStore):
 
     def __init__(self, attachment: Attachment, connection: Connection) -> None:
         self.session_key = attachment.session_key
-        super().__init__(attachment.url, connection, attachment.schema.tables, math.inf)
+        super().__init__(attachment.url, connection, attachment.schema.tables)
 
     def _begin_session(self) -> None:
         check_writer_session(self.connection, self.session_key)

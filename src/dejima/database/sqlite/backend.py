@@ -55,7 +55,7 @@ class SqliteBackend:
     ) -> None:
         installation.create_schema(connection, config)
         self.connection = connection
-        self.store = SqliteStore(connection, settings.idempotency_retention_seconds)
+        self.store = SqliteStore(connection)
         unmanaged_tables = installation.list_unmanaged_tables(connection, config)
         tables = {name: table for name, table in self.store.tables.items() if name not in unmanaged_tables}
         installation.check_tables(self.store.tables, tables, config.file)

@@ -24,6 +24,7 @@ MIN_INTERVAL_SECONDS = 5.0
 """Each restart of the log blocks the writer for three small syncs."""
 MAX_PAGE_COUNT = 16_000
 _PASS_COUNT = 3
+_TRUNCATION_TIMEOUT_MS = 10
 
 
 class Checkpointer:
@@ -42,6 +43,8 @@ class Checkpointer:
         self._attempted_page_count = 0
         """Stays above 0 while a long reader prevents the restart of the log."""
         self._next_time = 0.0
+        self.needs_truncation = False
+        """Whether to checkpoint a log of any length, until the file could be emptied of its old pages."""
         self._has_lock = self._index.lock_checkpoints()
         connection.wal_autocheckpoint(0)
 
@@ -62,13 +65,15 @@ class Checkpointer:
             if new_count and self._pass_count < _PASS_COUNT:
                 self._start_pass(page_count)
             else:
-                waiting.run_in_thread(self._copy_last_pages)
-                self._acquire_lock()
-        elif new_count >= MIN_PAGE_COUNT and (
+                self._finish_checkpoint()
+        elif (new_count >= MIN_PAGE_COUNT or self.needs_truncation) and (
             new_count >= MAX_PAGE_COUNT or time.monotonic() >= self._next_time
         ):
             self._pass_count, self._next_time = 0, time.monotonic() + MIN_INTERVAL_SECONDS
-            self._start_pass(page_count)
+            if new_count:
+                self._start_pass(page_count)
+            else:
+                self._finish_checkpoint()
 
     def close(self) -> None:
         """Copy the rest of the log, unless the connection has disabled its checkpoint on close."""
@@ -106,6 +111,18 @@ class Checkpointer:
                 self._run_checkpoint(connection, file)
         finally:
             file.xClose()
+
+    def _finish_checkpoint(self) -> None:
+        waiting.run_in_thread(self._copy_last_pages)
+        if self.needs_truncation:
+            waiting.run_in_thread(self._truncate_log)
+        self._acquire_lock()
+
+    def _truncate_log(self) -> None:
+        with closing(open_connection(self._filename, apsw.SQLITE_OPEN_READWRITE)) as connection:
+            connection.set_busy_timeout(_TRUNCATION_TIMEOUT_MS)
+            is_blocked, *_ = connection.pragma("wal_checkpoint", "TRUNCATE", schema="main")
+        self.needs_truncation = bool(is_blocked)
 
     def _copy_last_pages(self) -> None:
         self._has_lock = False

@@ -61,6 +61,7 @@ def open_writer(filename: str, *, durable: bool, flags: int = 0) -> apsw.Connect
     connection.pragma("journal_size_limit", _MAX_IDLE_WAL_BYTES)
     connection.pragma("temp_store", "FILE")  # Only sorts and statement journals past the cache use a file.
     connection.pragma("foreign_keys", True)
+    connection.pragma("secure_delete", True, schema="main")
     return connection
 
 

@@ -10,7 +10,7 @@ from pathlib import Path
 import apsw
 
 from dejima.changes import Row
-from dejima.config.model import Alliance, PeerConfig
+from dejima.config.model import Alliance, PeerConfig, Retention
 from dejima.database import waiting
 from dejima.database.chunks import ChunkList
 from dejima.database.column_copies import ColumnCopyRunner
@@ -109,6 +109,13 @@ class SqliteDatabase(Engine):
         self._sqlite.store.advance_checkpoint()
         if is_marked(filename := self.connection.filename):
             waiting.run_in_thread(partial(check_marked_database, filename))
+
+    def expire_rows(self, now: float, retention: Retention) -> bool:
+        self._release_connection()
+        try:
+            return super().expire_rows(now, retention)
+        except BlockedWriteError:
+            return True
 
     def get_problem(self) -> str:
         if self._sqlite.store.is_locked:

@@ -5,7 +5,6 @@ from pathlib import Path
 
 import apsw
 
-from dejima.config.model import Settings
 from dejima.database.interface import CommitStore
 from dejima.database.sqlite.connection import open_connection, open_writer
 from dejima.database.sqlite.damage import check_structure
@@ -31,10 +30,9 @@ def copy_database(source: Path, destination: Path) -> None:
         raise StorageError(f"copying {source} to {destination} failed: {error}") from error
 
 
-def open_snapshot(path: Path, settings: Settings | None = None) -> CommitStore:
-    """Open a copy in order to apply commits to it. `settings` gives the retention of idempotency results."""
-    retention_seconds = (settings or Settings()).idempotency_retention_seconds
+def open_snapshot(path: Path) -> CommitStore:
+    """Open a copy in order to apply commits to it."""
     try:
-        return SqliteStore(open_writer(str(path), durable=True), retention_seconds)
+        return SqliteStore(open_writer(str(path), durable=True))
     except apsw.Error as error:
         raise StorageError(f"opening the snapshot {path} failed: {error}") from error

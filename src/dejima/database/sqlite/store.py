@@ -8,8 +8,9 @@ from uuid import uuid4
 import apsw
 from msgspec import msgpack
 
+from dejima.config.model import Retention
 from dejima.database.chunks import unpack_operations
-from dejima.database.feed import FEED_RETENTION_BYTES, add_feed_schema, encode_batch
+from dejima.database.feed import add_feed_schema, encode_batch
 from dejima.database.interface import Commit, Operations
 from dejima.database.metadata import FEED_SCHEMAS, INSTALLATION_ID
 from dejima.database.refusals import MAX_RESULT_BYTES
@@ -17,6 +18,7 @@ from dejima.database.sqlite import triggers
 from dejima.database.sqlite.checkpoints import Checkpointer
 from dejima.database.sqlite.connection import wait_while_busy
 from dejima.database.sqlite.damage import is_corruption, mark_corrupt
+from dejima.database.sqlite.expiry import RowExpiry
 from dejima.database.sqlite.indexes import run_migration
 from dejima.database.sqlite.replay import Replayer
 from dejima.database.sqlite.rowids import RowidAllocator
@@ -26,8 +28,6 @@ from dejima.errors import FormatVersionError, StorageError
 from dejima.sql.catalog import Table
 
 FORMAT_VERSION = 1
-_EXPIRY_INTERVAL_SECONDS = 1.0
-_MIN_EXPIRY_ROW_COUNT = 64
 _MAX_UNINDEXED_RESULT_BYTES = 16 * 1024
 _CORRECTABLE_ERRORS = (
     apsw.BusyError,
@@ -56,10 +56,8 @@ _SET_METADATA_SQL = "INSERT OR REPLACE INTO dejima_metadata VALUES (?, ?)"
 _INSERT_BATCH_SQL = "INSERT INTO dejima_commits VALUES (?, ?, ?, ?, ?, ?)"
 _INSERT_POSITION_SQL = f"{_INSERT_BATCH_SQL} ON CONFLICT DO NOTHING"
 _INSERT_RESULT_SQL = "INSERT OR REPLACE INTO dejima_results (key, stored_at, result) VALUES (?, ?, ?)"
-_EXPIRE_FEED_SQL = """DELETE FROM dejima_commits
-WHERE position < (SELECT position FROM dejima_commits WHERE end_offset > ? ORDER BY position LIMIT 1)"""
-_EXPIRE_RESULTS_SQL = """DELETE FROM dejima_results WHERE id IN
-(SELECT id FROM (SELECT id, stored_at FROM dejima_results ORDER BY id LIMIT ?) WHERE stored_at < ?)"""
+_MARK_INDEXED_SQL = """UPDATE dejima_commits SET indexed_position = position
+WHERE position = (SELECT max(position) FROM dejima_commits)"""
 
 
 class BlockedWriteError(StorageError):
@@ -72,7 +70,7 @@ class SqliteStore:
     A result first travels in its batch's row and stays in memory, so that it dirties no page of its own.
     """
 
-    def __init__(self, connection: apsw.Connection, result_retention_seconds: float) -> None:
+    def __init__(self, connection: apsw.Connection) -> None:
         with connection:
             connection.execute(_METADATA_SQL)
             if not connection.table_exists("main", "dejima_commits"):
@@ -95,7 +93,8 @@ class SqliteStore:
         """Another connection has outlasted the busy timeout, so no write waits for it again."""
         connection.set_busy_handler(self._wait_while_busy)
         self._execute = connection.cursor().execute
-        self._result_retention_seconds = result_retention_seconds
+        self._expiry = RowExpiry(connection)
+        self._sweep_number: float | None = None
         self._apply_length_limit = connection.limit(apsw.SQLITE_LIMIT_LENGTH, MAX_RESULT_BYTES)
         self.load_state()
 
@@ -110,7 +109,6 @@ class SqliteStore:
             for key, result in msgpack.decode(encoded)
         }
         self._unindexed_byte_count = 0
-        self._last_expiry_time = 0.0
 
     def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
         try:
@@ -127,7 +125,7 @@ class SqliteStore:
         connection.config(apsw.SQLITE_DBCONFIG_ENABLE_FKEY, 0)
         try:
             with self._open_transaction():
-                self._index_results([], now)
+                self._index_results()
                 triggers.drop_copies(connection)
                 run_migration(connection, commit.migration)
                 schemas = add_feed_schema(self.get_metadata(FEED_SCHEMAS), position, self.list_tables())
@@ -179,23 +177,20 @@ class SqliteStore:
             feed, byte_count = encode_batch(commits)
             encoded_results = msgpack.encode(results) if results else b""
             end_offset = self._end_offset + byte_count
-            is_indexed = (
-                not 0 <= now - self._last_expiry_time < _EXPIRY_INTERVAL_SECONDS
-                or self._unindexed_byte_count + len(encoded_results) > _MAX_UNINDEXED_RESULT_BYTES
-            )
+            is_indexed = self._unindexed_byte_count + len(
+                encoded_results
+            ) > _MAX_UNINDEXED_RESULT_BYTES or not (results or self._unindexed_results)
             indexing = (position, None) if is_indexed else (self._indexed_position, encoded_results or None)
             execute(
                 _INSERT_BATCH_SQL if commits else _INSERT_POSITION_SQL,
                 (position, now, end_offset, *indexing, feed),
             )
             if is_indexed:
-                self._index_results(results, now)
-                if end_offset > FEED_RETENTION_BYTES:
-                    execute(_EXPIRE_FEED_SQL, (end_offset - FEED_RETENTION_BYTES,))
+                self._index_results([(key, now, result) for key, result in results])
         self._end_offset = end_offset
         if is_indexed:
             self._unindexed_results.clear()
-            self._indexed_position, self._unindexed_byte_count, self._last_expiry_time = position, 0, now
+            self._indexed_position, self._unindexed_byte_count = position, 0
         elif results:
             self._unindexed_byte_count += len(encoded_results)
             for key, result in results:
@@ -243,13 +238,28 @@ class SqliteStore:
         error_type = BlockedWriteError if isinstance(error, _CORRECTABLE_ERRORS) else StorageError
         return error_type(f"{action} failed: {error}")
 
-    def _index_results(self, new_results: list[tuple[str, bytes]], now: float) -> None:
-        """Also examine twice as many old results, so that expiry keeps up in bounded steps."""
-        rows = [*self._unindexed_results.values(), *((key, now, result) for key, result in new_results)]
-        if rows:
+    def _index_results(self, new_rows: Sequence[tuple[str, float, bytes]] = ()) -> None:
+        if rows := [*self._unindexed_results.values(), *new_rows]:
             self._connection.executemany(_INSERT_RESULT_SQL, rows)
-        row_count = _MIN_EXPIRY_ROW_COUNT + 2 * len(rows)
-        self._execute(_EXPIRE_RESULTS_SQL, (row_count, now - self._result_retention_seconds))
+            self._expiry.new_result_count += len(rows)
+
+    def expire_rows(self, now: float, retention: Retention) -> bool:
+        """Once per sweep interval, also begin to empty the write-ahead log, which holds old pages."""
+        try:
+            if self._unindexed_results:
+                with self._open_transaction():
+                    self._index_results()
+                    self._execute(_MARK_INDEXED_SQL)
+                self.load_state()
+            has_more = self._expiry.expire_rows(now, retention, self._open_transaction)
+        except apsw.Error as error:
+            raise self._build_error("deleting expired rows", error) from error
+        sweep_number = now // retention.sweep_seconds
+        if self._checkpointer and self._sweep_number not in (None, sweep_number):
+            self._checkpointer.needs_truncation = True
+        self._sweep_number = sweep_number
+        self.advance_checkpoint()
+        return has_more
 
     def sync_commits(self) -> None:
         """Uses no connection, so it may overlap any other call."""

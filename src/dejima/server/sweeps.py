@@ -1,0 +1,37 @@
+"""Starts the periodic sweeps that remove old row values from a peer's files, even while it is idle."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+from dejima.config.launch import PeerLaunch
+from dejima.database.connect import get_sqlite_path
+from dejima.runtime.driver import Driver
+from dejima.storage.mirror import SQLITE_SIDECAR_SUFFIXES
+
+
+async def run_sweeps(
+    launch: PeerLaunch, driver: Driver, read_time: Callable[[], float], is_ready: Callable[[], bool]
+) -> None:
+    """Sweep whenever `read_time` passes a multiple of the interval, so that restarts postpone no sweep."""
+    retention = launch.retention
+    while True:
+        await asyncio.sleep(retention.sweep_seconds - read_time() % retention.sweep_seconds)
+        if is_ready() and driver.writer.is_mirror_available:
+            driver.writer.log.needs_sweep = True
+            driver.schedule_poll()
+            await asyncio.to_thread(remove_database_copies, launch, time.time() - retention.log_seconds)
+
+
+def remove_database_copies(launch: PeerLaunch, end_time: float) -> None:
+    """Delete what a restore or an interrupted upload has left before the system time `end_time`."""
+    if (database_path := get_sqlite_path(launch.database_url)) is None:
+        return
+    suffixes = [".restoring", *(f".replaced{suffix}" for suffix in ("", *SQLITE_SIDECAR_SUFFIXES))]
+    paths = [Path(f"{database_path}{suffix}") for suffix in suffixes]
+    for path in (*paths, *Path(launch.data_directory).glob("*.upload*")):
+        with suppress(FileNotFoundError):
+            if path.stat().st_ctime < end_time:
+                path.unlink()
