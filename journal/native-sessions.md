@@ -50,8 +50,25 @@ with any others. `python -m benchmarks.sql_port` repeats them.
 
 A booking with an idempotency key has six client round trips and four to its backend: the peer answers `SET` and `BEGIN` itself.
 
-## Open problem
+## A commit in the backend must not fail after the vote
 
-At `SERIALIZABLE`, the server may fail a backend's `COMMIT` after the vote: once in about 1,200 commits of a contended run. The rows
-are then replayed, and the client is told that its session effects are lost. Running such sessions at `REPEATABLE READ`
-would avoid it, but `SHOW transaction_isolation` would then differ from the plain database.
+At `SERIALIZABLE`, the server failed about one such `COMMIT` in 1,200 of a contended run, and every second one when two sessions
+scanned one table. The rows were replayed, and notifications, settings and temporary rows were lost.
+
+| Option | Result |
+|---|---|
+| Run the backend at `REPEATABLE READ` | Not built. Triggers that test `transaction_isolation` would fail, and unmanaged tables would lose their isolation. |
+| `PREPARE TRANSACTION` before the vote | The server refuses it after `NOTIFY` or any use of a temporary table. |
+| Repeat the effects after the replay | The server does not show pending notifications or custom settings. |
+| Have a second connection provoke the failure before the vote | Not built. It would abort fewer transactions, for a connection and two round trips per commit. |
+| **One lock for all `SERIALIZABLE` commits in a backend, validated against the snapshot** | Chosen |
+
+The server fails a transaction at `COMMIT` only if it read something that another `SERIALIZABLE` transaction wrote and has since
+committed. On managed tables, only the peer lets those commit, so it can turn the possibility into 40001 before the vote. The cost is
+one commit per vote for `SERIALIZABLE` transactions with session effects. A session that has lost takes the lock before its next
+snapshot, so it does not starve. Transactions that only change rows are rolled back and replayed, and pay nothing.
+
+The same loss had a second cause: a server lock of the waiting backend blocked an earlier commit, and the peer rolled the backend back. The peer's
+locks did not cover `LOCK TABLE`, or the `FOR KEY SHARE` lock of a foreign key, which blocks a change of any unique key of the parent
+and which the second update of a child row takes too. They now do. `SKIP LOCKED` can still keep the lock of a row that failed its recheck.
+Covering that needs a table lock, which would serialize queue workers, so only prepared transactions take it.

@@ -13,6 +13,10 @@ CREATE TABLE note (id int PRIMARY KEY, body text, written_at timestamptz,
 CREATE TABLE job (id int PRIMARY KEY, worker int);
 CREATE TABLE task (id int PRIMARY KEY, worker int NOT NULL);
 CREATE TABLE event (id int PRIMARY KEY);
+CREATE TABLE driver (id int PRIMARY KEY, license int UNIQUE, rating int);
+INSERT INTO driver VALUES (1, 1), (2, 2);
+CREATE TABLE shift (id int PRIMARY KEY, driver_id int REFERENCES driver, hours int);
+INSERT INTO shift VALUES (1, 1);
 CREATE TABLE cache (id int PRIMARY KEY);
 CREATE FUNCTION announce_event() RETURNS trigger LANGUAGE plpgsql
     AS $$ BEGIN PERFORM pg_notify('events', NEW.id::text); RETURN NULL; END $$;
@@ -30,6 +34,8 @@ INSERT INTO archive.item VALUES (1, 0), (2, 0);
 RESET_STATEMENTS = [
     *(f"UPDATE {table} SET value = 0" for table in ("item", "archive.item")),
     *(f"DELETE FROM {table}" for table in ("note", "job", "event")),
+    "UPDATE driver SET license = id, rating = NULL",
+    "DELETE FROM shift WHERE id > 1",
 ]
 
 

@@ -44,7 +44,7 @@ class RowPlan:
         ]
         rules += _build_identity_rules(table)
         rules += _build_uniqueness_rules(table)
-        rules += [_build_parent_rule(table, key) for _, key in schema.children[table.name]]
+        rules += [_build_parent_rule(table, key, schema.dialect) for _, key in schema.children[table.name]]
         rules += [
             _build_child_rule(table, parent, key, schema.dialect)
             for parent, key in schema.list_parents(table)
@@ -125,10 +125,14 @@ def _build_uniqueness_rules(table: TableSchema) -> list[_KeyRule]:
     ]
 
 
-def _build_parent_rule(parent: TableSchema, key: ForeignKey) -> _KeyRule:
+def _build_parent_rule(parent: TableSchema, key: ForeignKey, dialect: str) -> _KeyRule:
+    """In PostgreSQL, a child's lock on its parent also blocks a change of the parent's other unique keys."""
     name = f"{parent.name}({','.join(key.parent_columns)}) exists"
     components = _list_components(parent, key.parent_columns)
-    return _KeyRule(name, components, EXCLUSIVE, _list_inputs(parent, key.parent_columns))
+    indexes = parent.unique_indexes if dialect == "postgres" else []
+    keys = [index.columns for index in indexes if index.where_sql is None and None not in index.columns]
+    inputs = [*key.parent_columns, *(column for columns in keys for column in columns if column)]
+    return _KeyRule(name, components, EXCLUSIVE, _list_inputs(parent, list(dict.fromkeys(inputs))))
 
 
 def _build_child_rule(child: TableSchema, parent: TableSchema, key: ForeignKey, dialect: str) -> _KeyRule:
@@ -139,5 +143,5 @@ def _build_child_rule(child: TableSchema, parent: TableSchema, key: ForeignKey, 
             if inputs is None or (dialect == "postgres" and child.domains.get(name) != domain):
                 return _KeyRule(parent.name, (), READ, inputs)
             components.append((child.image_indexes[name], domain.encode_operand))
-    name = _build_parent_rule(parent, key).name
+    name = _build_parent_rule(parent, key, dialect).name
     return _KeyRule(name, tuple(components), READ, inputs, fallback_table=parent.name)

@@ -9,6 +9,7 @@ from dejima.api.context import ApiContext
 from dejima.api.postgres import errors
 from dejima.api.postgres.errors import SqlError, check_outcome
 from dejima.api.postgres.relay.channel import BackendLostError, Channel
+from dejima.api.postgres.relay.commit_locks import acquire_commit_locks
 from dejima.api.postgres.relay.migration import Migration
 from dejima.api.postgres.relay.state import SessionState
 from dejima.api.postgres.relay.transaction import Transaction
@@ -69,6 +70,8 @@ class Committer:
             if (await transaction.get_modes()).has_one_snapshot:
                 work.snapshot_position = locks.snapshot_position
         work.operations = await transaction.finish_capture(rolls_back=not stays_open)
+        if stays_open:
+            await acquire_commit_locks(transaction, self._state, work.operations)
         if locks.error is not None:
             raise locks.error
         if stays_open:

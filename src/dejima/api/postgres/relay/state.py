@@ -8,6 +8,7 @@ from dejima.api.postgres.errors import check_limit
 from dejima.api.postgres.relay.channel import Channel
 from dejima.api.postgres.relay.idempotency import IdempotencyKey
 from dejima.api.postgres.relay.views import TemporaryViews
+from dejima.changes import LockSet
 from dejima.database.postgresql.sessions import guard
 from dejima.database.postgresql.sessions.database import SessionDatabase
 from dejima.database.postgresql.sessions.guard import IDEMPOTENCY_KEY, LAST_TRANSACTION_ID
@@ -50,6 +51,7 @@ class Modes(NamedTuple):
     is_read_only: bool
     has_one_snapshot: bool
     """The isolation level is REPEATABLE READ or SERIALIZABLE."""
+    is_serializable: bool
     lock_timeout_seconds: float
     temporary_names: frozenset[str]
     foreign_names: frozenset[str]
@@ -65,6 +67,8 @@ class SessionState:
         """By the options of BEGIN and SET TRANSACTION."""
         self.setting_names: set[str] = set()
         """Those that the client has set, apart from `NEUTRAL_SETTINGS`."""
+        self.commit_locks: LockSet = {}
+        """Those that the last COMMIT could not get."""
         self.is_customized = False
         """It may have temporary objects, or settings that a function has set."""
         self._has_uncommitted_modes = False
@@ -96,6 +100,7 @@ class SessionState:
         modes = self.modes_by_options[options] = Modes(
             read_only == "on",
             not isolation.startswith("read"),
+            isolation == "serializable",
             int(timeout_ms) / 1000 if timeout_ms else math.inf,
             frozenset(filter(is_temporary.get, is_temporary)),
             frozenset(is_temporary),

@@ -48,6 +48,9 @@ class Transaction:
     ) -> None:
         self._planner = state.database.planner
         self.locks = TransactionLocks(service, channel, self._planner, self.abort)
+        self.locks.inherited, state.commit_locks = state.commit_locks, {}
+        self.locked_tables: frozenset[str] = frozenset()
+        """The managed tables that LOCK has named."""
         self.transcript = Transcript()
         self.migration: Migration | None = None
         self.options = ""
@@ -122,6 +125,8 @@ class Transaction:
         command, statement = execution.command, execution.statement
         self.has_effect |= has_effect
         self.holds_locks |= statement.holds_locks
+        if statement.keyword == "lock":
+            self.locked_tables |= self._planner.list_named_tables(execution.prepared.sql)
         if not statement.is_repeatable:
             self.transcript.responses = self.bindings = None
         elif self.bindings is not None and command.sql is None and command.statement_name is not None:

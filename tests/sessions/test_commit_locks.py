@@ -1,0 +1,70 @@
+"""A transaction that commits in its own backend keeps its session effects, or commits nothing."""
+
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+from tests.sessions.member import get_result, get_values
+from tests.support.clusters import wait_until
+
+BEGIN = (
+    "BEGIN ISOLATION LEVEL SERIALIZABLE; SET LOCAL random_page_cost = 1e6"
+    """With table scans, the server finds a conflict between transactions on different rows."""
+)
+
+
+def test_serializable_transaction_that_the_server_would_fail_commits_nothing(connect):
+    connections = {1: connect(), 2: connect()}
+    for item_id, connection in connections.items():
+        connection.execute(f"{BEGIN}; UPDATE archive.item SET value = 1 WHERE id = {item_id}; NOTIFY events")
+    assert [get_result(each, "COMMIT") for each in connections.values()] == ["COMMIT", "40001"]
+    assert get_result(connect(), "SELECT value FROM archive.item ORDER BY id") == [(1,), (0,)]
+
+
+def test_concurrent_serializable_commits_keep_all_session_effects(connect):
+    def commit_increments(item_id):
+        connection, commit_count = connect(), 0
+        connection.execute("CREATE TEMP TABLE staging ()")
+        while commit_count < 5:
+            connection.execute(
+                f"{BEGIN}; UPDATE item SET value = value + 1 WHERE id = {item_id}; NOTIFY events"
+            )
+            connection.execute(
+                f"NOTIFY events; SET app.count = {commit_count + 1}; INSERT INTO staging SELECT"
+            )
+            result = get_result(connection, "COMMIT")
+            assert result in ("COMMIT", "40001")
+            commit_count += result == "COMMIT"
+        outputs = "value, current_setting('app.count'), (SELECT count(*) FROM staging)"
+        return get_result(connection, f"SELECT {outputs} FROM item WHERE id = {item_id}")
+
+    listener = connect()
+    listener.execute("LISTEN events")
+    with ThreadPoolExecutor(4) as pool:
+        assert list(pool.map(commit_increments, range(1, 5))) == [[(5, "5", 5)]] * 4
+    assert len(list(listener.notifies(timeout=30, stop_after=20))) == 20
+
+
+@pytest.mark.parametrize(
+    ("sql", "other_write"),
+    [
+        ("LOCK driver IN SHARE MODE", "UPDATE driver SET rating = 1 WHERE id = 2"),
+        ("INSERT INTO shift VALUES (2, 1)", "UPDATE driver SET license = 3 WHERE id = 1"),
+        ("UPDATE shift SET hours = 1 WHERE id = 1;" * 2, "UPDATE driver SET license = 3 WHERE id = 1"),
+    ],
+)
+def test_session_whose_server_lock_blocks_an_earlier_commit_commits_nothing(
+    cluster, connect, sql, other_write
+):
+    connection = connect()
+    cluster.pause_node("b")
+    with ThreadPoolExecutor() as pool:
+        other = pool.submit(
+            cluster.commit_transaction, "a", other_write, "UPDATE item SET value = 1 WHERE id = 2"
+        )
+        wait_until(lambda: cluster.get_status("a")["undecided_attempts"])
+        connection.execute(f"BEGIN; {sql}; UPDATE item SET value = 1 WHERE id = 1; SET app.level = 2")
+        wait([result := pool.submit(get_result, connection, "COMMIT")], timeout=0.1)
+        cluster.resume_node("b")
+    other.result()
+    assert (result.result(), get_values(cluster)) == ("40001", (0, 0, 0))
