@@ -37,7 +37,7 @@ FUNCTIONS = READS | EFFECTS | {"set_user": "PERFORM set_config('app.user', 'ann'
 @pytest.fixture(scope="module")
 def member(create_postgresql_database):
     schema = f"""{CAB_SCHEMA} CREATE TABLE cache (id int); CREATE TABLE note (id int PRIMARY KEY, n int);
-    INSERT INTO note VALUES (1), (2);
+    INSERT INTO note VALUES (1), (2); CREATE EXTENSION tablefunc; CREATE EXTENSION "uuid-ossp";
     CREATE FUNCTION add_fare(int, int) RETURNS int STABLE RETURN $1 + (SELECT fare FROM cab WHERE id = $2);
     CREATE AGGREGATE sum_fare(int) (SFUNC = add_fare, STYPE = int, INITCOND = 0);"""
     schema += "".join(define_function(*item) for item in FUNCTIONS.items())
@@ -46,11 +46,18 @@ def member(create_postgresql_database):
         yield member
 
 
-@pytest.mark.parametrize("call", [*(f"{name}()" for name in READS), "sum_fare(1)"])
+CROSSTAB = "* FROM crosstab('SELECT id, 1, fare FROM cab') AS fares (id int, fare int)"
+
+
+@pytest.mark.parametrize("call", [*(f"{name}()" for name in READS), "sum_fare(1)", CROSSTAB])
 def test_hazard_60_server_reports_the_reads_that_no_plan_has(member, call):
     trial = member.run_statements(f"SELECT {call}")
     assert trial.steps[0].refusal is None
     assert have_conflict(trial, member.run_statements("DELETE FROM cab WHERE id = 1"))
+
+
+def test_extension_function_without_queries_needs_no_report(member):
+    assert member.database.pool.auditor.find_scope("SELECT uuid_generate_v4()") is None
 
 
 def test_reported_reads_keep_the_row_locks_of_the_statement_itself(member):
@@ -133,6 +140,7 @@ def test_maintenance_does_not_stop_writes(open_member):
         ("CREATE TABLE t PARTITION OF cab (UNIQUE (fare)) DEFAULT", "a unique index"),
         ("CREATE TABLE t (id int REFERENCES cab ON DELETE CASCADE)", "a referencing foreign key"),
         ("CREATE UNIQUE INDEX ON cab_1 (fare)", "a unique index"),
+        ("ALTER TABLE trip ADD CHECK (to_timestamp(id) > now())", "a constraint of table trip"),
         ("CREATE TABLE t () INHERITS (trip)", "the definition of table trip"),
         ("ALTER TABLE trip DISABLE TRIGGER USER; ALTER TABLE trip ENABLE TRIGGER USER", "a trigger"),
         (define_trigger("AFTER UPDATE", "NULL", name="second"), "a trigger of table cab"),

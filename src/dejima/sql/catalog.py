@@ -4,6 +4,9 @@ from typing import Literal
 
 from msgspec import Struct
 
+NOTIFICATION_TABLE = "pg_catalog.pg_notify"
+"""Is in no catalog. An operation that inserts a channel and a payload there stands for a notification."""
+
 
 class Column(Struct, frozen=True):
     name: str

@@ -12,14 +12,14 @@ from msgspec import json
 
 from dejima.changes import Row
 from dejima.database.backend import Operation
-from dejima.database.postgresql.capture import UNCAPTURED_EFFECT
+from dejima.database.postgresql.capture import build_effect_error
 from dejima.database.postgresql.connection import Connection
-from dejima.database.postgresql.queries import OWN_SCHEMA
+from dejima.database.postgresql.notifications import TRACE_SETTINGS
+from dejima.database.postgresql.queries import NOTIFY_SCHEMA, OWN_SCHEMA
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.statements import Query
-from dejima.database.refusals import StepError
+from dejima.sql.catalog import NOTIFICATION_TABLE
 from dejima.sql.tokens import split_words
-from dejima.transactions import Status
 
 ACTIVITY_SQL = f"""
 SELECT root::bigint, root::regclass::text, sum(scan_count), sum(block_count), sum(write_count),
@@ -45,13 +45,20 @@ CODE_VERSION_SQL = """SELECT count(*), sum(xmin::text::bigint) FROM (
     SELECT xmin FROM pg_proc WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
     UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_rewrite
     WHERE oid >= 16384 AND (SELECT relpersistence FROM pg_class WHERE oid = ev_class) <> 't') AS code"""
+_EXTENSIONS_WITHOUT_QUERIES = (
+    "btree_gin,btree_gist,citext,cube,earthdistance,fuzzystrmatch,hstore,intarray,isn,ltree,moddatetime,"
+    "pg_trgm,pgcrypto,seg,unaccent,uuid-ossp"
+)
+"""Modules of PostgreSQL's own distribution whose compiled functions use only their arguments."""
 _CODE_SQL = f"""
 WITH function AS (
     SELECT p.*, lanname FROM pg_proc AS p JOIN pg_language AS l ON l.oid = prolang
-    WHERE p.oid >= 16384 AND pronamespace <> '{OWN_SCHEMA}'::regnamespace
-        AND NOT ((lanname IN ('c', 'internal') OR provolatile = 'i')
-            AND EXISTS (SELECT FROM pg_depend
-            WHERE classid = p.tableoid AND objid = p.oid AND deptype = 'e')))
+    WHERE p.oid >= 16384 AND pronamespace::regnamespace::text NOT IN ('{OWN_SCHEMA}', '{NOTIFY_SCHEMA}')
+        AND NOT EXISTS (
+            SELECT FROM pg_depend JOIN pg_extension AS extension ON extension.oid = refobjid
+            WHERE classid = p.tableoid AND objid = p.oid AND deptype = 'e' AND (provolatile = 'i'
+                OR (proargtypes::oid[] || prorettype) && '{{cstring,internal}}'::regtype[]::oid[]
+                OR lanname = 'c' AND extname = ANY ('{{{_EXTENSIONS_WITHOUT_QUERIES}}}'))))
 SELECT CASE WHEN lanname IN ('sql', 'plpgsql') THEN 'function' ELSE 'opaque' END, proname::text,
     concat_ws(';', coalesce(pg_get_function_sqlbody(oid), prosrc) || chr(10), array_to_string(proconfig, ';'),
         'DO ' || pg_get_expr(proargdefaults, 0))
@@ -101,6 +108,7 @@ class Auditor:
         self.lock_tables: Callable[[Iterable[str]], None] = lambda names: None
         self._shared_views = shared_views
         self._system_functions = schema.system_functions - {"pg_notify"}
+        self._calls_notify = schema.calls_notify
         self._names_by_oid = {table.oid: name for name, table in schema.tables.items()}
         self._tables_by_word: dict[str, set[str]] = {}
         self._table_calls: dict[str, set[str]] = {}
@@ -136,6 +144,10 @@ class Auditor:
         """Return whether some function can catch errors, or has effects that its text does not show."""
         return bool(self._code.complex_functions)
 
+    def get_handler_functions(self) -> set[str]:
+        """Return the names of the functions that have an exception handler."""
+        return self._code.handler_functions
+
     def list_reachable_functions(self, view_sql: str) -> list[str]:
         """Return the names of all functions that `view_sql`, triggers, defaults and checks can run."""
         names = self._find_names([*self._table_calls, *split_words(view_sql)], self._table_calls)
@@ -145,9 +157,18 @@ class Auditor:
         """Like `find_scope`, but cached. New SQL may call a function that was only just created."""
         if query.audit_version is not self.version:
             self.refresh_code(connection)
+            self._check_trace_settings(query.sql)
             query.audit_scope, query.audit_version = self.find_scope(query.sql), self.version
         scope: AuditScope | None = query.audit_scope
         return scope
+
+    def _check_trace_settings(self, sql: str) -> None:
+        """Raise `StepError` if `sql` can observe or override the settings that capture notifications."""
+        names = self._find_names(split_words(sql), self._table_calls)
+        if self._calls_notify and not names.isdisjoint(("current_schema", "current_schemas")):
+            raise build_effect_error("current_schema is unavailable where a function calls pg_notify")
+        if not names.isdisjoint(TRACE_SETTINGS) and any("notify" in name.lower() for name in names):
+            raise build_effect_error("a function that may notify sets client_min_messages or trace_notify")
 
     def find_scope(self, sql: str) -> AuditScope | None:
         """Return None if the lock plan and the provisional operations of `sql` are certainly complete.
@@ -163,7 +184,7 @@ class Auditor:
         reached = called | (self._find_names(words | named, self._table_calls) if is_write else named)
         function_words = set().union(*(code.functions.get(name, ()) for name in reached))
         if any("session_replication_role" in word for word in function_words):
-            raise _build_effect_error("a function changes session_replication_role")
+            raise build_effect_error("a function changes session_replication_role")
         reachable_tables = self._find_tables(
             self._tables_by_word if called & code.opaque_functions else called
         )
@@ -209,6 +230,7 @@ class Auditor:
         """
         earlier_rows = {row[0]: row[2:] for row in before}
         operation_counts = Counter(operation[0] for operation in operations)
+        del operation_counts[NOTIFICATION_TABLE]
         planned_tables = scope.planned_tables.union(*(self._linked_tables[name] for name in operation_counts))
         read_tables = []
         for oid, label, scan_count, block_count, write_count, has_read_lock, lock_count in after:
@@ -217,7 +239,7 @@ class Auditor:
             )
             name = self._names_by_oid.get(oid)
             if lock_count > old_lock_count or (name is None and write_count != old_write_count):
-                raise _build_effect_error(f"it changes {label}")
+                raise build_effect_error(f"it changes {label}")
             if name is None or name in planned_tables - scope.reachable_tables:
                 continue
             is_scanned = scan_count > old_scan_count or (
@@ -249,6 +271,7 @@ class _MemberCode:
                 self.functions.setdefault(name, set()).update(words)
                 if kind == "opaque" or "execute" in words or any("_to_xml" in word for word in words):
                     self.opaque_functions.add(name)
+        self.handler_functions = {name for name, words in bodies if ("exception", "when") in pairwise(words)}
         self.complex_functions = self.opaque_functions | {
             name
             for name, words in bodies
@@ -257,8 +280,3 @@ class _MemberCode:
             or (word in system_functions if following == "(" else word in self.functions and word != name)
         }
         """They may undo writes, have other effects than writes, or make calls that the lock plan misses."""
-
-
-def _build_effect_error(detail: str) -> StepError:
-    message = "a statement has an effect other than changing rows of managed tables"
-    return StepError(UNCAPTURED_EFFECT, message, detail, Status.INVALID)

@@ -1,7 +1,7 @@
 """Turns the notices of the capture triggers into row operations."""
 
 import re
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence, Set
 from functools import cache
 from itertools import compress, count
 
@@ -10,6 +10,7 @@ from psycopg import pq
 from dejima.database.backend import Operation, ViewWrite
 from dejima.database.chunks import MAX_UNPACKED_COUNT, ChunkList, OperationLog
 from dejima.database.memory import MemoryBudget
+from dejima.database.postgresql.notifications import parse_trace
 from dejima.database.postgresql.tables import StoredTable
 from dejima.database.postgresql.triggers import (
     CONFIRMATION_NOTICE,
@@ -19,9 +20,10 @@ from dejima.database.postgresql.triggers import (
     VIEW_NOTICE,
     define_capture_trigger,
 )
-from dejima.database.postgresql.values import Decoder, get_decoder
+from dejima.database.postgresql.values import TEXT_OID, Decoder, get_decoder
 from dejima.database.refusals import TRANSACTION_TOO_LARGE, StepError, build_row_limit_error
 from dejima.rules.codegen import build_function, format_tuple
+from dejima.sql.catalog import NOTIFICATION_TABLE
 from dejima.sql.text import quote_name
 from dejima.transactions import Status
 
@@ -31,6 +33,7 @@ _MAX_ROW_BYTES = 128 * 2**20
 """Replay passes the images of a row as jsonb, which holds at most 256 MiB."""
 _NOTICE_OVERHEAD_BYTES, _FIELD_OVERHEAD_BYTES = 192, 32
 _EVENTS = {ord(name[0]): name for name in ("INSERT", "UPDATE", "DELETE")}
+_NOTIFICATION_TABLE = NOTIFICATION_TABLE.encode()
 _QUOTE = ord('"')
 _SQLSTATE, _TABLE, _MESSAGE, _DETAIL = (
     int(pq.DiagnosticField[name]) for name in ("SQLSTATE", "TABLE_NAME", "MESSAGE_PRIMARY", "MESSAGE_DETAIL")
@@ -41,6 +44,11 @@ _FIELD_PATTERN = re.compile(rb'[(,]((?:"[^"]*+")++|[^,)]*+)')
 def build_schema_error(detail: str = "") -> StepError:
     message = "another connection changed the database schema: restart the peer"
     return StepError("schema_changed", message, detail, Status.UNAVAILABLE)
+
+
+def build_effect_error(detail: str) -> StepError:
+    message = "a statement has an effect other than changing rows of managed tables"
+    return StepError(UNCAPTURED_EFFECT, message, detail, Status.INVALID)
 
 
 def _unquote_field(field: bytes) -> bytes:
@@ -139,6 +147,8 @@ class Capture:
         """If set, operations that need no confirmation go there, in chunks."""
         self.is_over_limit = False
         """The running statement will be refused, so the caller should cancel it."""
+        self.get_handler_functions: Callable[[], Set[str]] | None = None
+        """Is set while notifications are captured. Returns the functions that have exception handlers."""
         self._tables = tables
         self._view_type_oids = view_type_oids
         self._get_decoder = cache(self._build_decoder)
@@ -155,12 +165,16 @@ class Capture:
         self.packs_operations = False
         """Large statements compress their provisional operations, which then do not count in `budget`."""
         self._confirmed_row_ids: set[bytes] = set()
+        self._traced_row_ids: list[bytes] = []
+        """Those of NOTIFY statements, which the server does not confirm."""
         self._trigger_names: set[str] = set()
 
     def _build_decoder(self, code: bytes, encoded_name: bytes) -> _ChangeDecoder:
         name = encoded_name.decode(errors="replace")
         if code == VIEW_NOTICE and name in self._view_type_oids:
             return _ChangeDecoder(name, self._view_type_oids[name])
+        if name == NOTIFICATION_TABLE:
+            return _ChangeDecoder(name, (TEXT_OID, TEXT_OID))
         if (table := self._tables.get(name)) is None:
             raise build_schema_error()
         type_oids = [column.type_oid for column in table.columns.values()]
@@ -174,9 +188,25 @@ class Capture:
         """Return whether `notice` has one of `NOTICE_CODES`."""
         get_field = notice.error_field
         if (code := get_field(_SQLSTATE)) not in NOTICE_CODES:
+            self.add_trace(get_field(_MESSAGE) or b"", get_field(pq.DiagnosticField.CONTEXT) or b"")
             return False
         self.add_notice(code, get_field(_TABLE) or b"", get_field(_DETAIL) or b"", get_field(_MESSAGE) or b"")
         return True
+
+    def add_trace(self, message: bytes, call_stack: bytes) -> None:
+        """Record the NOTIFY statement that a debug `message` reports, if any."""
+        if self.get_handler_functions is None:
+            return
+        try:
+            change = parse_trace(message.decode(), call_stack.decode(), self.get_handler_functions())
+        except ValueError as error:
+            self._limit_error, self.is_over_limit = build_effect_error(str(error)), True
+            return
+        if change:
+            row_id = b"N%d" % len(self._traced_row_ids)
+            if self.needs_confirmation:
+                self._traced_row_ids.append(row_id)
+            self.add_notice(ROW_NOTICE, _NOTIFICATION_TABLE, row_id, change)
 
     def count_rows(self) -> int:
         """Return the number of rows that the running statement has changed."""
@@ -189,7 +219,7 @@ class Capture:
                 self._confirmed_row_ids.add(detail)
             return
         notices = self._row_notices if code == ROW_NOTICE else self._view_notices
-        if self.is_over_limit:
+        if self.is_over_limit or (table == _NOTIFICATION_TABLE and not self.get_handler_functions):
             return
         notices.append((table, detail, message))
         try:
@@ -230,7 +260,8 @@ class Capture:
         operations = [self._get_decoder(ROW_NOTICE, table).decode_change(text) for table, _, text in notices]
         if self.needs_confirmation:
             for operation, (_, row_id, text) in zip(operations, notices, strict=True):
-                self._trigger_names.add(self._get_trigger_name(operation[0], text[0]))
+                if operation[0] != NOTIFICATION_TABLE:
+                    self._trigger_names.add(self._get_trigger_name(operation[0], text[0]))
                 self._row_ids.append(row_id)
             self._provisional_operations.extend(operations)
         notices.clear()
@@ -274,7 +305,7 @@ class Capture:
 
     def build_confirmation(self) -> tuple[str, list[bytes]]:
         """Return SQL and its bind parameters. After it, COMMIT succeeds until the next write."""
-        self._confirmed_row_ids.clear()
+        self._confirmed_row_ids = set(self._traced_row_ids)
         return CONFIRMATION_SQL, [self.confirmation_secret, ", ".join(self._trigger_names).encode()]
 
     def take_confirmed_operations(self, *, is_whole_transaction: bool = True) -> OperationLog:
@@ -310,4 +341,5 @@ class Capture:
         self.budget = MemoryBudget(self.budget.max_bytes)
         self._provisional_operations, self._row_ids, self._taken_count = OperationLog(), [], 0
         self._confirmed_row_ids.clear()
+        self._traced_row_ids.clear()
         self._trigger_names.clear()

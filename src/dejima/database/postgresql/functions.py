@@ -4,6 +4,7 @@ import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
+from dejima.database.postgresql.checks import reads_changing_input
 from dejima.sql.catalog import Catalog
 from dejima.sql.errors import StatementError
 from dejima.sql.names import NameResolver
@@ -14,8 +15,6 @@ from dejima.sql.tree import exp
 
 _Node = tuple[str, str]
 """("function", name), ("table", name), or ("insert", name) for a table that is only appended to."""
-_NOTIFY_PATTERN = re.compile(r"""\bpg_notify"?\s*\(|^(?:(?!--).)*\bnotify\s+[\w"%']""", re.I | re.M)
-"""Also matches in a string literal, which EXECUTE may run."""
 
 
 class AccessGraph:
@@ -31,7 +30,8 @@ class AccessGraph:
             self._relations.setdefault(relation.relname, []).append((relation.nspname, names[relation.root]))
         self._edges: dict[_Node, set[_Node]] = {}
         self._opaque_functions: set[str] = set()
-        self._notifying_functions: set[str] = set()
+        self._uncaptured_notifiers: set[str] = set()
+        self._changing_functions = {each.proname for each in functions if reads_changing_input(each.body)}
         self._procedural_functions: set[str] = set()
         """Their accesses are not just those of their SQL statements."""
         for relation in relations:
@@ -46,8 +46,8 @@ class AccessGraph:
         has_handler = re.search(r"\bexception\s+(when|--|/\*)", function.body, re.IGNORECASE) is not None
         if has_handler or declared_tables is not None or not is_readable or "variable_conflict" in words:
             self._procedural_functions.add(function.proname)
-        if _NOTIFY_PATTERN.search(function.body):
-            self._notifying_functions.add(function.proname)
+        if (function.hides_notify_schema and "pg_notify" in words) or ". pg_notify" in " ".join(words):
+            self._uncaptured_notifiers.add(function.proname)
         edges = self._edges.setdefault(("function", function.proname), set())
         if declared_tables is not None:
             edges.update(("table", name) for name in declared_tables)
@@ -100,9 +100,18 @@ class AccessGraph:
         words -= {node.name for node in nodes if isinstance(node, exp.Table)}
         return {("table", name) for word in words for _, name in self._relations.get(word, ())}
 
-    def may_send_notification(self, function_names: Iterable[str]) -> bool:
+    def may_notify_uncaptured(self, function_names: Iterable[str]) -> bool:
+        """Return whether the functions can reach the built-in `pg_notify` instead of the capturing one."""
         nodes = self._find_reachable_nodes(function_names)
-        return any(("function", name) in nodes for name in self._notifying_functions)
+        return any(("function", name) in nodes for name in self._uncaptured_notifiers)
+
+    def is_unstable(self, function_name: str) -> bool:
+        """Return whether the function's result can depend on a table, the time or the session."""
+        nodes = self._find_reachable_nodes([function_name])
+        return any(
+            kind != "function" or name in self._changing_functions or name in self._opaque_functions
+            for kind, name in nodes
+        )
 
     def _find_reachable_nodes(self, function_names: Iterable[str]) -> set[_Node]:
         found = {("function", name) for name in function_names}

@@ -10,7 +10,8 @@ from dejima.database.metadata import INSTALLATION_ID
 from dejima.database.postgresql import queries
 from dejima.database.postgresql.connection import Connection, Session, build_call, build_settings_call
 from dejima.database.postgresql.errors import ServerError
-from dejima.database.postgresql.queries import CREATE_VIEW_ANCHOR, OWN_SCHEMA, VIEW_ANCHOR
+from dejima.database.postgresql.notifications import install_notify_function
+from dejima.database.postgresql.queries import CREATE_VIEW_ANCHOR, NOTIFY_SCHEMA, OWN_SCHEMA, VIEW_ANCHOR
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.triggers import install_triggers
 from dejima.errors import ConfigurationError, DatabaseUnavailableError, DejimaError, FormatVersionError
@@ -88,6 +89,8 @@ def install_objects(session: Session, schema: MemberSchema, peer: str) -> None:
         if session.execute(f"SELECT WHERE to_regtype('{VIEW_ANCHOR}') IS NULL").rowcount:
             session.execute(CREATE_VIEW_ANCHOR)
         install_triggers(session, schema, peer)
+        if schema.calls_notify:
+            install_notify_function(session)
         table_oids = [table.oid for table in schema.tables.values()]
         for (sql,) in session.execute(_GRANTS_SQL, (table_oids,)):
             session.execute(sql)
@@ -108,6 +111,8 @@ def uninstall_objects(url: str) -> None:
     try:
         with closing(Connection(url)) as connection:
             lock_database(connection)
-            connection.execute_command(*build_call(f"DROP SCHEMA IF EXISTS {OWN_SCHEMA} CASCADE"))
+            connection.execute_command(
+                *build_call(f"DROP SCHEMA IF EXISTS {OWN_SCHEMA}, {NOTIFY_SCHEMA} CASCADE")
+            )
     except ServerError as error:
         raise DejimaError(f"cannot drop schema {OWN_SCHEMA}: {error}") from None

@@ -9,6 +9,7 @@ from dejima.database.postgresql.attachment import Attachment
 from dejima.database.postgresql.audit import Auditor
 from dejima.database.postgresql.capture import Capture
 from dejima.database.postgresql.connection import Connection
+from dejima.database.postgresql.notifications import build_notify_settings
 from dejima.database.postgresql.reader import SharedViews
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.schema_monitor import SchemaMonitor
@@ -128,7 +129,9 @@ class RunnerPool:
             self.release_runner(runner)
 
     def _open_runner(self) -> TrialRunner:
-        connection = Connection(self._url, {**self._pinned_settings, **build_trial_settings()})
+        settings = {**self._pinned_settings, **build_trial_settings()}
+        settings |= build_notify_settings(settings["search_path"], calls_notify=self._schema.calls_notify)
+        connection = Connection(self._url, settings)
         with ExitStack() as cleanup:
             cleanup.callback(connection.close)
             check_writer_session(connection, self._store.session_key)

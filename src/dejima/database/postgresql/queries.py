@@ -1,12 +1,18 @@
 """The queries that describe a member's schema. What a partition declares counts for its root table."""
 
 OWN_SCHEMA = "dejima_internal"
+NOTIFY_SCHEMA = f"{OWN_SCHEMA}_notify"
+"""Holds only the function that captures calls of `pg_notify`, so it can be first in a search path."""
+NOTIFY_REMEDY = (
+    "call pg_notify without a schema name, and begin a search_path that the function sets with "
+    f"{NOTIFY_SCHEMA}, pg_catalog"
+)
 VIEW_ANCHOR = f"{OWN_SCHEMA}.shared_table"
 """An empty type on which every shared table depends. Dropping it drops them in all sessions."""
 CREATE_VIEW_ANCHOR = f"CREATE TYPE {VIEW_ANCHOR} AS ENUM ()"
 COMMITS_TABLE, RESULTS_TABLE = f"{OWN_SCHEMA}.commits", f"{OWN_SCHEMA}.results"
 
-_IS_MEMBER_SCHEMA = f"nspname !~ '^pg_' AND nspname NOT IN ('information_schema', '{OWN_SCHEMA}')"
+_IS_MEMBER_SCHEMA = f"nspname !~ '^(pg_.*|information_schema|{OWN_SCHEMA}|{NOTIFY_SCHEMA})$'"
 _WITH_RELATION = f"""
 WITH relation AS (
     SELECT c.*, nspname, coalesce(pg_partition_root(c.oid)::oid, c.oid) AS root
@@ -88,10 +94,13 @@ WHERE conparentid = 0 AND conislocal AND (contype <> 't' OR conname !~ '^dejima_
 ORDER BY conname"""
 
 CHECKS = """
-SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint
-WHERE contype = 'c' AND (conrelid = ANY (%(oids)s::oid[])
-    OR contypid IN (SELECT atttypid FROM pg_attribute WHERE attrelid = ANY (%(oids)s::oid[])))"""
-"""Those of the tables `oids`, and of their columns' domains."""
+WITH RECURSIVE used_type (oid) AS (
+    SELECT atttypid FROM pg_attribute WHERE attrelid = ANY (%(oids)s::oid[])
+    UNION SELECT coalesce(atttypid, greatest(typbasetype, typelem)) FROM used_type JOIN pg_type USING (oid)
+    LEFT JOIN pg_attribute ON attrelid = typrelid)
+SELECT conname, pg_get_expr(conbin, conrelid) FROM pg_constraint
+WHERE contype = 'c' AND (conrelid = ANY (%(oids)s::oid[]) OR nullif(contypid, 0) IN (TABLE used_type))"""
+"""The conditions of the tables `oids`, and of the domains in their columns' types."""
 
 TIME_ZONE_CHECKS = f"""{_WITH_RELATION}
 SELECT DISTINCT root FROM relation r JOIN pg_attribute ON attrelid = r.oid AND attnum > 0,
@@ -118,6 +127,8 @@ ORDER BY tgname"""
 
 FUNCTIONS = f"""
 SELECT proname, lanname, provolatile = 'i' AS is_immutable,
+    EXISTS (SELECT FROM unnest(proconfig) AS setting WHERE setting ~ '^search_path=(?!{NOTIFY_SCHEMA})')
+        AS hides_notify_schema,
     coalesce(pg_get_function_sqlbody(p.oid), prosrc) AS body
 FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
 WHERE {_IS_MEMBER_SCHEMA} AND NOT EXISTS

@@ -13,12 +13,14 @@ from typing import Any
 from msgspec import json
 
 from dejima.config.model import ColumnType
+from dejima.database.postgresql.notifications import build_send_statement
 from dejima.database.postgresql.sequences import SEQUENCE_TABLE
 from dejima.database.postgresql.tables import StoredTable
 from dejima.database.postgresql.values import get_column_type
 from dejima.database.refusals import MAX_RESULT_BYTES
 from dejima.rules.locks.schema import TableSchema
 from dejima.rules.rows import build_getter
+from dejima.sql.catalog import NOTIFICATION_TABLE
 from dejima.sql.text import quote_name, quote_names
 
 ROW_COUNT_MISMATCH = "22012"
@@ -266,7 +268,8 @@ class Replayer:
         for operation in operations:
             operations_by_table.setdefault(operation[0], []).append(operation)
         operations_by_table.pop(SEQUENCE_TABLE, None)
-        statements: list[ReplayStatement] = []
+        notifications = operations_by_table.pop(NOTIFICATION_TABLE, None)
+        statements = [build_send_statement(notifications)] if notifications else []
         for table in sorted(operations_by_table, key=self._ranks.__getitem__):
             self._planners[table].add_statements(operations_by_table[table], statements)
         return statements

@@ -1,6 +1,5 @@
 """Reads a member's schema, and refuses one whose writes the peer cannot capture, lock or replay."""
 
-import re
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from types import SimpleNamespace
@@ -11,6 +10,7 @@ from psycopg.rows import kwargs_row
 
 from dejima.config.model import PeerConfig
 from dejima.database.postgresql import queries
+from dejima.database.postgresql.checks import can_become_false
 from dejima.database.postgresql.connection import Session
 from dejima.database.postgresql.functions import AccessGraph
 from dejima.database.postgresql.tables import StoredTable
@@ -22,12 +22,6 @@ from dejima.sql.tokens import split_words
 _TRIGGER_ROW_BIT, _TRIGGER_BEFORE_BIT = 1, 2
 _TRIGGER_EVENT_BITS = {"insert": 4, "delete": 8, "update": 16}
 """The bits of `pg_trigger.tgtype`."""
-
-_CLOCK = r"(\b(now|\w+_timestamp)\(\)|\bCURRENT_(DATE|TIME)|\bLOCALTIME)"
-_UNSTABLE_CHECK_PATTERN = re.compile(
-    rf" (>=?|=) \(*{_CLOCK}|(?<!- ){_CLOCK}((?! AND | OR )[^<>=])* (<=?|=) |\b(current_setting|random)\("
-)
-"""A lower bound that rises with the time, or a dependence on the session. `column <= now()` stays true."""
 
 
 class MemberSchema:
@@ -51,6 +45,7 @@ class MemberSchema:
         self.guarded_relations = [relation for relation in relations if relation.root in roots]
         """The managed tables and their partitions."""
         self.may_defer_constraints = any("constraints" in function.body.lower() for function in functions)
+        self.calls_notify = any("pg_notify" in function.body.lower() for function in functions)
         self.system_functions = frozenset(name for (name,) in session.execute(queries.SYSTEM_FUNCTIONS))
         columns, indexes, constraints, triggers = (
             _group_by_table(session, sql)
@@ -98,19 +93,20 @@ class MemberSchema:
                 each.name: self._names[each.root] for each in relations if each.oid != each.root
             },
             warnings=tuple(
-                f"{label} may send a NOTIFY, which is not delivered for HTTP writes or other members' "
-                "changes: have its listeners read the change feed (GET /v1/changes)"
+                f"{label} may send a notification that cannot be captured, which refuses HTTP writes and "
+                f"other members' changes: {queries.NOTIFY_REMEDY}"
                 for oid, name in self._names.items()
                 if oid in roots or name in self._views
                 for label, function_names, _ in calls[oid]
-                if self._graph.may_send_notification(function_names)
+                if self._graph.may_notify_uncaptured(function_names)
             ),
         )
 
     def _refuse_unstable_checks(self, session: Session) -> None:
         oids = [relation.oid for relation in self.guarded_relations]
+        unstable = self.system_functions.union(filter(self._graph.is_unstable, self._graph.function_names))
         for name, sql in session.execute(queries.CHECKS, {"oids": oids}):
-            if _UNSTABLE_CHECK_PATTERN.search(re.sub("'[^']*'", "''", sql)):
+            if can_become_false(sql, unstable):
                 cause = f"constraint {name} can pass at a write and fail when its commit is applied: {sql}"
                 raise ConfigurationError(self._config.file, "database", cause, "test that in a trigger")
 

@@ -43,8 +43,10 @@ SELECT root::bigint, kind, md5(string_agg(DISTINCT item, ',')) FROM (
         concat(item, CASE WHEN NOT EXISTS (SELECT FROM index AS parent
         WHERE parent.oid = index.root AND parent.item = index.item) THEN oid END)
     FROM index
-    UNION ALL SELECT root, CASE WHEN contype <> 'c' OR conbin::text ~ ':funcid \\d{5}' THEN 'a constraint'
-        ELSE '' END,
+    UNION ALL SELECT root, CASE WHEN contype <> 'c' OR conbin::text ~ ':funcid \\d{5}|SQLVALUEFUNCTION'
+        OR EXISTS (SELECT FROM regexp_matches(conbin::text, 'funcid (\\d+)', 'g') AS call (oids)
+            WHERE (SELECT provolatile FROM pg_proc WHERE pg_proc.oid = oids[1]::oid) <> 'i')
+        THEN 'a constraint' ELSE '' END,
         concat(ROW(conrelid, conkey, confrelid, confkey, confupdtype, confdeltype, condeferrable,
             condeferred, conexclop, conbin))
     FROM tree JOIN pg_constraint ON conrelid = tree.oid AND contype IN ('c', 'f', 'x')

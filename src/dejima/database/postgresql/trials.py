@@ -140,6 +140,7 @@ class TrialRunner(TrialState):
         self.is_single_statement = False
         self._monitor = monitor
         self._capture = capture
+        capture.get_handler_functions = auditor.get_handler_functions
         self._is_capturing = self._has_run_member_code = False
         connection.libpq.notice_handler = self._handle_notice
         connection.on_wait = self._cancel_if_over_limit

@@ -42,12 +42,12 @@ _IS_CAPTURING = "current_setting('dejima.is_trial', true) = 'on'"
 _IS_NOT_REPLAY = f"current_setting('{REPLAY_FLAG}', true) IS DISTINCT FROM 'on'"
 _REFUSE_FUNCTION, _GUARD_FUNCTION = f"{OWN_SCHEMA}.dejima_refuse_write()", f"{OWN_SCHEMA}.dejima_guard_row()"
 _REFUSAL = f"WHEN ({_IS_NOT_REPLAY}) EXECUTE FUNCTION {_REFUSE_FUNCTION}"
-_DEFERRALS = f"{OWN_SCHEMA}.deferrals"
-_DEFERRALS_SQL = f"""DROP TABLE IF EXISTS {_DEFERRALS};
-CREATE UNLOGGED TABLE {_DEFERRALS} (name text, row_id text, statement_time timestamptz, count int);
-CREATE CONSTRAINT TRIGGER deferrals AFTER INSERT ON {_DEFERRALS} INITIALLY DEFERRED
+DEFERRALS_TABLE = f"{OWN_SCHEMA}.deferrals"
+_DEFERRALS_SQL = f"""DROP TABLE IF EXISTS {DEFERRALS_TABLE};
+CREATE UNLOGGED TABLE {DEFERRALS_TABLE} (name text, row_id text, statement_time timestamptz, count int);
+CREATE CONSTRAINT TRIGGER deferrals AFTER INSERT ON {DEFERRALS_TABLE} INITIALLY DEFERRED
 FOR EACH ROW EXECUTE FUNCTION {_GUARD_FUNCTION};
-ALTER TABLE {_DEFERRALS} ENABLE ALWAYS TRIGGER deferrals"""
+ALTER TABLE {DEFERRALS_TABLE} ENABLE ALWAYS TRIGGER deferrals"""
 _CHECK_ROW_BODY = """DECLARE item record; is_satisfied boolean;
 BEGIN
     IF session_time_zone = current_setting('TimeZone') THEN
@@ -209,7 +209,7 @@ def _create_functions(session: Session, peer: str) -> None:
         DECLARE name text := TG_TABLE_NAME; row_id text; deferral_count int := 0;
         BEGIN
             IF TG_NAME = 'deferrals' THEN
-                DELETE FROM {_DEFERRALS} WHERE ctid = NEW.ctid;
+                DELETE FROM {DEFERRALS_TABLE} WHERE ctid = NEW.ctid;
                 name := NEW.name;
                 row_id := NEW.row_id;
                 deferral_count := (NEW.count + 1) * (NEW.statement_time = statement_timestamp())::int;
@@ -223,8 +223,8 @@ def _create_functions(session: Session, peer: str) -> None:
             IF {is_confirming} THEN
                 RAISE INFO USING ERRCODE = '{CONFIRMATION_NOTICE.decode()}', DETAIL = row_id;
             ELSIF deferral_count < {_MAX_DEFERRAL_COUNT} THEN
-                SET CONSTRAINTS {_DEFERRALS} DEFERRED;
-                INSERT INTO {_DEFERRALS} VALUES (name, row_id, statement_timestamp(), deferral_count);
+                SET CONSTRAINTS {DEFERRALS_TABLE} DEFERRED;
+                INSERT INTO {DEFERRALS_TABLE} VALUES (name, row_id, statement_timestamp(), deferral_count);
             ELSE
                 {refuse};
             END IF;
@@ -232,7 +232,7 @@ def _create_functions(session: Session, peer: str) -> None:
         END""",
         f"{OWN_SCHEMA}.dejima_confirm_rows(secret text, names text) RETURNS void "
         "SET search_path = pg_catalog, pg_temp": f"""BEGIN
-            names := concat_ws(', ', nullif(names, ''), '{_DEFERRALS}');
+            names := concat_ws(', ', nullif(names, ''), '{DEFERRALS_TABLE}');
             secret := set_config('dejima.secret', secret, true);
             EXECUTE format('SET CONSTRAINTS %s IMMEDIATE; SET CONSTRAINTS %1$s DEFERRED', names);
             secret := set_config('dejima.secret', '', true);

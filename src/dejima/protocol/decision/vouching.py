@@ -106,7 +106,9 @@ class Vouching:
         if is_due and self._awaited_attempts is None:
             self._ask_neighbors()
         if self._awaited_attempts is None:
-            self.is_started = fencing.is_current and (fencing.boot == 1 or clock.tick >= _ANNOUNCE_TICKS)
+            # The other peers hold the writes that need a peer with standbys, so it needs no announcement.
+            is_expected = fencing.boot == 1 or self._roster.name in self._roster.alliance.standby_addresses
+            self.is_started = fencing.is_current and (is_expected or clock.tick >= _ANNOUNCE_TICKS)
         else:
             self.is_started = self._awaited_attempts.isdisjoint(fencing.unresolved)
 

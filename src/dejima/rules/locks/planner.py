@@ -20,7 +20,7 @@ from dejima.rules.locks.scopes import Relation
 from dejima.rules.locks.sessions import SessionPlanner
 from dejima.rules.locks.statements import StatementPlan
 from dejima.rules.locks.writes import StatementAnalyzer
-from dejima.sql.catalog import Catalog
+from dejima.sql.catalog import NOTIFICATION_TABLE, Catalog
 
 RowOperation = tuple[str, Image | None, Image | None]
 """(table, old image, new image)."""
@@ -34,7 +34,9 @@ class LockPlanner:
         self._schema = Schema(catalog, image_columns)
         self._rows = rows
         self._row_plans = {name: RowPlan(table, self._schema) for name, table in self._schema.tables.items()}
-        self._row_functions: dict[str, Callable[[Image | None, Image | None, LockSet], None]] = {}
+        self._row_functions: dict[str, Callable[[Image | None, Image | None, LockSet], None]] = {
+            NOTIFICATION_TABLE: lambda old, new, locks: None
+        }
         self.escalator = LockEscalator(
             {name: table for table, plan in self._row_plans.items() for name in (table, *plan.key_names)}
         )

@@ -284,6 +284,8 @@ class SessionConnection(asyncio.Protocol):
                 message.decode(self.codec)  # An image that cannot be transcoded ends the connection.
             if self.capture.is_over_limit:
                 self.cancel_request()
+        elif fields.get(b"V") == b"DEBUG" and self.capture.get_handler_functions:
+            self.capture.add_trace(fields[b"M"], fields.get(b"W", b""))
         elif fields[b"C"] == self.ignored_notice_code:
             pass
         elif not self._hidden_close_count or b"W" in fields:  # A deferred trigger's notice has a context.

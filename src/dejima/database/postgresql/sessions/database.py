@@ -14,6 +14,7 @@ from dejima.database.engine import Engine
 from dejima.database.interface import OpenCommit
 from dejima.database.postgresql.backend import PostgresqlBackend
 from dejima.database.postgresql.errors import translate_error
+from dejima.database.postgresql.notifications import build_notify_settings
 from dejima.database.postgresql.pool import RunnerPool
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.sessions.calls import ROLLBACK
@@ -292,12 +293,17 @@ class SessionDatabase:
             connection, executed, self._pool.auditor, self._store.replayer, self.shared_tables
         )
         self._backend.current_state.set(runner)
+        settings = dict(self._settings)
+        if not keeps_changes:
+            settings |= build_notify_settings(settings["search_path"], calls_notify=self._schema.calls_notify)
+            connection.capture.get_handler_functions = self._pool.auditor.get_handler_functions
         try:
-            with runner.use_settings(self._settings, keeps_changes=keeps_changes):
+            with runner.use_settings(settings, keeps_changes=keeps_changes):
                 yield runner
         except StorageError as error:
             raise translate_error(error, is_client_sql=False) from None
         finally:
+            connection.capture.get_handler_functions = None
             self._backend.current_state.set(None)
 
 
