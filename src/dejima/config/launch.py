@@ -51,6 +51,12 @@ class PeerLaunch(NodeLaunch, frozen=True, kw_only=True):
         return Retention.from_files(self.alliance.settings, self.peer)
 
     @property
+    def has_trial_worker(self) -> bool:
+        """Only on PostgreSQL. By default it needs a core beside those of the peer and the client ports."""
+        is_enabled = self.core_count > 2 if self.peer.trial_worker is None else self.peer.trial_worker
+        return is_enabled and self.database_url.startswith("postgres")
+
+    @property
     def min_log_copies(self) -> int:
         return self.peer.min_log_copies or 2
 

@@ -149,6 +149,8 @@ class PeerConfig(Struct, frozen=True):
     """The tables that a PostgreSQL function reads or writes, where its text does not show them."""
     http_workers: int | None = None
     """The number of child processes that serve the HTTP port. None leaves it to `PeerLaunch.http_workers`."""
+    trial_worker: bool | None = None
+    """Whether a child process runs the trials. None leaves it to `PeerLaunch.has_trial_worker`."""
     http_address: str = "127.0.0.1:7480"
     """The client ports and their certificate apply to `peer run`. `cluster up` chooses its own."""
     sql_address: str | None = None

@@ -4,7 +4,6 @@ from collections.abc import Callable
 
 from msgspec import msgpack
 
-from dejima.database.managed import ManagedDatabase
 from dejima.protocol.interface import Node
 from dejima.protocol.messages import Message
 from dejima.runtime.driver import Driver
@@ -18,15 +17,15 @@ async def start_driver(
     process: NodeProcess,
     node: Node,
     writer: LogWriter,
-    database: ManagedDatabase | None = None,
+    create_job_runner: Callable[[Callable[[Exception], None]], JobRunner] | None = None,
     create_transport: Callable[..., Transport] = Transport,
 ) -> Driver:
     transport = create_transport(
         process.launch.alliance, process.identity, msgpack.Decoder(list[Message]).decode
     )
     driver = Driver(node, writer, transport, process.failure)
-    if database is not None:
-        driver.job_runner = JobRunner(database, driver.report_failure)
+    if create_job_runner is not None:
+        driver.job_runner = create_job_runner(driver.report_failure)
     process.resources.push_async_callback(driver.close)
     transport.gossip = process.gossip
     await transport.start(process.launch.listen_address, driver)

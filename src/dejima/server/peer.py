@@ -19,6 +19,7 @@ from dejima.replication.monitors import publish_unlogged_state, watch_database_s
 from dejima.replication.primary import Primary
 from dejima.replication.transport import PrimaryTransport
 from dejima.replication.unlogged_state import UnloggedStateStore
+from dejima.runtime.jobs import JobRunner
 from dejima.runtime.mirror_client import RemoteMirror
 from dejima.runtime.transport import Transport
 from dejima.server.node import start_driver
@@ -38,6 +39,14 @@ def import_peer_modules(launch: PeerLaunch) -> None:
     import_module(f"dejima.database.{dialect}.database")
     if launch.sql_address:
         import_module("dejima.api.postgres.server")
+
+
+def _select_job_runner(launch: PeerLaunch) -> type[JobRunner]:
+    if not launch.has_trial_worker:
+        return JobRunner
+    from dejima.server.trial_worker.peer_side import WorkerJobRunner
+
+    return WorkerJobRunner
 
 
 async def start_peer(process: NodeProcess, launch: PeerLaunch, primary: Primary | None = None) -> None:
@@ -68,7 +77,8 @@ async def start_peer(process: NodeProcess, launch: PeerLaunch, primary: Primary 
         primary.has_database.set()
     writer = await storage.start_writer(recovery, primary)
     create_transport = Transport if primary is None else partial(PrimaryTransport, primary)
-    driver = await start_driver(process, peer, writer, managed_database, create_transport)
+    create_job_runner = partial(_select_job_runner(launch), managed_database)
+    driver = await start_driver(process, peer, writer, create_job_runner, create_transport)
     if isinstance(storage.mirror, RemoteMirror):
         resources.callback(storage.mirror.close)  # Interrupts a request that the driver would wait for.
     scans.schedule_poll, scans.job_runner = driver.schedule_poll, driver.job_runner
