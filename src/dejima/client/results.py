@@ -1,5 +1,6 @@
 """What the client's methods return. A value is None, bool, int, float, str or bytes."""
 
+from datetime import datetime
 from typing import Any
 
 from msgspec import Struct
@@ -34,3 +35,6 @@ class Commit(Struct):
     """Resumes the feed after this transaction."""
     transaction_id: str
     changes: list[Change]
+    origin: str | None = None
+    """The member whose client sent the write. None for rows that the peer copied to join or resynchronize."""
+    commit_time: datetime | None = None

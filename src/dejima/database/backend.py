@@ -36,6 +36,8 @@ class Backend(Protocol):
     layouts: dict[str, RowLayout]
     operations: list[Operation]
     """Every row operation of the open trial that is not undone, including those of a failed statement."""
+    origin_readers: frozenset[str]
+    """The result of `find_origin_readers`."""
 
     @property
     def store(self) -> CommitStore: ...
@@ -63,6 +65,9 @@ class Backend(Protocol):
 
         This starts a step, and a new budget for its operations.
         """
+
+    def set_origin(self, member: str) -> None:
+        """Make `dejima_origin()` return `member` in the later statements of this step."""
 
     def push_savepoint(self) -> None: ...
 

@@ -95,7 +95,8 @@ class ColumnCopyRunner:
         table = copy.table.name
         projections = self._runner.maintainer.get_complete_projections(table)
         if not projections or any(
-            table in each.putback.constrained_tables or (each.preconditions and table in each.base_tables)
+            table in each.putback.constrained_tables
+            or ((each.preconditions or each.origin_checks) and table in each.base_tables)
             for each in self._runner.views.values()
         ):
             return None

@@ -1,7 +1,9 @@
 """The stored form of the change feed: one row for each applied batch."""
 
 import math
+import re
 from collections.abc import Iterable, Iterator, Sequence
+from datetime import UTC, datetime, timedelta
 from itertools import chain, islice
 from typing import Any
 
@@ -23,6 +25,8 @@ MAX_PAGE_BYTES = 2**20
 """A page ends with the batch that reaches this size."""
 _MAX_SCHEMA_COUNT = 64
 _ROW_OVERHEAD_BYTES = 32
+_EPOCH = datetime.fromtimestamp(0, UTC)
+_ATTEMPT_ID_PATTERN = re.compile(r"(?P<coordinator>.+)-\d+-(local-)?\d+(\.(?P<index>\d+))?")
 
 
 def encode_batch(commits: Sequence[Commit]) -> tuple[bytes, int]:
@@ -32,7 +36,7 @@ def encode_batch(commits: Sequence[Commit]) -> tuple[bytes, int]:
         operations = commit.operations
         if commit.chunks:
             operations = list(islice(chain.from_iterable(iterate_operations(commit)), MAX_FEED_ROW_COUNT + 1))
-        entries.append(_split_operations(commit, operations))
+        entries.append((_split_operations(commit, operations), commit.timestamp, commit.delegated_origins))
         if len(operations) > MAX_FEED_ROW_COUNT:
             entries.clear()
     feed = msgpack.encode(entries)
@@ -59,18 +63,33 @@ def decode_batches(batches: Iterable[Any], position: int, schemas: list[Any]) ->
         if skipped_count < 0 or columns is None:
             message = f"the changes after position={position} are no longer retained"
             raise StepError("cursor_expired", message, status=Status.INVALID)
-        for transactions in commits[skipped_count:]:
+        for entry in commits[skipped_count:]:
             position += 1
+            commit = _decode_entry(position, entry)
+            transactions: dict[str, Any] = commit.transactions
             for transaction_id, operations in transactions.items():
                 transactions[transaction_id] = [
                     (name, _name_values(columns[name], old), _name_values(columns[name], new))
                     for name, old, new in operations
                     if name in columns
                 ]
-            yield CommittedChanges(position, transactions)
+            yield commit
         byte_count += len(encoded)
         if byte_count >= MAX_PAGE_BYTES:
             return
+
+
+def _decode_entry(position: int, entry: Any) -> CommittedChanges:
+    if isinstance(entry, dict):  # Format version 1.
+        return CommittedChanges(position, entry)
+    transactions, timestamp, delegated_origins = entry
+    origins: dict[str, Any] = {
+        match[0]: (delegated_origins or {}).get(int(match["index"] or 0), match["coordinator"])
+        for match in map(_ATTEMPT_ID_PATTERN.fullmatch, transactions)
+        if match
+    }
+    time = _EPOCH + timedelta(microseconds=timestamp) if timestamp else None
+    return CommittedChanges(position, transactions, origins, time)
 
 
 def list_schemas(

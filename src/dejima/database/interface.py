@@ -1,6 +1,7 @@
 """What the protocol and the client APIs require of a member's database."""
 
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from datetime import datetime
 from types import MappingProxyType
 from typing import TYPE_CHECKING, Any, ClassVar, Protocol
 
@@ -53,6 +54,8 @@ class Step(Struct, gc=False):
     """If not 0, it replaces `max_changed_rows`, which it must not exceed."""
     records_locks: bool = False
     """Ask for `Accepted.locks`."""
+    origin: str = ""
+    """The member whose client caused `prediction` and `incoming`, or "" if this member is copying rows."""
 
 
 class Accepted(Struct, gc=False):
@@ -132,6 +135,10 @@ class Commit(Struct, array_like=True, omit_defaults=True, gc=False):
     """As in `Trial`."""
     step_sizes: dict[int, int] | None = None
     """For a batch, the number of `operations` by step index, in execution order."""
+    timestamp: int = 0
+    """Microseconds since 1970. A shared commit has its timestamp in the global order, or 0 until decided."""
+    delegated_origins: dict[int, str] | None = None
+    """By step index. The origin of any other step is the coordinator, which `transaction_id` names."""
 
     def format_step_id(self, index: int) -> str:
         """Return the transaction id that clients see for step `index`."""
@@ -150,6 +157,10 @@ class CommittedChanges(Struct):
     position: int
     transactions: dict[str, list[tuple[str, dict[str, Any] | None, dict[str, Any] | None]]]
     """(base table, old row, new row) triples by transaction id, in execution order."""
+    origins: dict[str, str] = {}
+    """By transaction id, the member whose client sent it."""
+    time: datetime | None = None
+    """None, with no `origins`, for a commit that version 1 of the feed format stored."""
 
 
 class Reader(Protocol):

@@ -75,7 +75,10 @@ class TrialMerger(PackedEffects):
 def unpack_steps(step: Step, chunks: Sequence[bytes]) -> Iterable[Step]:
     """Return a step for each of `chunks`, which hold the incoming changes or the operations of `step`."""
     if step.incoming:
-        return (Step(incoming=[(step.incoming[0][0], unpack_changes(chunk))]) for chunk in chunks)
+        return (
+            Step(incoming=[(step.incoming[0][0], unpack_changes(chunk))], origin=step.origin)
+            for chunk in chunks
+        )
     return (Step(replay=unpack_operations(chunk)) for chunk in chunks)
 
 
@@ -96,7 +99,7 @@ def run_large_step(database: Database, settings: Settings, job: RunLargeStep) ->
     budget = MemoryBudget(settings.max_transaction_bytes)
     budget.add_operations(job.step.replay or ())
     incoming = [(group, expand_changes(changes, budget)) for group, changes in job.step.incoming]
-    step = Step(job.step.replay, job.step.statements, incoming=incoming)
+    step = Step(job.step.replay, job.step.statements, incoming=incoming, origin=job.step.origin)
     [trial] = database.run_trials([TrialRequest([step], connection_id=job.connection_id)])
     if isinstance(result := trial.steps[0], Refused):
         return trial

@@ -17,6 +17,7 @@ from dejima.rules.putbacks.tables import BaseTable
 from dejima.rules.rows import build_getter
 from dejima.rules.views.plan import ViewPlan, compile_view
 from dejima.sql.text import quote_name
+from dejima.sql.tokens import split_words
 from dejima.values import COLLATIONS, InvalidValueError, RowCanonicalizer, get_collation_name
 
 
@@ -36,6 +37,8 @@ class SharedView:
         self.reject_checks: tuple[RejectCheck, ...] = ()
         self.preconditions: tuple[RejectCheck, ...] = ()
         """The `reject` rules with `timing = "before"`. `reject_checks` has the others."""
+        self.origin_checks: frozenset[RejectCheck] = frozenset()
+        """The rules of either timing whose result can depend on `dejima_origin()`."""
         self.base_tables = frozenset(plan.list_tables())
         tables = [BaseTable(name, executor.backend.catalog) for name in self.base_tables]
         self.may_cascade = any(table.has_delete_actions() or table.definition.triggers for table in tables)
@@ -131,6 +134,11 @@ def compile_shares(
         view.reject_checks, view.preconditions = (
             compile_reject_checks(putback, table, backend.catalog.dialect, are_preconditions=flag)
             for flag in (False, True)
+        )
+        view.origin_checks = frozenset(
+            check
+            for check in view.reject_checks + view.preconditions
+            if backend.origin_readers.intersection(split_words(check.statement.sql, backend.catalog.dialect))
         )
     return views, executor
 

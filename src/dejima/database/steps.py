@@ -40,6 +40,7 @@ class StepRunner:
         self._views_by_sql_name = views
         self._constrained_views = [view for view in views.values() if view.putback.constrained_tables]
         self._has_preconditions = any(view.preconditions for view in views.values())
+        self._uses_origin = bool(executor.backend.origin_readers)
         self._executor = executor
         self._evaluate_update = predictor.evaluate_update
         self._backend = executor.backend
@@ -104,6 +105,8 @@ class StepRunner:
         backend.set_row_limit(row_limit)
         markers: Markers = {}
         if is_origin:
+            if self._uses_origin:
+                backend.set_origin(self._peer)
             if step.replay:
                 if len(step.replay) > row_limit:
                     raise build_row_limit_error(self._max_changed_rows)
@@ -111,6 +114,8 @@ class StepRunner:
             result.results = self._execute_statements(step, markers)
             backend.run_deferred_triggers()
             result.client_operations = backend.operations[start:]
+        if self._uses_origin:
+            backend.set_origin(step.origin or self._peer)
         if step.prediction:
             predicted = [(step.prediction.group, self._evaluate_update(step.prediction))]
             self._apply_incoming(predicted, start, requests, markers, is_origin)

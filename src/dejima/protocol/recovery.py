@@ -136,6 +136,7 @@ class RecoveredState:
         for origin, digests in (prepared.key_digests or {}).items():
             self.key_digests.setdefault(origin, KeyDigestsSaved(origin)).digests += digests
         commit = prepared.commit
+        commit.timestamp = record.timestamp
         self.position = record.position
         self.timestamp = max(self.timestamp, record.timestamp)
         if record.record is not None:

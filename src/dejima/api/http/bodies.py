@@ -9,6 +9,7 @@ import base64
 import json
 import re
 from collections.abc import Callable, Sequence
+from datetime import datetime
 from math import isfinite
 from typing import Annotated, Any, TypeVar
 
@@ -63,6 +64,8 @@ class ChangeBody(Struct, gc=False):
 class CommitBody(Struct, gc=False):
     cursor: str
     transaction_id: str
+    origin: str | None
+    commit_time: datetime | None
     changes: list[ChangeBody]
 
 

@@ -101,7 +101,8 @@ class ChangeStream:
                 event_cursor = cursor if count == len(transactions) else Cursor(commit.position - 1, count)
                 event_id = event_cursor.format_id(history)
                 changes = [ChangeBody(table, _encode_row(old), _encode_row(new)) for table, old, new in rows]
-                data = encode_json(CommitBody(event_id, transaction_id, changes))
+                origin = commit.origins.get(transaction_id)
+                data = encode_json(CommitBody(event_id, transaction_id, origin, commit.time, changes))
                 events.append(b"id: %b\ndata: %b\n\n" % (event_id.encode(), data))
             if len(transactions) <= sent_count:
                 events.append(f"id: {cursor.format_id(history)}\n\n".encode())

@@ -72,6 +72,7 @@ class PostgresqlBackend:
         self.store = store
         self.catalog = schema.catalog
         self.layouts = {name: table.layout for name, table in schema.tables.items()}
+        self.origin_readers = schema.origin_readers
         self.current_state: ContextVar[TrialState | None] = _current_state
         self._url = url
         self._peer = peer
@@ -153,6 +154,10 @@ class PostgresqlBackend:
             runner = self.get_runner()
             _current_state.set(None)
             self._pool.release_runner(runner)
+
+    def set_origin(self, member: str) -> None:
+        is_own = member == self._peer
+        _get_state().origin_setting = b"" if is_own else self._schema.origin_key + member.encode()
 
     def push_savepoint(self) -> None:
         state = _get_state()

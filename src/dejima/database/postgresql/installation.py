@@ -7,10 +7,12 @@ import psycopg
 
 from dejima.config.model import PeerConfig
 from dejima.database.metadata import INSTALLATION_ID
+from dejima.database.origin import ORIGIN_FUNCTION
 from dejima.database.postgresql import queries
 from dejima.database.postgresql.connection import Connection, Session, build_call, build_settings_call
 from dejima.database.postgresql.errors import ServerError
 from dejima.database.postgresql.notifications import install_notify_function
+from dejima.database.postgresql.origin import DROP_UNUSED_FUNCTION_SQL, define_origin_function
 from dejima.database.postgresql.queries import CREATE_VIEW_ANCHOR, NOTIFY_SCHEMA, OWN_SCHEMA, VIEW_ANCHOR
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.triggers import install_triggers
@@ -68,6 +70,8 @@ def create_schema(session: Session, url: str, config: PeerConfig) -> None:
         return
     try:
         with closing(Connection(url)) as connection, connection.open_session() as script_session:
+            if f"CREATE FUNCTION public.{ORIGIN_FUNCTION}(" not in config.schema_sql:  # As in a dump.
+                define_origin_function(script_session, config.name, b"\0", is_required=False)
             script_session.execute(_RESTRICTION_PATTERN.sub("", config.schema_sql))
         if names := [row.sql_name for row in session.execute(queries.RELATIONS) if row.relkind == "r"]:
             session.execute(f"VACUUM ANALYZE {', '.join(names)}")
@@ -89,6 +93,7 @@ def install_objects(session: Session, schema: MemberSchema, peer: str) -> None:
         if session.execute(f"SELECT WHERE to_regtype('{VIEW_ANCHOR}') IS NULL").rowcount:
             session.execute(CREATE_VIEW_ANCHOR)
         install_triggers(session, schema, peer)
+        define_origin_function(session, peer, schema.origin_key, is_required=bool(schema.origin_readers))
         if schema.calls_notify:
             install_notify_function(session)
         table_oids = [table.oid for table in schema.tables.values()]
@@ -114,5 +119,6 @@ def uninstall_objects(url: str) -> None:
             connection.execute_command(
                 *build_call(f"DROP SCHEMA IF EXISTS {OWN_SCHEMA}, {NOTIFY_SCHEMA} CASCADE")
             )
+            connection.execute_command(*build_call(DROP_UNUSED_FUNCTION_SQL))
     except ServerError as error:
         raise DejimaError(f"cannot drop schema {OWN_SCHEMA}: {error}") from None

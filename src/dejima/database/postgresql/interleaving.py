@@ -217,11 +217,12 @@ class InterleavedBatch:
 
     def _run_round(self, tasks: list[StepTask]) -> None:
         self._round_end_time = self._time + len(tasks)
-        calls: list[Call] = []
+        call_lists: list[list[Call]] = []
         task = tasks[0]
         try:
             for task in tasks:
-                calls.append(self._prepare_call(task))
+                call_lists.append(self._prepare_calls(task))
+            calls = [call for each in call_lists for call in each]
             rolls_back = (
                 self._runner.may_roll_back
                 and len(tasks) == len(self._unfinished_tasks)
@@ -230,8 +231,10 @@ class InterleavedBatch:
             self._queue_unsent_operations()
             try:
                 self._runner.connection.start_calls([*calls, ROLLBACK] if rolls_back else calls)
-                for task, call in zip(tasks, calls, strict=True):
-                    self._deliver_result(task, call)
+                for task, task_calls in zip(tasks, call_lists, strict=True):
+                    if len(task_calls) > 1:
+                        self._runner.read_result(task_calls[0][0], None, task)
+                    self._deliver_result(task, task_calls[-1])
             finally:
                 self._runner.connection.finish_calls()
         except (ServerError, StepError) as error:
@@ -245,13 +248,16 @@ class InterleavedBatch:
         if rolls_back:
             self._transaction.record_rollback()
 
-    def _prepare_call(self, task: StepTask) -> Call:
+    def _prepare_calls(self, task: StepTask) -> list[Call]:
+        """Return the call of the suspended statement, after the one that sets its origin, if any."""
         assert task.request is not None
         query, parameters, _ = task.request
         call = self._runner.prepare_call(query, parameters)
         if self._runner.auditor.get_scope(query, self._runner.connection):
             raise InterleavingError
-        return call
+        if task.origin_setting is None:
+            return [call]
+        return [self._runner.prepare_origin_call(task.origin_setting), call]
 
     def _queue_unsent_operations(self) -> None:
         for trial in dict.fromkeys(task.trial for task in self._unfinished_tasks):

@@ -55,6 +55,7 @@ class _CompilingBackend:
     def __init__(self, connection: Connection, schema: MemberSchema) -> None:
         self.catalog = schema.catalog
         self.layouts = {name: table.layout for name, table in schema.tables.items()}
+        self.origin_readers = schema.origin_readers
         self._connection = connection
 
     def define_shared_table(self, name: str, columns: dict[str, Any], select_sql: str) -> None:

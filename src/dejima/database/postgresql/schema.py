@@ -1,5 +1,6 @@
 """Reads a member's schema, and refuses one whose writes the peer cannot capture, lock or replay."""
 
+import secrets
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from types import SimpleNamespace
@@ -13,6 +14,7 @@ from dejima.database.postgresql import queries
 from dejima.database.postgresql.checks import can_become_false
 from dejima.database.postgresql.connection import Session
 from dejima.database.postgresql.functions import AccessGraph
+from dejima.database.postgresql.origin import KEY_LENGTH, read_origin_readers
 from dejima.database.postgresql.tables import StoredTable
 from dejima.errors import ConfigurationError
 from dejima.sql.catalog import Catalog, Trigger
@@ -46,6 +48,8 @@ class MemberSchema:
         """The managed tables and their partitions."""
         self.may_defer_constraints = any("constraints" in function.body.lower() for function in functions)
         self.calls_notify = any("pg_notify" in function.body.lower() for function in functions)
+        self.origin_readers = read_origin_readers(session, config)
+        self.origin_key = secrets.token_hex(KEY_LENGTH // 2).encode()
         self.system_functions = frozenset(name for (name,) in session.execute(queries.SYSTEM_FUNCTIONS))
         columns, indexes, constraints, triggers = (
             _group_by_table(session, sql)

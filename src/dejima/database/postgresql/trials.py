@@ -23,6 +23,7 @@ from dejima.database.postgresql.connection import (
     build_settings_call,
 )
 from dejima.database.postgresql.errors import QUERY_CANCELED, ServerError, build_busy_error
+from dejima.database.postgresql.origin import SET_ORIGIN_SQL
 from dejima.database.postgresql.schema_monitor import SchemaMonitor
 from dejima.database.postgresql.statements import Query
 from dejima.database.postgresql.transaction import ROLLBACK, TrialTransaction
@@ -81,6 +82,8 @@ class TrialState(ABC):
         """Of the operations of the running step."""
         self.remaining_statement_count = 0
         """The client statements that the step has yet to run. They must all see the same `now()`."""
+        self.origin_setting: bytes | None = None
+        """If not None, `SET_ORIGIN_SQL` with this parameter must precede each statement."""
         self.last_query: Query | None = None
         self._context = (0, 0)
         """The number of inputs of the step, and of its statements so far."""
@@ -179,7 +182,7 @@ class TrialRunner(TrialState):
     def end_trial(self) -> None:
         self.operations.clear()
         self.savepoints.clear()
-        self._capture.spill = self.budget = None
+        self._capture.spill = self.budget = self.origin_setting = None
         self.last_query, self.remaining_statement_count = None, 0
         self.may_roll_back = self.is_single_statement = False
         self.transaction.first_calls.clear()
@@ -215,7 +218,7 @@ class TrialRunner(TrialState):
             calls = [self.prepare_call(*each) for each in queries]
             self.last_query = None
             try:
-                self.transaction.queue_state()
+                self._queue_state()
                 self.connection.start_calls(calls)
                 results = [self.read_result(command, None, self) for command, _ in calls]
             finally:
@@ -237,9 +240,17 @@ class TrialRunner(TrialState):
         type_oids, arguments = encode_parameters(query.keys, parameters)
         return self.connection.get_command(query.sql, type_oids), arguments
 
+    def prepare_origin_call(self, origin_setting: bytes) -> Call:
+        return self.connection.get_command(SET_ORIGIN_SQL), [origin_setting]
+
+    def _queue_state(self) -> None:
+        self.transaction.queue_state()
+        if self.origin_setting is not None:
+            self.connection.queue.append(self.prepare_origin_call(self.origin_setting))
+
     def _execute_call(self, call: Call, collect_rows: RowCollector | None, rolls_back: bool) -> QueryResult:
         try:
-            self.transaction.queue_state()
+            self._queue_state()
             self.connection.start_calls((call, ROLLBACK) if rolls_back else (call,))
             return self.read_result(call[0], collect_rows, self)
         finally:

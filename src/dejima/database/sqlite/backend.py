@@ -17,6 +17,7 @@ from dejima.database.backend import Operation, ViewWrite
 from dejima.database.chunks import ChunkList
 from dejima.database.interface import Reader
 from dejima.database.memory import MemoryBudget
+from dejima.database.origin import ORIGIN_FUNCTION
 from dejima.database.refusals import (
     FOREIGN_KEY_VIOLATION,
     StepError,
@@ -61,9 +62,10 @@ class SqliteBackend:
         installation.check_tables(self.store.tables, tables, config.file)
         self.catalog = read_catalog(connection, tables.values())
         self.layouts = {name: table.layout for name, table in tables.items()}
+        self.origin_readers = installation.read_origin_readers(connection, config)
         self._tables = tables
         self._filename = filename
-        self._peer = config.name
+        self._peer = self._origin = config.name
         self._max_changed_rows = self._row_limit = settings.max_changed_rows
         self.spilled: ChunkList | None = None
         """If set, client statements move their operations here. A rollback loses them, and unsets it."""
@@ -94,6 +96,9 @@ class SqliteBackend:
             triggers.IS_CAPTURING_FUNCTION, lambda *_: self._capture.is_enabled, 0
         )
         connection.create_scalar_function(triggers.VIEW_WRITE_FUNCTION, self._record_view_write)
+        connection.create_scalar_function(  # A migration must have the same result at the mirror.
+            ORIGIN_FUNCTION, lambda *_: self._origin if self._capture.is_enabled else None, 0
+        )
         installation.copy_triggers(connection, self.catalog, tables, self._inspector, config.file)
         if not has_guards(connection):
             installation.check_encoding(connection, tables, config.file)
@@ -201,6 +206,9 @@ class SqliteBackend:
         """The last operation stays, because a savepoint before any operation is not an SQL savepoint."""
         del self.operations[:-1]
         self._uses_sql_savepoints = self.has_forgotten_operations = True
+
+    def set_origin(self, member: str) -> None:
+        self._origin = member
 
     def push_savepoint(self) -> None:
         """Most trials undo nothing, so SQLite gets savepoints only after the first rollback."""

@@ -6,6 +6,7 @@ from collections import deque
 import apsw
 
 from dejima.config.model import PeerConfig
+from dejima.database.origin import ORIGIN_FUNCTION, find_origin_readers
 from dejima.database.refusals import StepError
 from dejima.database.sqlite.access import Inspector
 from dejima.database.sqlite.connection import run_script
@@ -25,6 +26,7 @@ def create_schema(connection: apsw.Connection, config: PeerConfig) -> None:
     if config.schema_sql is None or connection.execute("SELECT count(*) FROM sqlite_schema").get:
         return
     connection.config(apsw.SQLITE_DBCONFIG_ENABLE_TRIGGER, 1)
+    connection.create_scalar_function(ORIGIN_FUNCTION, lambda *_: config.name, 0)
     try:
         # After an error the caller closes the connection. A ROLLBACK could fail and hide that error.
         connection.execute("BEGIN")
@@ -47,6 +49,12 @@ def _remove_internal_tables(script: str) -> str:
     )
 
 
+def read_origin_readers(connection: apsw.Connection, config: PeerConfig) -> frozenset[str]:
+    """Like `find_origin_readers`, for the schema of `connection`."""
+    rows = connection.execute("SELECT iif(type = 'view', name, ''), sql FROM sqlite_schema WHERE sql NOTNULL")
+    return find_origin_readers(config, [(str(name), str(sql)) for name, sql in rows], "sqlite")
+
+
 def list_unmanaged_tables(connection: apsw.Connection, config: PeerConfig) -> list[str]:
     """Return the exempt tables and the virtual tables, whose writes cannot be captured."""
     virtual_tables = list_table_names(connection, "virtual", "shadow")
@@ -63,6 +71,11 @@ def check_tables(tables: dict[str, StoredTable], managed: dict[str, StoredTable]
         if name in managed and table.has_virtual_columns and table.rowid_column is None:
             cause = f"table {name} is WITHOUT ROWID and has a VIRTUAL generated column"
             raise ConfigurationError(file, "database", cause, "make the column STORED, or exempt the table")
+        if any(ORIGIN_FUNCTION in check.lower() for check in table.definition.checks):
+            cause = (
+                f"a CHECK of table {name} calls {ORIGIN_FUNCTION}(), which a stored row does not determine"
+            )
+            raise ConfigurationError(file, "database", cause, "test that in a trigger")
         for key in table.definition.foreign_keys:
             if (name in managed) != (key.parent_table in managed):
                 cause = f"a foreign key links {name} to {key.parent_table}, and one is exempt or missing"

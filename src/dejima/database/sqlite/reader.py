@@ -11,6 +11,7 @@ import apsw
 from dejima.database.feed import decode_batches, list_schemas
 from dejima.database.interface import CommittedChanges
 from dejima.database.metadata import FEED_SCHEMAS
+from dejima.database.origin import ORIGIN_FUNCTION
 from dejima.database.refusals import MAX_RESULT_BYTES, StepError, collect_result_rows
 from dejima.database.sqlite.access import InspectedStatement, Inspector
 from dejima.database.sqlite.client_state import ClientState
@@ -47,6 +48,7 @@ class SqliteReader:
         self._connection = open_connection(filename, apsw.SQLITE_OPEN_READONLY)
         self._connection.limit(apsw.SQLITE_LIMIT_LENGTH, MAX_RESULT_BYTES)
         self._connection.create_scalar_function(VIEW_WRITE_FUNCTION, lambda *_: None)
+        self._connection.create_scalar_function(ORIGIN_FUNCTION, lambda *_: peer, 0)
         self._connection.set_progress_handler(self._should_stop, _PROGRESS_INTERVAL_INSTRUCTIONS)
         self._inspector = Inspector(self._connection, exempt_tables=())
         self._get_statement = lru_cache(256)(self._inspect_statement)

@@ -18,6 +18,7 @@ from dejima.database.backend import Operation
 from dejima.database.postgresql.audit import Auditor
 from dejima.database.postgresql.connection import Command, RowCollector
 from dejima.database.postgresql.errors import ServerError, describe_cause
+from dejima.database.postgresql.origin import SET_ORIGIN_SQL
 from dejima.database.postgresql.replay import Replayer
 from dejima.database.postgresql.sessions.calls import COMMIT, RELEASE, ROLLBACK, ROLLBACK_TO, SAVEPOINT
 from dejima.database.postgresql.sessions.connection import SessionConnection
@@ -157,6 +158,8 @@ class SessionRunner(TrialState):
             self._saved_operations.append(self.operations.copy())
         if names := self._shared_tables.find_names(query.sql):
             calls.append(connection.build_call(self._shared_tables.build_view_sql(names, ())))
+        if self.origin_setting is not None:
+            calls.append(wire.build_call(SET_ORIGIN_SQL.encode(), [self.origin_setting]))
         calls.append(wire.build_call(query.sql.encode(), arguments, type_oids, describes=True))
         if scope := self._auditor.find_scope(query.sql):
             self._auditor.lock_tables(scope.reachable_tables)
