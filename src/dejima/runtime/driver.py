@@ -117,8 +117,8 @@ class Driver:
         log = self.writer.log
         if effects.records:
             log.append_records(effects.records)
-            if log.needs_checkpoint():
-                log.append_checkpoint(self._node.create_checkpoint())
+        if log.needs_checkpoint():
+            log.append_checkpoint(self._node.create_checkpoint())
         if effects.needs_sync or log.needs_flush:
             self._needs_sync = True
         if self._unsent:
