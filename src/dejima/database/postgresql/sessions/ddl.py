@@ -33,6 +33,17 @@ def is_temporary(tokens: Tokens, index: int) -> bool:
     return tokens[index] in ("temp", "temporary") and tokens[index + 1] not in ("from", ".", ";")
 
 
+def is_temporary_function(tokens: Tokens, start: int) -> bool:
+    """Return whether the statement at `start` creates or drops one function in pg_temp, as Sequelize does."""
+    index = _skip_modifiers(tokens, start + 1)
+    return (
+        tokens[start] in ("create", "drop")
+        and (tokens[index], tokens[(index := _skip_condition(tokens, index + 1))]) == ("function", "pg_temp")
+        and tokens[index + 1] == "."
+        and tokens[tokens.find_token(index, ",", "cascade", "definer")] == ";"
+    )
+
+
 def get_object_kind(tokens: Tokens, start: int) -> str:
     """Return the kind of permanent object that the DDL at `start` concerns, or raise `StepError`."""
     keyword, kind = tokens[start], tokens[_skip_modifiers(tokens, start + 1)]
@@ -57,9 +68,7 @@ def list_targets(tokens: Tokens, start: int) -> list[str]:
         index = start + 1 + (keyword != "truncate" or kind == "table")
     else:
         return []
-    if (tokens[index], tokens[index + 1]) == ("if", "exists"):
-        index += 2
-    targets = []
+    index, targets = _skip_condition(tokens, index), []
     while tokens[index] != ";":
         targets.append(tokens.get_text(index + (tokens[index] == "only"), find_name_end(tokens, index) + 1))
         index = tokens.find_token(index, ",") + 1
@@ -83,6 +92,10 @@ def _skip_modifiers(tokens: Tokens, index: int) -> int:
     while tokens[index] in _MODIFIERS:
         index += 1
     return index
+
+
+def _skip_condition(tokens: Tokens, index: int) -> int:
+    return index + 2 if (tokens[index], tokens[index + 1]) == ("if", "exists") else index
 
 
 def _build_error(subject: str) -> Exception:

@@ -200,6 +200,8 @@ class StatementClassifier:
             self._add_command(statement, tokens, 0)
         else:
             _add_control_command(statement, tokens)
+        if statement.query and _names_temporary_function(statement, tokens):
+            statement.may_write = statement.runs_unknown_code = statement.has_effect = True
         if statement.may_write and not statement.names.isdisjoint(self._names.effect_names):
             statement.has_effect |= not statement.changes_schema
         statement.reads_peer_settings = keyword == "show" or "current_setting" in statement.names
@@ -308,21 +310,27 @@ class StatementClassifier:
         _mark_ddl(statement)
         if tokens[start] == "create" and ddl.is_temporary(tokens, start + 1):
             return
+        if ddl.is_temporary_function(tokens, start):
+            statement.has_effect = True
+            return self._check_function(tokens, start)
         statement.changes_schema, statement.ddl_targets = True, ddl.list_targets(tokens, start)
         if tokens[start] != "truncate" and ddl.get_object_kind(tokens, start) in ("function", "procedure"):
-            function = SessionStatement()
-            if tokens[index := tokens.find_token(start, "as")] == "as" and tokens[start] == "create":
-                self._add_code(function, tokens, index + 1)
-            function.assignments += [
-                _parse_set(tokens, index) for index in range(tokens.find_token(0)) if tokens[index] == "set"
-            ]
-            for assignment in function.assignments:
-                guard.check_setting(
-                    fold_name(assignment.name.strip("'")),
-                    "".join(assignment.value_tokens).replace("'", "") or None,
-                )
-                if not assignment.name.startswith("'"):
-                    raise build_unsupported_error("a new function must name each setting that it changes")
+            self._check_function(tokens, start)
+
+    def _check_function(self, tokens: Tokens, start: int) -> None:
+        function = SessionStatement()
+        if tokens[index := tokens.find_token(start, "as")] == "as" and tokens[start] == "create":
+            self._add_code(function, tokens, index + 1)
+        function.assignments += [
+            _parse_set(tokens, index) for index in range(tokens.find_token(0)) if tokens[index] == "set"
+        ]
+        for assignment in function.assignments:
+            guard.check_setting(
+                fold_name(assignment.name.strip("'")),
+                "".join(assignment.value_tokens).replace("'", "") or None,
+            )
+            if not assignment.name.startswith("'"):
+                raise build_unsupported_error("a new function must name each setting that it changes")
 
     def _add_copy(self, statement: SessionStatement, tokens: Tokens, start: int) -> None:
         start += tokens[start] == "binary"
@@ -375,6 +383,14 @@ class StatementClassifier:
             raise build_unsupported_error(
                 "a DO block cannot contain both DDL and writes; send them separately"
             )
+
+
+def _names_temporary_function(statement: SessionStatement, tokens: Tokens) -> bool:
+    """The server finds such a function only by its qualified name."""
+    return any(name.startswith("pg_temp") for name in statement.names) and any(
+        tokens[index].lstrip('"').startswith("pg_temp") and tokens[index + 3] == "("
+        for index in range(len(tokens.items) - 3)
+    )
 
 
 def _mark_ddl(statement: SessionStatement) -> None:
