@@ -82,11 +82,13 @@ class ApplyQueue:
         self, entry: QueuedCommit, prepared: Prepared, timestamp: int, record: CommitRecord | None
     ) -> None:
         position = self._history.position + len(self.queue) + 1
+        entry.commit.timestamp = timestamp
         self._outbox.log(Applied(position, prepared.attempt_id, prepared.revision, timestamp, record))
         entry.record_count = self._outbox.request_sync()
         self.queue.append(entry)
 
     def enqueue_local(self, entry: QueuedCommit) -> None:
+        entry.commit.timestamp = int(self._clock.wall_time * 1e6)
         self._outbox.log(Written(self._history.position + len(self.queue) + 1, entry.commit))
         entry.record_count = self._outbox.request_sync()
         self.queue.append(entry)

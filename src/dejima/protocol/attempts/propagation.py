@@ -113,6 +113,7 @@ class Propagator:
 
         def run_subset(subset: frozenset[int]) -> Evaluation[Results]:
             step = Step(incoming=[candidates[index] for index in sorted(subset)])
+            step.origin = participation.header.coordinator
             return self._trials.run_until_valid(participation, {0: step})
 
         for subset, results in (yield from find_alternatives(len(candidates), run_subset)).items():

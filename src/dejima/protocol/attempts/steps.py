@@ -45,9 +45,13 @@ class StepBuilder:
             _add_transaction(participation, index, steps[index], transaction)
         if batch is None:
             step = steps.get(0) or Step()
+            step.origin = participation.header.coordinator
             if may_become_large(participation):
                 step.max_row_count = self._roster.max_inline_rows
             return {0: step}
+        for index, step in steps.items():
+            ticket = batch.tickets.get(index)
+            step.origin = ticket[1][0] if ticket else participation.header.coordinator
         for index in batch.probes & steps.keys():
             steps[index].is_probe = True
         return {index: None if index in unclaimed else steps[index] for index in sorted(steps)}

@@ -317,6 +317,8 @@ def _build_commit(
         commit.step_sizes = {
             index: len(result.operations) for index, result in results.items() if result.operations
         }
+        if batch.tickets:
+            commit.delegated_origins = {index: path[0] for index, (_, path) in batch.tickets.items()}
     outcomes = {}
     for index, transaction in participation.transactions.items():
         if isinstance(result := results[index], Refused) or (batch is not None and index in batch.probes):
