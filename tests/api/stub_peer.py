@@ -168,6 +168,9 @@ class StubPeer:
     def find_read_refusal(self, sql):
         return None
 
+    async def wait_until_current(self):
+        """The stub has no other process."""
+
     def is_ready(self):
         return self.status.state == "ready"
 

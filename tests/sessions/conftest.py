@@ -7,9 +7,18 @@ from tests.sessions.member import RESET_STATEMENTS, create_session_alliance
 from tests.support.clusters import run_command
 
 
+def pytest_generate_tests(metafunc):
+    """Workers serve the SQL port. Where locks and commits matter, the peer process serves a second run."""
+    if "worker_count" in metafunc.fixturenames:
+        has_second_run = metafunc.module.__name__.endswith(("test_transactions", "test_commit_locks"))
+        metafunc.parametrize("worker_count", [2, 0] if has_second_run else [2], scope="module")
+
+
 @pytest.fixture(scope="module")
-def alliance_directory(tmp_path_factory):
-    return create_session_alliance().write_directory(tmp_path_factory.mktemp("sessions"))
+def alliance_directory(worker_count, tmp_path_factory):
+    alliance = create_session_alliance()
+    alliance.peers["a"]["http_workers"] = worker_count
+    return alliance.write_directory(tmp_path_factory.mktemp("sessions"))
 
 
 @pytest.fixture(scope="module")

@@ -1,6 +1,7 @@
 """The state that all client connections of a peer share."""
 
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
 from dejima.api import limits
 from dejima.api.buffers import BufferBudget
@@ -11,8 +12,11 @@ from dejima.api.tokens import TokenSet
 from dejima.config.launch import PeerLaunch
 from dejima.database.connect import get_dialect
 from dejima.errors import DejimaError
-from dejima.runtime.service import DataService, PeerService
-from dejima.transactions import Refusal
+from dejima.runtime.service import DataService, PeerService, SessionService
+from dejima.transactions import Outcome, Refusal
+
+CancelKey = tuple[int, bytes]
+"""The process id and the secret of a connection to the SQL port."""
 
 
 class InvalidRequestError(DejimaError):
@@ -24,7 +28,7 @@ class InvalidRequestError(DejimaError):
 
 
 class DataContext:
-    """What transactions and queries need. Each HTTP worker process has its own."""
+    """What transactions and queries need. Each worker process has its own."""
 
     def __init__(self, service: DataService, launch: PeerLaunch) -> None:
         self.service = service
@@ -34,6 +38,15 @@ class DataContext:
         self.queries = QueryExecutor(service, is_embedded=self.dialect == "sqlite")
         self.buffers = BufferBudget()
         self.reload_listeners: list[Callable[[], None]] = []
+        self.cancel_functions: dict[CancelKey, Callable[[], None]] = {}
+        self.forward_cancellation: Callable[[CancelKey], Awaitable[None] | None] = lambda key: None
+        """Passes a cancel request to the other processes that serve the SQL port."""
+
+    def cancel_statement(self, key: CancelKey) -> Awaitable[None] | None:
+        """Once the result has been awaited, the request cannot cancel a later statement."""
+        return (
+            self.cancel_functions[key]() if key in self.cancel_functions else self.forward_cancellation(key)
+        )
 
     def prepare_reload(self, launch: PeerLaunch) -> Callable[[], None]:
         """Return a function that switches to the credentials of `launch`, on open connections too."""
@@ -60,6 +73,15 @@ class ApiContext(DataContext):
     def get_witnesses(self) -> tuple[str, ...]:
         alliance = self.service.alliance
         return alliance.witness_sets[alliance.peers[self.service.name]]
+
+
+class RelayContext(NamedTuple):
+    """What the SQL port's sessions need on PostgreSQL."""
+
+    service: SessionService
+    queries: QueryExecutor
+    record_outcome: Callable[[Outcome, float], None]
+    """See `TransactionMonitor`. The peer records the outcomes that it sends to a worker."""
 
 
 def decode_idempotency_key(key: bytes) -> str:

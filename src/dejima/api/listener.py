@@ -56,7 +56,7 @@ class ClientConnection(asyncio.Protocol):
     def connection_lost(self, error: Exception | None) -> None:
         discard_unauthenticated(self.transport)
         self.listener.connections.discard(self)
-        self.listener.authenticated_connections.discard(self)
+        self.listener.remove_authenticated(self)
 
     async def upgrade_to_tls(self, tls_context: ssl.SSLContext) -> None:
         """Encrypt an open connection before it authenticates, or raise `ConnectionResetError`."""
@@ -68,15 +68,9 @@ class ClientConnection(asyncio.Protocol):
 
     def authenticate(self, token: bytes) -> None:
         """Set `token` and `access`, or raise `TooManyConnectionsError`."""
-        access, authenticated = (
-            self.listener.context.tokens.get_access(token),
-            self.listener.authenticated_connections,
-        )
-        if access and self not in authenticated:
-            max_connection_count = min(limits.MAX_CONNECTION_COUNT, get_descriptor_share())
-            if len(authenticated) >= max_connection_count:
-                raise TooManyConnectionsError(f"too many connections: {max_connection_count=}")
-            authenticated.add(self)
+        access = self.listener.context.tokens.get_access(token)
+        if access and self not in self.listener.authenticated_connections:
+            self.listener.add_authenticated(self)
             discard_unauthenticated(self.transport)
         self.token, self.access = token, access
 
@@ -131,7 +125,10 @@ class Listener:
     _servers: list[asyncio.Server]
     _sweep_timer: asyncio.TimerHandle
 
-    def __init__(self, context: DataContext) -> None:
+    def __init__(self, context: DataContext, shared_counts: memoryview | None = None, index: int = 0) -> None:
+        """`shared_counts` has the port's authenticated connections by process. This one's are at `index`."""
+        self._connection_counts = [0] if shared_counts is None else shared_counts
+        self._index = index
         self.context = context
         self.is_closed = False
         self.connections: set[ClientConnection] = set()
@@ -157,6 +154,22 @@ class Listener:
         ]
         self._close_expired_connections()
         return self
+
+    def add_authenticated(self, connection: ClientConnection) -> None:
+        """Raise `TooManyConnectionsError` at the limit of the port, or of this process's descriptors."""
+        counts = self._connection_counts
+        for connection_count, max_connection_count in (
+            (counts[self._index], get_descriptor_share()),
+            (sum(counts), limits.MAX_CONNECTION_COUNT),
+        ):
+            if connection_count >= max_connection_count:
+                raise TooManyConnectionsError(f"too many connections: {max_connection_count=}")
+        self.authenticated_connections.add(connection)
+        counts[self._index] = len(self.authenticated_connections)
+
+    def remove_authenticated(self, connection: ClientConnection) -> None:
+        self.authenticated_connections.discard(connection)
+        self._connection_counts[self._index] = len(self.authenticated_connections)
 
     def get_port(self) -> int:
         return int(self._servers[0].sockets[0].getsockname()[1])

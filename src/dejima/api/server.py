@@ -4,7 +4,7 @@ import asyncio
 import ipaddress
 from functools import partial
 
-from dejima.api.context import ApiContext
+from dejima.api.context import ApiContext, RelayContext
 from dejima.api.http.connection import HttpConnection
 from dejima.api.http.routes import PeerRouter
 from dejima.api.listener import Listener, open_listening_sockets
@@ -20,25 +20,24 @@ class ClientApis:
         self.listeners: list[Listener] = []
 
     async def start(self, launch: PeerLaunch) -> None:
-        """Bind the ports. With `http_workers`, the caller has `http_sockets` served."""
+        """Bind the ports. With `http_workers`, the caller has `worker_sockets` served."""
         tls_context = self.context.certificate.tls_context
         http_address = parse_client_address(launch, launch.http_address)
         sql_address = parse_client_address(launch, launch.sql_address) if launch.sql_address else None
         self.http_sockets = await open_listening_sockets(*http_address)
+        sql_sockets = await open_listening_sockets(*sql_address) if sql_address else []
+        self.worker_sockets = self.http_sockets + (sql_sockets if launch.has_sql_workers else [])
+        context = self.context
         if not launch.http_workers:
             create_http_connection = partial(HttpConnection, self.router.handle_request)
             self.listeners.append(
-                await Listener(self.context).start(create_http_connection, self.http_sockets, tls_context)
+                await Listener(context).start(create_http_connection, self.http_sockets, tls_context)
             )
-        if sql_address is not None:  # Its modules take 2 MB.
-            from dejima.api.postgres.connection import SqlConnection
-            from dejima.api.postgres.server import SqlServer
+        if sql_sockets and not launch.has_sql_workers:
+            from dejima.api.postgres.server import start_sql_listener  # Its modules take 2 MB.
 
-            create_sql_connection = partial(
-                SqlConnection, SqlServer(self.context, tls_context).serve_connection
-            )
-            sql_sockets = await open_listening_sockets(*sql_address)
-            self.listeners.append(await Listener(self.context).start(create_sql_connection, sql_sockets))
+            relay_context = RelayContext(context.service, context.queries, context.monitor.record_outcome)
+            self.listeners.append(await start_sql_listener(Listener(context), relay_context, sql_sockets))
 
     async def close(self) -> None:
         """Stop accepting requests and wait for the running ones. The peer must keep running meanwhile."""

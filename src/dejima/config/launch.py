@@ -66,5 +66,10 @@ class PeerLaunch(NodeLaunch, frozen=True, kw_only=True):
         configured_count = self.peer.http_workers
         return int(self.core_count > 1) if configured_count is None else configured_count
 
+    @property
+    def has_sql_workers(self) -> bool:
+        """Whether the `http_workers` serve the SQL port too. On SQLite, the peer runs its statements."""
+        return bool(self.http_workers and self.sql_address) and not self.database_url.startswith("sqlite:")
+
 
 Launch = PeerLaunch | WitnessLaunch | MirrorLaunch

@@ -10,6 +10,7 @@ import asyncio
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import cached_property, partial
 from time import monotonic
 from typing import Any
@@ -142,3 +143,20 @@ class LanePool:
     def close(self) -> None:
         for lane in self._lanes:
             lane.close()
+
+
+def run_in_lane(call: Callable[[], Result]) -> asyncio.Future[Result]:
+    """Run `call` in a lane of its own. Cancelling the result abandons it."""
+    loop, lanes = asyncio.get_running_loop(), LanePool(1)
+    future: asyncio.Future[Result] = loop.create_future()
+
+    def run_call() -> None:
+        with suppress(asyncio.InvalidStateError):
+            try:
+                future.set_result(call())
+            except Exception as error:
+                future.set_exception(error)
+
+    future.add_done_callback(lambda _: lanes.close())
+    loop.call_soon(lanes.submit_call, run_call)
+    return future

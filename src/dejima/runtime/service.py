@@ -15,6 +15,8 @@ from dejima.transactions import Outcome, Refusal, Statement, Status, Transaction
 if TYPE_CHECKING:
     from dejima.database.postgresql.sessions.database import SessionDatabase
 
+IMMEDIATE_GRANT = Outcome(Status.PENDING)
+
 
 def create_not_primary_refusal(peer: str) -> Refusal:
     message = f"this replica of peer {peer} is a standby, or cannot confirm that it is the primary"
@@ -22,7 +24,7 @@ def create_not_primary_refusal(peer: str) -> Refusal:
 
 
 class DataService(Protocol):
-    """The part that an HTTP worker process implements too."""
+    """The part that a worker process implements too."""
 
     name: str
     rules_version: int
@@ -41,11 +43,22 @@ class DataService(Protocol):
         """Whether this process may answer reads."""
 
 
-class PeerService(DataService, Protocol):
-    alliance: Alliance
-    history: TimelineHistory
-    partial_copy_pattern: re.Pattern[str] | None
-    """None while `find_read_refusal` refuses nothing. It changes together with `rules_version`."""
+class SessionService(Protocol):
+    """What the SQL port needs on PostgreSQL. A worker process implements it too."""
+
+    name: str
+
+    def submit(self, request: TransactionRequest, reply: ReplyCallback) -> None: ...
+
+    def find_read_refusal(self, sql: str) -> Refusal | None: ...
+
+    def is_ready(self) -> bool: ...
+
+    def is_current(self) -> bool:
+        """Return whether this process knows of all aborts and changes of state at the peer."""
+
+    async def wait_until_current(self) -> None:
+        """Wait until it knows of those that have happened so far."""
 
     def run_migration(self, script: str, reply: ReplyCallback, read_locks: LockSet, position: int) -> None:
         """Check, log and apply `script` like a migration.sql. It waits for the locks of all sessions.
@@ -55,8 +68,8 @@ class PeerService(DataService, Protocol):
 
     async def get_outcome(self, idempotency_key: str) -> Outcome | None: ...
 
-    def get_session_database(self) -> "SessionDatabase":
-        """Return what the SQL port's sessions need. The member's database must be PostgreSQL."""
+    async def wait_for_session_database(self) -> "SessionDatabase":
+        """Wait while the peer reopens its PostgreSQL database. This may raise `DatabaseUnavailableError`."""
 
     def get_position(self) -> int:
         """Return a position up to which a database snapshot that is taken from now on has every commit."""
@@ -78,9 +91,24 @@ class PeerService(DataService, Protocol):
     ) -> bool:
         """Return True if `locks` are granted at once. Otherwise reply later with `pending` or a refusal.
 
+        A worker process cannot return True, and replies with `IMMEDIATE_GRANT` instead.
         The session loses a conflict if a commit after `snapshot_position` wrote what `locks` read.
         `lock_timeout_seconds` ends only this call, with the code "lock_not_available".
         """
+
+    def commit_session(
+        self, session_id: int, captured: Captured | None, idempotency_key: str | None, reply: ReplyCallback
+    ) -> None:
+        """Commit `captured`, or with None the statements of `execute_in_session`, and close the session."""
+
+    def close_session(self, session_id: int) -> None: ...
+
+
+class PeerService(DataService, SessionService, Protocol):
+    alliance: Alliance
+    history: TimelineHistory
+    partial_copy_pattern: re.Pattern[str] | None
+    """None while `find_read_refusal` refuses nothing. It changes together with `rules_version`."""
 
     def execute_in_session(
         self,
@@ -93,13 +121,6 @@ class PeerService(DataService, Protocol):
 
     def rollback_session(self, session_id: int, statement_count: int) -> None:
         """Keep only the first `statement_count` successful statements: a rollback to a savepoint."""
-
-    def commit_session(
-        self, session_id: int, captured: Captured | None, idempotency_key: str | None, reply: ReplyCallback
-    ) -> None:
-        """Commit `captured`, or with None the statements of `execute_in_session`, and close the session."""
-
-    def close_session(self, session_id: int) -> None: ...
 
     async def verify_groups(self, groups: dict[str, Group]) -> list[TableReport]:
         """Compare the members' copies of `groups` at one position of the global order."""

@@ -4,6 +4,7 @@ import re
 from collections.abc import Collection, Iterable
 
 from dejima.sql.catalog import Catalog
+from dejima.transactions import Refusal, Status
 
 READ_PATTERN = re.compile(
     r"\b(select|returning|table|using)\b|\bupdate\b(?:(?!\bupdate\b).)*?\bfrom\b", re.I | re.S
@@ -31,6 +32,13 @@ def find_partial_read(pattern: re.Pattern[str], sql: str) -> str | None:
     """Return a name of `pattern` that `sql` may read."""
     is_read = READ_PATTERN.search(sql)
     return next((match[0] for match in pattern.finditer(sql) if is_read or match["function"]), None)
+
+
+def find_partial_read_refusal(pattern: re.Pattern[str], sql: str, peer: str) -> Refusal | None:
+    if not (name := find_partial_read(pattern, sql)):
+        return None
+    message = f"peer {peer} is joining a group, and has copied only part of the rows of {name}"
+    return Refusal(Status.UNAVAILABLE, "copy_incomplete", message, peer)
 
 
 def _join_names(names: Iterable[str]) -> str:

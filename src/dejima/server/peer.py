@@ -97,10 +97,11 @@ async def start_peer(process: NodeProcess, launch: PeerLaunch, primary: Primary 
         primary.availability_listeners.append(partial(setattr, writer, "is_mirror_available"))
         resources.callback(asyncio.create_task(driver.transport.announce_epoch(peer.is_ready)).cancel)
     await apis.start(launch)
-    workers = WorkerPool(launch, apis, driver, storage.local.lock_descriptor) if launch.http_workers else None
-    if workers is not None:
+    workers = None
+    if launch.http_workers:
+        workers = WorkerPool(launch, service, apis, driver, storage.local.lock_descriptor)
         resources.push_async_callback(workers.close)
-        storage.open_listeners.append(workers.revoke_readiness)
+        storage.open_listeners.append(workers.publish_state)
 
     async def drain() -> None:
         if workers is not None:

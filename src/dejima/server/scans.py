@@ -95,7 +95,7 @@ class ChildScanRunner:
 
         def abort_sessions() -> None:
             if check in self._tasks:
-                cast("PostgresqlDatabase", self._database.adapter).sessions.abort_transactions()
+                cast("PostgresqlDatabase", self._database.adapter).session_host.abort_transactions()
                 self._abort_sessions_later(check)
 
         asyncio.get_running_loop().call_later(SESSION_GRACE_SECONDS, abort_sessions)

@@ -23,7 +23,7 @@ from dejima.protocol.membership.plan import Files
 from dejima.protocol.messages import Stage
 from dejima.protocol.peer import Peer
 from dejima.runtime.driver import Driver
-from dejima.server.partial_copies import compile_name_pattern, find_partial_read
+from dejima.server.partial_copies import compile_name_pattern, find_partial_read_refusal
 from dejima.server.verification.verifier import Verifier
 from dejima.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
 
@@ -35,6 +35,7 @@ DATABASE_CHECK_SECONDS = 1.0
 PROBE_INTERVAL_SECONDS = 1.0
 DRAIN_TIMEOUT_SECONDS = 3.0
 DRAIN_CHECK_SECONDS = 0.01
+REOPEN_POLL_SECONDS = 0.01
 
 _Arguments = TypeVarTuple("_Arguments")
 _Result = TypeVar("_Result")
@@ -97,12 +98,8 @@ class RunningPeer:
         self._call_peer(self._peer.reconfiguration.request_installation, request)
 
     def find_read_refusal(self, sql: str) -> Refusal | None:
-        if self.partial_copy_pattern is None or not (
-            name := find_partial_read(self.partial_copy_pattern, sql)
-        ):
-            return None
-        predicate = f"is joining a group, and has copied only part of the rows of {name}"
-        return self._create_refusal("copy_incomplete", predicate)
+        pattern = self.partial_copy_pattern
+        return None if pattern is None else find_partial_read_refusal(pattern, sql, self.name)
 
     def _handle_reconfiguration(self) -> None:
         self.alliance = self._peer.alliance
@@ -139,8 +136,19 @@ class RunningPeer:
         self._call_peer(self._peer.find_outcome, idempotency_key, outcome.set_result)
         return await asyncio.shield(outcome)
 
-    def get_session_database(self) -> "SessionDatabase":
-        return cast("PostgresqlDatabase", self._database.adapter).sessions
+    def get_postgresql_adapter(self) -> "PostgresqlDatabase":
+        return cast("PostgresqlDatabase", self._database.adapter)
+
+    async def wait_for_session_database(self) -> "SessionDatabase":
+        while self.get_postgresql_adapter().sessions.is_closed or self.deferred_reads is not None:
+            await asyncio.sleep(REOPEN_POLL_SECONDS)
+        return self.get_postgresql_adapter().sessions
+
+    def is_current(self) -> bool:
+        return True
+
+    async def wait_until_current(self) -> None:
+        """This process is the peer."""
 
     def get_position(self) -> int:
         return self._peer.position

@@ -2,14 +2,16 @@
 
 import re
 import secrets
-import ssl
+import socket
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
+from functools import partial
 
 from pygwire import messages
 from pygwire.constants import TransactionStatus
 
-from dejima.api.context import ApiContext
+from dejima.api.context import ApiContext, DataContext, RelayContext
+from dejima.api.listener import Listener
 from dejima.api.postgres import errors, scram
 from dejima.api.postgres.connection import SqlConnection
 from dejima.api.postgres.emulation.backend import Backend
@@ -27,20 +29,28 @@ OPTION_PATTERN = re.compile(r"(?:-c\s*+|--)([\w.-]++)=((?:\\.|\S)*+)")
 """One assignment in the `options` start-up parameter."""
 
 
+async def start_sql_listener(
+    listener: Listener, relay_context: RelayContext, sockets: list[socket.socket]
+) -> Listener:
+    server = SqlServer(listener.context, relay_context)
+    return await listener.start(partial(SqlConnection, server.serve_connection), sockets)
+
+
 class SqlServer:
-    def __init__(self, context: ApiContext, tls_context: ssl.SSLContext | None) -> None:
-        """With `tls_context`, every client must use TLS."""
+    def __init__(self, context: DataContext, relay_context: RelayContext) -> None:
+        """If `context` has a certificate, every client must use TLS."""
         self._context = context
-        self._tls_context = tls_context
+        self._relay_context = relay_context
+        self._tls_context = context.certificate.tls_context
         self._cache = StatementCache()
-        self._cancel_functions: dict[tuple[int, bytes], Callable[[], None]] = {}
 
     async def serve_connection(self, connection: SqlConnection) -> None:
         startup = await self._read_startup(connection)
         if isinstance(startup, messages.CancelRequest):
-            if cancel_statement := self._cancel_functions.get((startup.process_id, startup.secret_key)):
-                cancel_statement()
+            if forwarding := self._context.cancel_statement((startup.process_id, startup.secret_key)):
+                await forwarding
             return
+        await self._relay_context.service.wait_until_current()
         await self._authenticate_client(connection, startup)
         serve = self._emulate_session if self._context.dialect == "sqlite" else self._relay_session
         await serve(connection, _get_startup_settings(startup.params))
@@ -48,7 +58,7 @@ class SqlServer:
     async def _relay_session(self, connection: SqlConnection, settings: dict[str, str]) -> None:
         from dejima.api.postgres.relay.session import RelaySession  # It needs the optional psycopg.
 
-        with closing(RelaySession(self._context, connection)) as session:
+        with closing(await RelaySession.create_session(self._relay_context, connection)) as session:
             statuses, process_id = await session.start(settings)
             with self._greet_client(connection, statuses, process_id, session.cancel_statement):
                 await session.serve_queries()
@@ -56,6 +66,7 @@ class SqlServer:
     async def _emulate_session(self, connection: SqlConnection, startup_values: dict[str, str]) -> None:
         startup_values.pop("timezone", None)  # Some drivers always send theirs. The greeting reports UTC.
         settings = Settings(startup_values)
+        assert isinstance(self._context, ApiContext)
         transactions = TransactionManager(
             self._context, connection.task, settings, has_write_access=connection.access == WRITE_ACCESS
         )
@@ -85,11 +96,11 @@ class SqlServer:
             *(message.to_wire() for message in ending),
         ]
         connection.write_data(b"".join(greeting))
-        self._cancel_functions[cancel_key] = cancel_statement
+        self._context.cancel_functions[cancel_key] = cancel_statement
         try:
             yield
         finally:
-            del self._cancel_functions[cancel_key]
+            del self._context.cancel_functions[cancel_key]
 
     async def _read_startup(
         self, connection: SqlConnection

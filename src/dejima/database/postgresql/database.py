@@ -28,7 +28,8 @@ from dejima.database.postgresql.errors import ServerError, translate_error
 from dejima.database.postgresql.pool import RunnerPool
 from dejima.database.postgresql.scheduling import StepScheduler
 from dejima.database.postgresql.schema import MemberSchema
-from dejima.database.postgresql.sessions.database import SessionDatabase
+from dejima.database.postgresql.sessions.database import SessionDatabase, build_ended_session_error
+from dejima.database.postgresql.sessions.host import SessionHost
 from dejima.database.postgresql.store import RETRY_INTERVAL_SECONDS, AttachedStore, PostgresqlStore
 from dejima.database.refusals import StepError
 from dejima.database.shares import get_sql_name
@@ -88,8 +89,9 @@ class PostgresqlDatabase(Engine):
         self._checked_copies = CheckedCopyRunner(
             self._config.name, self._copies, self._executor, self.backend, self._predictor
         )
-        self.sessions = SessionDatabase(self, self.backend, self.pool, schema)
-        self.blockers.abort_session = self.sessions.abort_session
+        self.sessions = SessionDatabase(self, self.backend, self.pool, schema, self._run_in_session)
+        self.session_host: SessionHost = self.sessions
+        self.blockers.abort_session = lambda process_id: self.session_host.abort_session(process_id)
 
     def create_attachment(self) -> Attachment:
         """Return the argument of `attach_database`, which is valid until this adapter closes."""
@@ -155,14 +157,14 @@ class PostgresqlDatabase(Engine):
         if any(
             step.refusal and step.refusal.code == "database_busy" for each in trials for step in each.steps
         ):
-            self.sessions.abort_waiting_writers()
+            self.session_host.abort_waiting_writers()
 
     def _run_requests(self, requests: Sequence[TrialRequest]) -> list[Trial]:
         """Try cached rows first, then one transaction for all remaining trials, and then one for each."""
         if any(request.connection_id is not None for request in requests):
             others = iter(self._run_requests([each for each in requests if each.connection_id is None]))
             return [
-                next(others) if each.connection_id is None else self._run_in_session(each, each.connection_id)
+                next(others) if each.connection_id is None else self._run_at_session_host(each)
                 for each in requests
             ]
         plans = [list(map(self._copies.find_plan, request.steps)) for request in requests]
@@ -205,6 +207,10 @@ class PostgresqlDatabase(Engine):
             return self._build_refused_trial(request, error, locks)
         finally:
             self._end_trial(locks)
+
+    def _run_at_session_host(self, request: TrialRequest) -> Trial:
+        trial = self.session_host.run_trial(request)
+        return trial or self._build_refused_trial(request, build_ended_session_error(), {})
 
     def _run_in_session(self, request: TrialRequest, connection_id: int) -> Trial:
         locks = self._executor.locks = {}
@@ -261,7 +267,8 @@ class PostgresqlDatabase(Engine):
 
     def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
         if commits and isinstance(commit := commits[0], OpenCommit):
-            self.store.apply_commits(commits, position, now, partial(self.sessions.commit_in_session, commit))
+            commit_in_session = partial(self.session_host.commit_in_session, commit)
+            self.store.apply_commits(commits, position, now, commit_in_session)
             for totals in self._totals:
                 totals.forget_groups()
         else:

@@ -1,9 +1,6 @@
-"""The socket pair and the shared memory that connect a peer to a worker."""
+"""The socket pair that connects a peer to a worker."""
 
 import asyncio
-import mmap
-import os
-import tempfile
 from collections.abc import Callable
 from typing import Any, cast
 
@@ -13,21 +10,8 @@ from dejima.runtime.framing import FrameDecoder, encode_frame
 
 FULL_FRAME_BYTES = 1 << 20
 """A batch continues after each frame of this size, so its own size has no limit."""
-VERSION_BYTES = 8
 
 _encode_msgpack = msgpack.Encoder().encode
-
-
-def create_shared_version(directory: str) -> int:
-    """Return the descriptor of an unnamed file. Some builds of CPython lack `os.memfd_create`."""
-    with tempfile.TemporaryFile(dir=directory) as file:
-        file.write(bytes(VERSION_BYTES))
-        return os.dup(file.fileno())
-
-
-def map_shared_version(descriptor: int) -> memoryview:
-    """Return one integer, which the peer increments to revoke its last `PeerReady` without any delay."""
-    return memoryview(mmap.mmap(descriptor, VERSION_BYTES)).cast("q")
 
 
 class Channel(asyncio.Protocol):

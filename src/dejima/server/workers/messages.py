@@ -1,4 +1,7 @@
-"""What a peer and its HTTP workers send each other. A worker chooses each `request_id`."""
+"""What a peer and its client workers send each other. The sender of a request chooses its `request_id`.
+
+Whatever a SQL session derives from its client's values is pickled, because msgpack cannot hold every value.
+"""
 
 from msgspec import Struct
 
@@ -58,17 +61,21 @@ class Close(_Message, tag=7):
 
 
 class Credentials(_Message, tag=8):
-    """The first message to a worker, repeated at each reload."""
+    """Urgent. The first message to a worker, repeated at each reload."""
 
     launch: PeerLaunch
+    worker_index: int
+    http_socket_count: int
+    """The worker's other listening sockets are those of the SQL port."""
 
 
-class PeerReady(_Message, tag=9):
-    """The peer is ready, with these rules and the last `Credentials`, until the shared version changes."""
+class PeerState(_Message, tag=9):
+    """Urgent. See `DataService`."""
 
-    version: int
-    pickled_reader_factory: bytes | None
+    is_ready: bool = False
+    pickled_reader_factory: bytes | None = None
     """None if only the peer can run queries."""
+    pickled_partial_copy_pattern: bytes | None = None
 
 
 class Drain(_Message, tag=10):
@@ -76,10 +83,118 @@ class Drain(_Message, tag=10):
 
 
 class Statistics(_Message, tag=11):
-    """A worker sends the first one when it has started."""
+    """Sent periodically from the end of the worker's start, so it is a heartbeat too."""
 
     query_counts: QueryCounts
 
 
-MessageToPeer = Write | RelayedRequest | StreamResume | Close | Statistics
-MessageToWorker = WriteOutcome | Response | StreamStart | StreamData | Close | Credentials | PeerReady | Drain
+class AdapterChange(_Message, tag=12):
+    """Urgent. The peer has closed its PostgreSQL adapter."""
+
+    pickled_attachment: bytes | None
+    """That of the next adapter, once sessions may use it."""
+
+
+class SessionBegin(_Message, tag=13):
+    session_id: int
+    age_seconds: float
+
+
+class LockRequest(_Message, tag=14):
+    session_id: int
+    pickled_locks: bytes
+    snapshot_position: int | None
+    timeout_seconds: float | None
+
+
+class LockReply(_Message, tag=15):
+    """Urgent if it refuses."""
+
+    session_id: int
+    outcome: Outcome | None
+    """None if the locks were granted without a wait."""
+
+
+class SessionAbort(_Message, tag=16):
+    """Urgent."""
+
+    session_id: int
+    outcome: Outcome
+
+
+class SessionCommit(_Message, tag=17):
+    """Ends with `WriteOutcome`."""
+
+    request_id: int
+    session_id: int
+    pickled_captured: bytes
+    idempotency_key: str | None
+    sequence_names: list[str]
+    """Additions to `SequenceTracker.logged_names`."""
+
+
+class SessionClose(_Message, tag=18):
+    session_id: int
+
+
+class Migration(_Message, tag=19):
+    """Ends with `WriteOutcome`."""
+
+    request_id: int
+    pickled_arguments: bytes
+
+
+class OutcomeQuery(_Message, tag=20):
+    """Its `Answer` is the result of `SessionService.get_outcome`."""
+
+    request_id: int
+    idempotency_key: str
+
+
+class EpochQuery(_Message, tag=21):
+    """Its `Answer` is the result of `Primary.confirm_epoch`."""
+
+    request_id: int
+
+
+class Cancellation(_Message, tag=22):
+    """A cancel request that a worker passes to the peer, and the peer to all workers before its `Answer`.
+
+    It is urgent, so it cannot reach a statement that the client sends after that answer.
+    """
+
+    request_id: int
+    cancel_key: tuple[int, bytes]
+
+
+class Answer(_Message, tag=23):
+    request_id: int
+    value: Outcome | bool | None
+
+
+class SessionHostCall(_Message, tag=24):
+    """A call of a method of `SessionHost`."""
+
+    request_id: int
+    method_name: str
+    pickled_arguments: bytes
+
+
+class SessionHostResult(_Message, tag=25):
+    request_id: int
+    pickled_result: bytes
+
+
+class UrgentMessageEnd(_Message, tag=26):
+    """Follows each urgent message. See `SharedCounters.urgent_message_counts`."""
+
+
+Question = OutcomeQuery | EpochQuery | Cancellation
+SessionRequest = SessionBegin | LockRequest | SessionCommit | SessionClose | Migration | OutcomeQuery
+SessionMessage = AdapterChange | LockReply | SessionAbort | SessionHostCall
+MessageToPeer = (
+    Write | RelayedRequest | StreamResume | Close | Statistics | Question | SessionRequest | SessionHostResult
+)
+_HttpMessage = Response | StreamStart | StreamData | Close
+_ControlMessage = Credentials | PeerState | Cancellation | UrgentMessageEnd | Drain
+MessageToWorker = WriteOutcome | Answer | _ControlMessage | _HttpMessage | SessionMessage

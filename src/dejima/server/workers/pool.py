@@ -1,4 +1,4 @@
-"""Starts, updates, replaces and stops the HTTP workers of a peer."""
+"""Starts, updates, replaces and stops the client workers of a peer."""
 
 import asyncio
 import logging
@@ -15,10 +15,18 @@ from dejima.config.launch import PeerLaunch
 from dejima.errors import DejimaError
 from dejima.runtime.driver import Driver
 from dejima.server.reloads import Activation
-from dejima.server.workers.channel import create_shared_version, map_shared_version
-from dejima.server.workers.messages import Credentials, Drain, MessageToWorker, PeerReady
+from dejima.server.service import RunningPeer
+from dejima.server.workers.messages import (
+    AdapterChange,
+    Cancellation,
+    Credentials,
+    Drain,
+    MessageToWorker,
+    PeerState,
+)
 from dejima.server.workers.peer_side import ChannelToWorker
 from dejima.server.workers.process import start_worker_process
+from dejima.server.workers.shared_memory import SharedCounters
 
 MAX_FAILED_START_COUNT = 3
 
@@ -31,27 +39,50 @@ class _PortableReader(Protocol):
 
 
 class WorkerPool:
-    def __init__(self, launch: PeerLaunch, apis: ClientApis, driver: Driver, lock_descriptor: int) -> None:
+    def __init__(
+        self, launch: PeerLaunch, service: RunningPeer, apis: ClientApis, driver: Driver, lock_descriptor: int
+    ) -> None:
         """Workers inherit the data directory's `lock_descriptor`, so a later peer waits for their exit."""
         self._launch = launch
         self._apis = apis
-        self._service = apis.context.service
+        self._service = service
         self._driver = driver
         self._lock_descriptor = lock_descriptor
-        self._version_descriptor = create_shared_version(launch.data_directory)
-        self._shared_version = map_shared_version(self._version_descriptor)
-        self._readiness: PeerReady | None = None
-        self._rules_version = self._service.rules_version
-        self._is_draining = False
+        self._counters = SharedCounters.create_file(launch.data_directory, launch.http_workers)
+        self._counters.position[0] = service.get_position()
+        self._state = PeerState()
+        self._rules_version: int | None = None
+        self._adapter: object = None
+        self._adapter_change = AdapterChange(None)
+        self._is_stopping = self._is_draining = False
         self._channels: set[ChannelToWorker] = set()
-        self._tasks = [asyncio.create_task(self._supervise_worker()) for _ in range(launch.http_workers)]
+        self._tasks = [
+            asyncio.create_task(self._supervise_worker(index)) for index in range(launch.http_workers)
+        ]
+        apis.context.forward_cancellation = lambda key: self._broadcast_message(Cancellation(0, key))
         driver.poll_listeners.append(self._handle_poll)
         driver.schedule_poll()
 
+    def publish_state(self) -> None:
+        """Inform the workers if the peer's readiness, rules or adapter have changed."""
+        service = self._service
+        is_ready = service.is_ready() and not self._is_stopping
+        if is_ready == self._state.is_ready and service.rules_version == self._rules_version:
+            return
+        self._rules_version, pattern = service.rules_version, service.partial_copy_pattern
+        self._state = PeerState(
+            is_ready,
+            self._pickle_reader_factory() if is_ready else None,
+            None if pattern is None else pickle.dumps(pattern),
+        )
+        self._broadcast_message(self._state)
+        if self._launch.has_sql_workers:
+            self._publish_adapter()
+
     def revoke_readiness(self) -> None:
-        """Make the workers relay every request until the next poll that finds the peer ready."""
-        self._shared_version[0] += 1
-        self._readiness = None
+        """Make the workers answer no more reads, because the peer is stopping."""
+        self._is_stopping = True
+        self.publish_state()
 
     def prepare_reload(self, launch: PeerLaunch) -> Activation:
         """Like `DataContext.prepare_reload`, for the peer and its workers."""
@@ -59,17 +90,16 @@ class WorkerPool:
 
         def apply_reload() -> None:
             reload_context()
-            self.revoke_readiness()
             self._launch = launch
-            self._broadcast_message(Credentials(launch))
-            self._driver.schedule_poll()
+            for channel in self._channels:
+                self._send_credentials(channel)
 
         return apply_reload
 
     async def drain_requests(self) -> None:
         """Stop accepting requests and wait for the running ones. The peer must keep running meanwhile."""
         self._is_draining = True
-        for listening_socket in self._apis.http_sockets:
+        for listening_socket in self._apis.worker_sockets:
             listening_socket.close()
         self._broadcast_message(Drain())
         await asyncio.wait(self._tasks, timeout=limits.DRAIN_TIMEOUT_SECONDS)
@@ -83,15 +113,21 @@ class WorkerPool:
 
     def _handle_poll(self) -> None:
         """Publish a changed state before any response that shows it."""
-        if not self._service.is_ready() or self._apis.context.queries.confirm_epoch is not None:
-            self.revoke_readiness()
-        elif self._readiness is None or self._rules_version != self._service.rules_version:
-            self.revoke_readiness()
-            self._rules_version = self._service.rules_version
-            self._readiness = PeerReady(self._shared_version[0], self._pickle_reader_factory())
-            self._broadcast_message(self._readiness)
+        self._counters.position[0] = self._service.get_position()
+        self.publish_state()
         for channel in self._channels:
             channel.flush_messages()
+
+    def _publish_adapter(self) -> None:
+        from dejima.server.workers.session_host import WorkerSessionHost  # It needs the optional psycopg.
+
+        adapter = self._service.get_postgresql_adapter() if self._service.deferred_reads is None else None
+        if adapter is not self._adapter:
+            self._adapter, self._adapter_change = adapter, AdapterChange(None)
+            if adapter is not None:
+                adapter.session_host = WorkerSessionHost(adapter.sessions, self._channels)
+                self._adapter_change = AdapterChange(pickle.dumps(adapter.create_attachment()))
+            self._broadcast_message(self._adapter_change)
 
     def _pickle_reader_factory(self) -> bytes | None:
         if self._service.partial_copy_pattern is not None or self._service.deferred_reads is not None:
@@ -101,32 +137,36 @@ class WorkerPool:
 
     def _broadcast_message(self, message: MessageToWorker) -> None:
         for channel in self._channels:
-            channel.send_message(message)
-            channel.flush_messages()
+            channel.send_urgent_message(message)
 
-    async def _supervise_worker(self) -> None:
+    def _send_credentials(self, channel: ChannelToWorker) -> None:
+        socket_count = len(self._apis.http_sockets)
+        channel.send_urgent_message(Credentials(self._launch, channel.worker_index, socket_count))
+
+    async def _supervise_worker(self, index: int) -> None:
         failed_start_count = 0
         try:
             while not self._is_draining:
                 if failed_start_count == MAX_FAILED_START_COUNT:
                     name = self._launch.name
                     raise DejimaError(f"an HTTP worker of {name} failed to start {failed_start_count} times")
-                failed_start_count = 0 if await self._run_worker() else failed_start_count + 1
+                failed_start_count = 0 if await self._run_worker(index) else failed_start_count + 1
         except Exception as error:
             self._driver.report_failure(error)
 
-    async def _run_worker(self) -> bool:
+    async def _run_worker(self, index: int) -> bool:
         """Wait for the exit of a new worker, and return whether it had started to serve."""
         peer_socket, worker_socket = socket.socketpair()
-        channel = ChannelToWorker(self._apis, peer_socket)
+        channel = ChannelToWorker(self._service, self._apis, peer_socket, self._counters, index)
         with worker_socket:
             process = self._start_process(worker_socket)
         try:
             await asyncio.get_running_loop().create_unix_connection(lambda: channel, sock=peer_socket)
             self._channels.add(channel)
-            channel.send_message(Credentials(self._launch))
-            if self._readiness is not None:
-                channel.send_message(self._readiness)
+            self._send_credentials(channel)
+            channel.send_urgent_message(self._state)
+            if self._launch.has_sql_workers:
+                channel.send_urgent_message(self._adapter_change)
             if not self._is_draining:
                 await channel.closed.wait()
         finally:
@@ -135,9 +175,9 @@ class WorkerPool:
             exit_code = process.wait()
         if not self._is_draining:
             logger.error("http_worker_exited", extra={"pid": process.pid, "exit_code": exit_code})
-        return channel.has_started
+        return channel.started.is_set()
 
     def _start_process(self, worker_socket: socket.socket) -> subprocess.Popen[bytes]:
-        sockets = [worker_socket, *self._apis.http_sockets]
-        descriptors = [self._version_descriptor, *map(socket.socket.fileno, sockets)]
+        sockets = [worker_socket, *self._apis.worker_sockets]
+        descriptors = [self._counters.descriptor, *map(socket.socket.fileno, sockets)]
         return start_worker_process("dejima.server.workers.worker_side", descriptors, [self._lock_descriptor])

@@ -1,83 +1,101 @@
-"""Serves the HTTP port in a worker process."""
+"""Serves the client ports in a worker process."""
 
 import asyncio
 import logging
 import pickle
+import re
 import socket
 import sys
 from collections.abc import Callable
-from copy import copy
 from functools import partial
 from itertools import count
+from typing import TYPE_CHECKING, Any
 
 from msgspec import msgpack
 
-from dejima.api.context import DataContext
+from dejima.api.context import DataContext, RelayContext
 from dejima.api.http.connection import HttpConnection
 from dejima.api.http.exchange import Request, Responder
 from dejima.api.http.router import Route, Router
 from dejima.api.limits import MAX_CONNECTION_COUNT
 from dejima.api.listener import Listener
-from dejima.api.queries import QueryCounts
-from dejima.config.launch import PeerLaunch
 from dejima.database.interface import Reader
 from dejima.errors import ConfigurationError
 from dejima.protocol.interface import ReplyCallback
 from dejima.server.logs import configure_logging
+from dejima.server.partial_copies import find_partial_read_refusal
 from dejima.server.workers import messages
-from dejima.server.workers.channel import Channel, map_shared_version
+from dejima.server.workers.channel import Channel
 from dejima.server.workers.messages import MessageToWorker, Write, WriteOutcome
+from dejima.server.workers.shared_memory import SharedCounters
 from dejima.transactions import Refusal, RefusalError, StatementResult, Status, TransactionRequest
+
+if TYPE_CHECKING:
+    from dejima.server.workers.session_service import WorkerSessionService
 
 STATISTICS_INTERVAL_SECONDS = 1.0
 
 logger = logging.getLogger(__name__)
 
 
-async def run_worker(version_descriptor: int, channel_descriptor: int, *port_descriptors: int) -> None:
+async def run_worker(counters_descriptor: int, channel_descriptor: int, *port_descriptors: int) -> None:
     """Serve until the peer asks for a drain or closes the channel."""
-    loop, worker = asyncio.get_running_loop(), Worker(map_shared_version(version_descriptor))
+    loop, worker = asyncio.get_running_loop(), Worker(SharedCounters(counters_descriptor))
     await loop.create_unix_connection(lambda: worker, sock=socket.socket(fileno=channel_descriptor))
     serving = asyncio.create_task(
-        worker.serve_port([socket.socket(fileno=each) for each in port_descriptors])
+        worker.serve_ports([socket.socket(fileno=each) for each in port_descriptors])
     )
     closing = asyncio.create_task(worker.closed.wait())
     await next(iter(asyncio.as_completed([serving, closing])))
 
 
 class Worker(Channel):
-    """Implements `DataService`. Its `rules_version` is that of the last `PeerReady`."""
+    """Implements `DataService`. Its `rules_version` counts the `PeerState` messages."""
 
     name: str
     deferred_reads: list[Callable[[], None]] | None = None
     _context: DataContext
 
-    def __init__(self, shared_version: memoryview) -> None:
+    def __init__(self, counters: SharedCounters) -> None:
         super().__init__(msgpack.Decoder(list[MessageToWorker]).decode)
-        self.rules_version = -1
+        self.counters = counters
+        self.rules_version = 0
+        self.peer_state = messages.PeerState()
         self.create_reader: Callable[[], Reader] | None = None
-        self._shared_version = shared_version
+        self._partial_copy_pattern: re.Pattern[str] | None = None
+        self._sessions: WorkerSessionService | None = None
+        self._urgent_count = 0
         self._request_ids = count()
-        self._replies: dict[int, ReplyCallback] = {}
+        self._replies: dict[int, Callable[[Any], None]] = {}
         self._relayed: dict[int, Responder] = {}
-        self._configured, self._draining = asyncio.Event(), asyncio.Event()
+        self._configured, self._draining, self._has_urgent_message = (asyncio.Event() for _ in range(3))
 
-    async def serve_port(self, sockets: list[socket.socket]) -> None:
+    async def serve_ports(self, sockets: list[socket.socket]) -> None:
         await self._configured.wait()
-        context = self._context
-        self._report_statistics(None)
+        context, http_count = self._context, self._http_socket_count
+        self._report_statistics()
         create_connection = partial(HttpConnection, _WorkerRouter(context, None).handle_request)
-        listener = await Listener(context).start(create_connection, sockets, context.certificate.tls_context)
+        listeners = [
+            await Listener(context).start(
+                create_connection, sockets[:http_count], context.certificate.tls_context
+            )
+        ]
+        tasks: list[asyncio.Task[Any]] = [asyncio.create_task(self._draining.wait())]
+        if self._sessions is not None:
+            from dejima.api.postgres.server import start_sql_listener
+
+            listener = Listener(context, self.counters.sql_connection_counts, self._index)
+            relay_context = RelayContext(self._sessions, context.queries, lambda outcome, start_time: None)
+            listeners.append(await start_sql_listener(listener, relay_context, sockets[http_count:]))
+            tasks.append(asyncio.create_task(self._sessions.maintain_adapter()))
         try:
-            await self._draining.wait()
-            await listener.close()
+            await next(iter(asyncio.as_completed(tasks)))
+            await asyncio.gather(*(listener.close() for listener in listeners))
         finally:
             context.queries.close()
 
     def submit(self, request: TransactionRequest, reply: ReplyCallback) -> None:
-        request_id = next(self._request_ids)
-        self._replies[request_id] = reply
-        self.send_message(Write(request_id, request))
+        self.send_message(Write(self.register_reply(reply), request))
 
     def open_reader(self) -> Reader:
         if (create_reader := self.create_reader) is None:
@@ -88,7 +106,35 @@ class Worker(Channel):
         return self._context.queries.not_ready if self.create_reader is None else None
 
     def is_ready(self) -> bool:
-        return self._shared_version[0] == self.rules_version
+        return self.peer_state.is_ready and self.is_current()
+
+    def is_current(self) -> bool:
+        """Return whether this process has handled every urgent message of the peer."""
+        return self._sent_urgent_count[0] == self._urgent_count
+
+    async def wait_until_current(self) -> None:
+        """Wait for the urgent messages that the peer has sent so far."""
+        expected_count = self._sent_urgent_count[0]
+        while self._urgent_count < expected_count:
+            self._has_urgent_message.clear()
+            await self._has_urgent_message.wait()
+
+    def find_partial_read_refusal(self, sql: str) -> Refusal | None:
+        pattern = self._partial_copy_pattern
+        return None if pattern is None else find_partial_read_refusal(pattern, sql, self.name)
+
+    def register_reply(self, reply: Callable[[Any], None]) -> int:
+        """Return the `request_id` whose `WriteOutcome` or `Answer` goes to `reply`."""
+        request_id = next(self._request_ids)
+        self._replies[request_id] = reply
+        return request_id
+
+    def ask_peer(self, question: messages.Question) -> asyncio.Future[Any]:
+        """Assign the `request_id` of `question`, and return the value of its `Answer`."""
+        answer = self._loop.create_future()
+        question.request_id = self.register_reply(answer.set_result)
+        self.send_message(question)
+        return asyncio.shield(answer)
 
     def count_open_requests(self) -> int:
         """Include those whose client has disconnected: they stay in memory until the peer answers."""
@@ -107,6 +153,9 @@ class Worker(Channel):
         for message in batch:
             if type(message) is WriteOutcome:
                 self._replies.pop(message.request_id)(message.outcome)
+            elif isinstance(message, messages.SessionMessage):
+                assert self._sessions is not None
+                self._sessions.handle_message(message)
             else:
                 self._handle_message(message)
 
@@ -123,36 +172,57 @@ class Worker(Channel):
                 connection.write_stream(data)
                 if needs_resume and connection.is_writable:
                     self.send_message(messages.StreamResume(request_id))
-            case messages.Credentials(launch):
-                self._load_credentials(launch)
-            case messages.PeerReady(version, factory):
+            case messages.Answer(request_id, value):
+                self._replies.pop(request_id)(value)
+            case messages.Cancellation(_, cancel_key) if cancel_key in self._context.cancel_functions:
+                self._context.cancel_functions[cancel_key]()
+            case messages.Credentials():
+                self._load_credentials(message)
+            case messages.PeerState(_, factory, pattern):
                 # A query thread reads the version first.
                 self.create_reader = None if factory is None else pickle.loads(factory)
-                self.rules_version = version
+                self._partial_copy_pattern = None if pattern is None else pickle.loads(pattern)
+                self.peer_state = message
+                self.rules_version += 1
+            case messages.UrgentMessageEnd():
+                self._urgent_count += 1
+                self._has_urgent_message.set()
             case messages.Drain():
                 self._draining.set()
 
-    def _load_credentials(self, launch: PeerLaunch) -> None:
+    def _load_credentials(self, credentials: messages.Credentials) -> None:
+        launch = credentials.launch
         try:
             if self._configured.is_set():
                 return self._context.prepare_reload(launch)()
             configure_logging(launch.name)
             self.name = launch.name
             self._context = DataContext(self, launch)
-            self._configured.set()
         except ConfigurationError as error:
             logger.error("http_worker_failed", extra={"cause": str(error)})
             sys.exit(1)
+        self._index, self._http_socket_count = credentials.worker_index, credentials.http_socket_count
+        self._sent_urgent_count = self.counters.urgent_message_counts[self._index :]
+        self._context.forward_cancellation = lambda key: self.ask_peer(messages.Cancellation(0, key))
+        if launch.replica_count > 1:
+            self._context.queries.confirm_epoch = self._confirm_epoch
+        if launch.has_sql_workers:
+            from dejima.server.workers.session_service import WorkerSessionService
+
+            self._sessions = WorkerSessionService(self)
+        self._configured.set()
+
+    def _confirm_epoch(self, reply: Callable[[bool], None]) -> None:
+        self.send_message(messages.EpochQuery(self.register_reply(reply)))
 
     def _end_relay(self, request_id: int) -> Responder:
         connection = self._relayed.pop(request_id)
         connection.stream = None
         return connection
 
-    def _report_statistics(self, reported_counts: QueryCounts | None) -> None:
-        if (counts := copy(self._context.queries.counts)) != reported_counts:
-            self.send_message(messages.Statistics(counts))
-        self._loop.call_later(STATISTICS_INTERVAL_SECONDS, self._report_statistics, counts)
+    def _report_statistics(self) -> None:
+        self.send_message(messages.Statistics(self._context.queries.counts))
+        self._loop.call_later(STATISTICS_INTERVAL_SECONDS, self._report_statistics)
 
 
 class _WorkerRouter(Router):
@@ -179,7 +249,8 @@ class _WorkerRouter(Router):
 
     def _send_rows(self, connection: Responder, request: Request, result: StatementResult | Refusal) -> None:
         # The query may have used outdated views on a migrated database, or seen a partial copy.
-        if not self._service.is_ready() or self._service.create_reader is None:
+        is_outdated = not self._service.is_ready() or result is self._queries.not_ready
+        if is_outdated or self._service.create_reader is None:
             return self._service.relay_request(connection, request)
         super()._send_rows(connection, request, result)
 

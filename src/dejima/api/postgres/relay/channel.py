@@ -3,17 +3,14 @@
 import asyncio
 import zlib
 from collections.abc import Callable, Sequence
-from concurrent.futures import Future
-from contextlib import closing
-from functools import partial
-from typing import Any, TypeVar
+from typing import TypeVar
 
 from dejima.api.postgres.connection import SqlConnection
 from dejima.api.postgres.errors import SqlError
 from dejima.api.postgres.relay.commands import Request
 from dejima.database.postgresql.sessions.connection import MAX_OUTPUT_BYTES, SessionConnection
 from dejima.errors import DejimaError
-from dejima.runtime.lanes import LanePool
+from dejima.runtime.lanes import run_in_lane
 from dejima.sql import wire
 
 T = TypeVar("T")
@@ -90,19 +87,9 @@ class Channel:
 
     async def run_in_lane(self, call: Callable[[], T]) -> T:
         """Return the result of blocking-style database code that uses the backend."""
-        result: Future[T] = Future()
-
-        def run_call(reply: Callable[[Any], None]) -> None:
-            try:
-                result.set_result(call())
-            except Exception as error:
-                result.set_exception(error)
-            self.client.listener.loop.call_soon(reply, None)
-
-        with closing(LanePool(1)) as lanes:
-            await self.wait_for_reply(lambda reply: lanes.submit_call(partial(run_call, reply)))
+        result = await run_in_lane(call)
         await self.wait_until_ready()
-        return result.result()
+        return result
 
     async def wait_until_ready(self) -> None:
         """Wait until the backend can take a request."""

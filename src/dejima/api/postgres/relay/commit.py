@@ -5,7 +5,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
-from dejima.api.context import ApiContext
+from dejima.api.context import RelayContext
 from dejima.api.postgres import errors
 from dejima.api.postgres.errors import SqlError, check_outcome
 from dejima.api.postgres.relay.channel import BackendLostError, Channel
@@ -26,7 +26,7 @@ _REPLAY_MESSAGE = (
 
 
 class Committer:
-    def __init__(self, context: ApiContext, channel: Channel, state: SessionState) -> None:
+    def __init__(self, context: RelayContext, channel: Channel, state: SessionState) -> None:
         self._context = context
         self._channel = channel
         self._backend = channel.backend
@@ -112,7 +112,7 @@ class Committer:
 
         def record_outcome(reply: ReplyCallback, outcome: Outcome) -> None:
             self._is_lent, self._state.last_transaction_id = False, outcome.transaction_id
-            self._context.monitor.record_outcome(outcome, start_time)
+            self._context.record_outcome(outcome, start_time)
             if self._on_outcome is not None:
                 self._on_outcome()
             reply(outcome)

@@ -8,9 +8,9 @@ import math
 import time
 from contextlib import suppress
 
-from dejima.api.context import ApiContext
+from dejima.api.context import RelayContext
 from dejima.api.postgres import errors
-from dejima.api.postgres.errors import SqlError, convert_refusal
+from dejima.api.postgres.errors import FatalError, SqlError, convert_refusal
 from dejima.api.postgres.relay.channel import BackendLostError, Channel, RelayedError
 from dejima.api.postgres.relay.commands import MAX_INLINE_SQL_BYTES, Command, replace_sql
 from dejima.api.postgres.relay.commit import Committer
@@ -20,10 +20,11 @@ from dejima.api.postgres.relay.state import SessionState
 from dejima.api.postgres.relay.transaction import Transaction
 from dejima.api.tokens import WRITE_ACCESS
 from dejima.database.postgresql.sessions import calls, guard
+from dejima.database.postgresql.sessions.database import SessionDatabase
 from dejima.database.postgresql.sessions.statements import Kind, SessionStatement
+from dejima.errors import DatabaseUnavailableError
+from dejima.runtime.service import SessionService
 from dejima.sql import wire
-
-REOPEN_POLL_SECONDS = 0.01
 
 _BEGIN_COMPLETE, _COMMIT_COMPLETE, _SET_COMPLETE = (
     wire.build_message(b"C", tag) for tag in (b"BEGIN\0", b"COMMIT\0", b"SET\0")
@@ -35,10 +36,17 @@ _ENDING_KINDS = (Kind.COMMIT, Kind.ROLLBACK)
 _SNAPSHOT_FREE_KEYWORDS = ("begin", "start", "set", "reset", "show", "savepoint", "release", "lock", "")
 
 
+async def wait_for_database(service: SessionService) -> SessionDatabase:
+    try:
+        return await service.wait_for_session_database()
+    except DatabaseUnavailableError as error:
+        raise FatalError(errors.CANNOT_CONNECT_NOW, f"cannot connect to the database: {error}") from None
+
+
 class Dispatcher:
     """Its coroutines raise `SqlError` or `StepError` for an error that the client must get."""
 
-    def __init__(self, context: ApiContext, channel: Channel, state: SessionState) -> None:
+    def __init__(self, context: RelayContext, channel: Channel, state: SessionState) -> None:
         self.transaction: Transaction | None = None
         self.statements = PreparedStatements(channel)
         self.committer = Committer(context, channel, state)
@@ -52,6 +60,8 @@ class Dispatcher:
 
     async def run_command(self, command: Command, *, is_alone: bool) -> None:
         """With `is_alone`, nothing that needs a transaction follows `command` before Sync."""
+        if not self._service.is_current():
+            await self._service.wait_until_current()
         state, backend, transaction = self._state, self._backend, self.transaction
         if transaction is None and state.database.is_closed:
             await self.adopt_rules()
@@ -97,6 +107,8 @@ class Dispatcher:
         return self.transaction
 
     async def commit_implicitly(self, transaction: Transaction) -> None:
+        if not self._service.is_current():
+            await self._service.wait_until_current()
         if transaction.locks.error is not None:
             raise transaction.locks.error
         if transaction.needs_vote():
@@ -112,12 +124,8 @@ class Dispatcher:
 
     async def adopt_rules(self) -> None:
         """Wait while the peer reopens its database under other rules or another schema."""
-        while self._state.database.is_closed:
-            database = self._service.get_session_database()
-            if database.is_closed or self._service.deferred_reads is not None:
-                await asyncio.sleep(REOPEN_POLL_SECONDS)
-            else:
-                self._state.replace_database(database)
+        if self._state.database.is_closed:
+            self._state.replace_database(await wait_for_database(self._service))
 
     def _analyze_command(self, command: Command) -> Prepared:
         """Do all work on the text of `command`, so that the event loop finds it cached."""

@@ -18,7 +18,7 @@ from dejima.api.postgres.relay.idempotency import is_transcript
 from dejima.api.postgres.relay.prepared import Execution, PreparedStatements
 from dejima.api.postgres.relay.state import SessionState
 from dejima.api.postgres.relay.values import ENCODABLE_OIDS, ValueDecoder, encode_row
-from dejima.runtime.service import PeerService
+from dejima.runtime.service import SessionService
 from dejima.sql import wire
 from dejima.sql.tokens import is_parameter, split_tokens
 from dejima.transactions import Statement, Status, TransactionRequest
@@ -31,7 +31,7 @@ _TAGS = {"insert": b"INSERT 0", "update": b"UPDATE", "delete": b"DELETE"}
 class HotRowWriter:
     def __init__(
         self,
-        service: PeerService,
+        service: SessionService,
         channel: Channel,
         state: SessionState,
         statements: PreparedStatements,

@@ -12,7 +12,7 @@ from dejima.api.postgres.relay.channel import Channel
 from dejima.api.postgres.relay.values import OPAQUE_VALUE, ValueDecoder
 from dejima.changes import LockSet, merge_locks
 from dejima.database.postgresql.sessions.planning import PlannedQuery, SessionPlanner
-from dejima.runtime.service import PeerService
+from dejima.runtime.service import IMMEDIATE_GRANT, SessionService
 from dejima.sql import wire
 from dejima.transactions import Outcome, Refusal
 
@@ -44,7 +44,7 @@ class TransactionLocks:
 
     def __init__(
         self,
-        service: PeerService,
+        service: SessionService,
         channel: Channel,
         planner: SessionPlanner,
         on_abort: Callable[[SqlError], None],
@@ -118,9 +118,9 @@ class TransactionLocks:
                 self.open_session(), locks, read_position, self._handle_reply, self.timeout_seconds
             )
             if self.is_waiting:
-                self.inherited, self.has_waited = locks, True
+                inherited, self.inherited = self.inherited, locks
                 await self._wait_for_grant()
-                self.inherited = {}
+                self.inherited = inherited
             merge_locks(held, locks)
         if self.error is not None:
             raise self.error
@@ -187,6 +187,7 @@ class TransactionLocks:
     def _handle_reply(self, outcome: Outcome) -> None:
         """Receive a grant, a lock timeout or an abort."""
         self.is_waiting, self._refusal = False, outcome.error
+        self.has_waited |= outcome is not IMMEDIATE_GRANT
         if self.session_id is None:
             return
         if outcome.error is not None and outcome.error.code == "conflict":

@@ -16,7 +16,7 @@ from dejima.database.postgresql.sessions.database import SessionDatabase
 from dejima.database.postgresql.sessions.ddl import replace_clock_defaults
 from dejima.database.postgresql.sessions.guard import build_unsupported_error
 from dejima.database.postgresql.sessions.statements import SessionStatement
-from dejima.database.postgresql.triggers import CONFIRMATION_SECRET, CONFIRMATION_SQL
+from dejima.database.postgresql.triggers import CONFIRMATION_SQL
 from dejima.sql import wire
 
 _CODE_WORDS = ("function", "procedure", "references", "rename", "view")
@@ -124,6 +124,6 @@ class Migration:
         if self._has_writes:
             [[names]] = await self._channel.run_calls(recording.CAPTURE_TRIGGERS_CALL)
             await self._channel.run_calls(
-                wire.build_call(CONFIRMATION_SQL.encode(), [CONFIRMATION_SECRET, names])
+                wire.build_call(CONFIRMATION_SQL.encode(), [self._backend.capture.confirmation_secret, names])
             )
             self._backend.capture.reset()

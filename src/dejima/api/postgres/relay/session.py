@@ -5,8 +5,9 @@ import re
 import time
 from dataclasses import dataclass
 from functools import partial
+from typing import Self
 
-from dejima.api.context import ApiContext
+from dejima.api.context import RelayContext
 from dejima.api.postgres import errors
 from dejima.api.postgres.connection import SqlConnection
 from dejima.api.postgres.errors import FatalError, SqlError, convert_refusal
@@ -18,11 +19,12 @@ from dejima.api.postgres.relay.commands import (
     read_request,
     split_query,
 )
-from dejima.api.postgres.relay.dispatch import Dispatcher
+from dejima.api.postgres.relay.dispatch import Dispatcher, wait_for_database
 from dejima.api.postgres.relay.idempotency import RepeatedKeyError, get_responses
 from dejima.api.postgres.relay.state import NEUTRAL_SETTINGS, SessionState
 from dejima.api.tokens import WRITE_ACCESS
 from dejima.database.postgresql.sessions import calls, guard
+from dejima.database.postgresql.sessions.database import SessionDatabase
 from dejima.database.refusals import StepError
 from dejima.sql import wire
 from dejima.transactions import Status
@@ -49,8 +51,7 @@ class _RestartPoint:
 
 
 class RelaySession:
-    def __init__(self, context: ApiContext, client: SqlConnection) -> None:
-        database = context.service.get_session_database()
+    def __init__(self, context: RelayContext, client: SqlConnection, database: SessionDatabase) -> None:
         self._service = context.service
         self._client = client
         self._backend = database.create_connection()
@@ -61,9 +62,12 @@ class RelaySession:
         self._state = SessionState(context.service, self._channel, database)
         self._dispatcher = Dispatcher(context, self._channel, self._state)
 
+    @classmethod
+    async def create_session(cls, context: RelayContext, client: SqlConnection) -> Self:
+        return cls(context, client, await wait_for_database(context.service))
+
     async def start(self, settings: dict[str, str]) -> tuple[bytes, int]:
         """Open the backend. Return its ParameterStatus messages and its process id, or raise `SqlError`."""
-        await self._dispatcher.adopt_rules()
         database, is_read_only = self._state.database, self._client.access != WRITE_ACCESS
         try:
             for name, value in settings.items():

@@ -18,7 +18,7 @@ from dejima.database.postgresql.sessions.statements import (
     SessionStatement,
     get_string_value,
 )
-from dejima.runtime.service import PeerService
+from dejima.runtime.service import SessionService
 from dejima.sql import wire
 from dejima.sql.functions import split_names
 
@@ -59,7 +59,7 @@ class Modes(NamedTuple):
 
 
 class SessionState:
-    def __init__(self, service: PeerService, channel: Channel, database: SessionDatabase) -> None:
+    def __init__(self, service: SessionService, channel: Channel, database: SessionDatabase) -> None:
         self.database = database
         self.key = IdempotencyKey()
         self.last_transaction_id = ""

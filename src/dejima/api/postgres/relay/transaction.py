@@ -35,7 +35,7 @@ from dejima.database.postgresql.sessions.planning import PlannedQuery
 from dejima.database.postgresql.sessions.statements import DEFERRED_WORK, Kind, SessionStatement
 from dejima.database.refusals import StepError
 from dejima.database.waiting import yield_if_due
-from dejima.runtime.service import PeerService
+from dejima.runtime.service import SessionService
 from dejima.sql import wire
 from dejima.transactions import StatementResult, Status
 
@@ -44,7 +44,7 @@ class Transaction:
     """Its coroutines raise `SqlError` or `StepError` for an error that the client must get."""
 
     def __init__(
-        self, service: PeerService, channel: Channel, state: SessionState, statements: PreparedStatements
+        self, service: SessionService, channel: Channel, state: SessionState, statements: PreparedStatements
     ) -> None:
         self._planner = state.database.planner
         self.locks = TransactionLocks(service, channel, self._planner, self.abort)

@@ -11,7 +11,7 @@ from dejima.changes import LockSet
 from dejima.database.backend import Operation, ViewWrite
 from dejima.database.chunks import iterate_operations
 from dejima.database.engine import Engine
-from dejima.database.interface import OpenCommit
+from dejima.database.interface import OpenCommit, Trial, TrialRequest
 from dejima.database.postgresql.backend import PostgresqlBackend
 from dejima.database.postgresql.errors import translate_error
 from dejima.database.postgresql.notifications import build_notify_settings
@@ -71,10 +71,22 @@ class _Loan:
     on_return: Callable[[bool | None], None] | None = None
 
 
+def build_ended_session_error() -> StepError:
+    return StepError("conflict", "the session's transaction has ended", status=Status.OVERLOADED)
+
+
 class SessionDatabase:
+    """Implements `SessionHost` for the sessions of this process."""
+
     def __init__(
-        self, engine: Engine, backend: PostgresqlBackend, pool: RunnerPool, schema: MemberSchema
+        self,
+        engine: Engine,
+        backend: PostgresqlBackend,
+        pool: RunnerPool,
+        schema: MemberSchema,
+        run_in_session: Callable[[TrialRequest, int], Trial],
     ) -> None:
+        self._run_in_session = run_in_session
         self._engine = engine
         self._backend = backend
         self._pool = pool
@@ -224,12 +236,17 @@ class SessionDatabase:
         else:
             reply(loan.has_committed)
 
+    def run_trial(self, request: TrialRequest) -> Trial | None:
+        """Run `request` in the lent transaction of its `connection_id`."""
+        connection_id = request.connection_id
+        return self._run_in_session(request, connection_id) if connection_id in self._loans else None
+
     @contextmanager
     def open_trial(self, connection_id: int) -> Iterator[None]:
         """Make the backend run a trial in a lent transaction, or raise `StepError` if that has ended."""
         loan = self._loans.get(connection_id)
         if loan is None or not loan.is_open or loan.connection.is_closed:
-            raise StepError("conflict", "the session's transaction has ended", status=Status.OVERLOADED)
+            raise build_ended_session_error()
         if loan.is_in_use:
             raise StepError("database_busy", "an earlier trial uses the session", status=Status.UNAVAILABLE)
         with _use_loan(loan), self._use_runner(loan.connection, loan.operations, keeps_changes=False):

@@ -1,0 +1,67 @@
+"""Forwards the calls of the peer's adapter to the workers that own the SQL port's sessions."""
+
+import pickle
+from collections.abc import Callable, Collection, Sequence, Set
+from typing import Any
+
+from msgspec.structs import replace
+
+from dejima.database import waiting
+from dejima.database.interface import OpenCommit, Trial, TrialRequest
+from dejima.database.postgresql.sessions.host import SessionHost
+from dejima.database.postgresql.store import Statement
+from dejima.server.workers.peer_side import ChannelToWorker
+
+
+class WorkerSessionHost:
+    """Implements `SessionHost` for the sessions of `local_host` and of all workers."""
+
+    def __init__(self, local_host: SessionHost, channels: Collection[ChannelToWorker]) -> None:
+        self._local_host = local_host
+        self._channels = channels
+
+    def run_trial(self, request: TrialRequest) -> Trial | None:
+        keys = request.excluded_keys
+        copied_keys = set(keys) if isinstance(keys, Set) else keys
+        copy = replace(request, excluded_keys=copied_keys, held_locks=set(request.held_locks))
+        trial: Trial | None = self._call_hosts("run_trial", copy)
+        return trial
+
+    def commit_in_session(self, commit: OpenCommit, statements: Sequence[Statement]) -> bool:
+        return bool(self._call_hosts("commit_in_session", commit, statements))
+
+    def abort_session(self, process_id: int) -> bool:
+        return bool(self._call_hosts("abort_session", process_id))
+
+    def abort_transactions(self) -> None:
+        self._notify_hosts("abort_transactions")
+
+    def abort_waiting_writers(self) -> None:
+        self._notify_hosts("abort_waiting_writers")
+
+    def _notify_hosts(self, method_name: str) -> None:
+        getattr(self._local_host, method_name)()
+        for channel in self._list_hosting_channels():
+            channel.call_session_host(method_name, pickle.dumps(()), lambda _: None)
+
+    def _call_hosts(self, method_name: str, *arguments: object) -> Any:
+        """Wait for the first true result. Return None if no host has one, or its worker exits."""
+        result = getattr(self._local_host, method_name)(*arguments)
+        if result or not (channels := self._list_hosting_channels()):
+            return result
+        results = []
+
+        def call_workers(resume: Callable[[Any], object]) -> None:
+            def add_result(worker_result: Any) -> None:
+                results.append(worker_result)
+                if not any(results[:-1]) and (worker_result or len(results) == len(channels)):
+                    resume(worker_result)
+
+            pickled_arguments = pickle.dumps(arguments)
+            for channel in channels:
+                channel.call_session_host(method_name, pickled_arguments, add_result)
+
+        return waiting.wait_for_callback(call_workers)
+
+    def _list_hosting_channels(self) -> list[ChannelToWorker]:
+        return [each for each in self._channels if each.started.is_set() and not each.closed.is_set()]
