@@ -115,6 +115,9 @@ class Installer:
         if self.pending is not None and not self.pending.is_started:
             self.pending.on_finished("newer files replaced these before they were installed")
         self.pending = request
+        if request.reads is not None and self._migrating is None:
+            # The session still holds the peer lock, so no waiting write can come between the two.
+            self._locks.acquire_peer_lock(self._owner)
         self._update_alliance()
 
     def activate_request(self, request: InstallationRequest) -> None:
@@ -153,7 +156,11 @@ class Installer:
             self._advance_migration(self._migrating)
         elif self.pending is None or self.pending.is_started or waited_ticks < 0:
             return
-        elif self._needs_migration(self.pending.files) and not self._load_checker(self.pending.files):
+        elif (
+            self.pending.reads is None
+            and self._needs_migration(self.pending.files)
+            and not self._load_checker(self.pending.files)
+        ):
             self._lock_tick = self._clock.tick
         elif not self._locks.acquire_peer_lock(self._owner):
             if waited_ticks > _LOCK_WAIT_TICKS + self._clock.slack_ticks:

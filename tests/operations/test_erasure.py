@@ -1,0 +1,82 @@
+"""Old row values leave every store, and the log covers a backup until then."""
+
+import gzip
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from tests.support.alliances import AllianceBuilder, create_note_alliance
+from tests.support.clusters import run_command, wait_until
+from tests.support.deployments import allocate_address
+from tests.support.storage import list_storage_parts
+
+RIDER_NAME = "Philippa Quarrington"
+RIDER_SCHEMA = "CREATE TABLE rider (id INTEGER PRIMARY KEY, name TEXT); CREATE INDEX by_name ON rider (name);"
+
+
+def list_files_with_name(directory):
+    paths = []
+    for path in filter(Path.is_file, directory.rglob("*")):
+        with suppress(FileNotFoundError):
+            data = path.read_bytes()
+            if RIDER_NAME.encode() in (gzip.decompress(data) if path.suffix == ".gz" else data):
+                paths.append(path)
+    return paths
+
+
+def test_erased_value_leaves_all_files_of_an_idle_alliance(start_alliance, postgresql_url, tmp_path):
+    alliance = AllianceBuilder(idempotency_retention_seconds=3)
+    peers = {
+        "mirrored": {},
+        "remote": {"mirror": allocate_address()},
+        "unmirrored": {"mirror": "none"},
+        "replicated": {},
+        "server": {"database": postgresql_url},
+    }
+    for name, keys in peers.items():
+        alliance.add_peer(name, RIDER_SCHEMA, log_retention_seconds=3, feed_retention_seconds=3, **keys)
+    alliance.document["peers"]["replicated"]["standby_count"] = 2
+    views = dict.fromkeys(peers, "SELECT id, name FROM rider")
+    alliance.add_group("riders", views, table="rider", columns={"id": "integer", "name": "text"})
+    cluster = start_alliance(alliance, debug=False)
+
+    for index, name in enumerate(peers):  # The longer names fill overflow pages.
+        sql = f"INSERT INTO rider VALUES ({index}, '{RIDER_NAME * 3**index}') RETURNING name"
+        cluster.commit_when_available(name, sql, idempotency_key=name)
+    run_command("peer", "backup", cluster.directory, "mirrored", tmp_path / "before")
+    cluster.stop_node("mirrored")
+    assert run_command("peer", "restore", cluster.directory, "mirrored", tmp_path / "before").returncode == 0
+    suffixes = {path.suffix for path in list_files_with_name(cluster.directory)}
+    assert ".replaced" in suffixes
+    cluster.start_node("mirrored")
+    cluster.commit_when_available("server", "UPDATE rider SET name = NULL WHERE id < 3")
+    cluster.commit_transaction("remote", "DELETE FROM rider RETURNING name", idempotency_key="erasure")
+    assert any(path.suffix == ".log" for path in list_files_with_name(cluster.directory))
+
+    with suppress(AssertionError):  # A scan can miss a file that is being renamed, so two must agree.
+        wait_until(lambda: not any(list_files_with_name(cluster.directory) for _ in range(2)))
+    list_storage_parts(cluster, "server")["database"].save_copy(cluster.directory / "dump.sql")
+    assert run_command("peer", "backup", cluster.directory, "remote", cluster.directory / "b").returncode == 0
+    assert list_files_with_name(cluster.directory) == []
+    cluster.commit_transaction("mirrored", "INSERT INTO rider VALUES (9, 'another rider')")
+    cluster.assert_copies_equal()
+
+
+@pytest.mark.parametrize("mirror", ["directory", "process", "none"])
+def test_backup_is_replayed_from_archived_segments(start_alliance, postgresql_url, tmp_path, mirror):
+    mirror = allocate_address() if mirror == "process" else mirror
+    keys = {"database": postgresql_url, "mirror": mirror, "feed_retention_seconds": 1}
+    cluster = start_alliance(create_note_alliance("ab", **keys))
+    database = list_storage_parts(cluster, "a")["database"]
+    dump = database.save_copy(tmp_path / "dump.sql")
+    cluster.commit_transaction("a", f"INSERT INTO note VALUES (1, '{RIDER_NAME}')")
+    wait_until(lambda: {path.suffix for path in list_files_with_name(cluster.directory)} == {".gz"})
+    cluster.commit_transaction("b", "UPDATE item SET value = 7")
+
+    cluster.stop_node("a")
+    database.restore_copy(dump)
+    cluster.start_node("a")
+
+    assert cluster.query_rows("a", "SELECT body FROM note") == [(RIDER_NAME,)]
+    cluster.assert_copies_equal()
