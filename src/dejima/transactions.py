@@ -63,6 +63,18 @@ class TransactionRequest(Struct, gc=False):
     timeout_seconds: float = 5.0
 
 
+class AmendedRow(Struct, gc=False):
+    """A shared row in which a member has stored other values than the client wrote."""
+
+    group: str
+    table: str
+    key: dict[str, Any]
+    row: dict[str, Any] | None
+    """As committed. None if the amendment has taken it out of this shared table."""
+    amended_by: dict[str, str]
+    """The member that set each amended column."""
+
+
 class Outcome(Struct, omit_defaults=True, gc=False):
     status: Status
     transaction_id: str = ""
@@ -73,3 +85,4 @@ class Outcome(Struct, omit_defaults=True, gc=False):
 
     Empty for any other outcome, and for a repeated key.
     """
+    amendments: tuple[AmendedRow, ...] = ()

@@ -14,9 +14,10 @@ from dejima.client.errors import (
 )
 from dejima.client.results import Change, Commit, QueryResult, StatementResult, TransactionResult
 from dejima.client.synchronous import Client
-from dejima.transactions import Statement
+from dejima.transactions import AmendedRow, Statement
 
 __all__ = [
+    "AmendedRow",
     "AsyncClient",
     "AuthenticationError",
     "Change",

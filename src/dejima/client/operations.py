@@ -309,6 +309,8 @@ def _parse_outcome(response: httpx.Response, idempotency_key: str) -> Transactio
     transaction.idempotency_key = idempotency_key
     for result in transaction.results:
         _decode_rows(result)
+    for amendment in transaction.amendments:
+        _decode_named_rows(amendment.key, amendment.row)
     return transaction
 
 
@@ -336,9 +338,13 @@ def _decode_rows(result: QueryResult) -> None:
     result.rows = [tuple(map(_decode_value, row)) for row in result.rows]
 
 
+def _decode_named_rows(*rows: dict[str, Any] | None) -> None:
+    for row in filter(None, rows):
+        row.update({column: _decode_value(value) for column, value in row.items()})
+
+
 def _decode_commit(data: bytes) -> Commit:
     commit = msgspec.json.decode(data, type=Commit)
     for change in commit.changes:
-        for row in filter(None, (change.old, change.new)):
-            row.update({column: _decode_value(value) for column, value in row.items()})
+        _decode_named_rows(change.old, change.new)
     return commit

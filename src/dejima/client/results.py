@@ -5,6 +5,8 @@ from typing import Any
 
 from msgspec import Struct
 
+from dejima.transactions import AmendedRow
+
 
 class QueryResult(Struct):
     columns: list[str]
@@ -20,6 +22,8 @@ class TransactionResult(Struct):
     results: list[StatementResult]
     """One per statement."""
     idempotency_key: str = ""
+    amendments: list[AmendedRow] = []
+    """The final shared rows, where they differ from what `results` show."""
 
 
 class Change(Struct):

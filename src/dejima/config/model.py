@@ -129,6 +129,8 @@ class Share(Struct, frozen=True, forbid_unknown_fields=True):
     """Allows joining a group although that changes or deletes rows which the view already shows."""
     delegate: bool = False
     """Allows sending the update expressions of contended rows to the members of `group`."""
+    amends: tuple[str, ...] = ()
+    """The shared columns that putbacks and triggers may set to another value than the incoming one."""
 
 
 class PeerConfig(Struct, frozen=True):

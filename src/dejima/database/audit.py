@@ -54,7 +54,7 @@ def _compare_changes(result: Accepted, before: _Contents, after: _Contents) -> N
     }
     actual = [
         (group, *change)
-        for group, changes in result.changes.items()
+        for group, changes in result.get_net_changes().items()
         for change in changes
         if not is_key_update_marker(change)
     ]

@@ -86,7 +86,7 @@ class ColumnCopyRunner:
 
     def _compile_plan(self, view: SharedView) -> CopyPlan | None:
         copy = find_column_copy(view.putback, view.shared_table, self._backend.catalog)
-        if copy is None:
+        if copy is None or view.putback.amended_columns:
             return None
         if any(
             self._runner.partial_inputs.find_hiding_groups(view, each) for each in self._runner.views.values()

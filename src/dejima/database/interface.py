@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from dejima.changes import LockKey, LockSet, Row, RowChange, RowUpdate
 from dejima.config.model import Retention, SharedTable
-from dejima.transactions import Refusal, Statement, StatementResult
+from dejima.transactions import AmendedRow, Refusal, Statement, StatementResult
 
 if TYPE_CHECKING:
     from dejima.database.chunks import PackedEffects
@@ -56,6 +56,10 @@ class Step(Struct, gc=False):
     """Ask for `Accepted.locks`."""
     origin: str = ""
     """The member whose client caused `prediction` and `incoming`, or "" if this member is copying rows."""
+    sent: Sequence[tuple[str, Sequence[RowChange]]] = ()
+    """What this peer has told its groups, if the step has an amendment or `granted_round`."""
+    granted_round: int = 0
+    """The round in which this member may amend the step (see `dejima.database.amendments`), or 0."""
 
 
 class Accepted(Struct, gc=False):
@@ -76,7 +80,14 @@ class Accepted(Struct, gc=False):
     """The part of `Trial.locks` that this step needs, apart from table locks. None if it is unknown."""
     putback_locks: LockSet | None = None
     """If a client's step has incoming changes, the locks of the operations after `client_operations`."""
+    net_changes: dict[str, list[RowChange]] | None = None
+    """Set for an amended step, whose `changes` have a version of each row for every round instead."""
+    amended_rows: tuple[AmendedRow, ...] = ()
+    """For the client of the step."""
     refusal: ClassVar[None] = None
+
+    def get_net_changes(self) -> dict[str, list[RowChange]]:
+        return self.changes if self.net_changes is None else self.net_changes
 
 
 class Refused(Struct, gc=False):

@@ -1,13 +1,14 @@
 """Applies requested view changes through their putbacks, and checks the result (PutGet)."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from dataclasses import dataclass, field
 from datetime import date
 from uuid import UUID
 
 from dejima.changes import Row, RowChange, create_key_update_marker
 from dejima.config.model import ColumnType
+from dejima.database.amendments.rows import list_differences
 from dejima.database.backend import Operation, SupportsForeignKeyDeferral, ViewWrite
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import PUTBACK_MISMATCH
@@ -271,23 +272,35 @@ def check_net_changes(requests: list[Request], changes: ViewChanges) -> None:
         for change in requested:
             if change not in actual_set:
                 _check_row(view, change[1], change[3])
-                message = f"{view.label}: this member's row differs from the sender's before the change"
-                raise StepError("copies_differ", message, f"key={change[1]!r:.200}")
+                raise build_before_image_error(view, change[1])
 
 
-def _check_row(view: SharedView, key: Row, expected: Row | None) -> None:
+def build_before_image_error(view: SharedView, key: Row) -> StepError:
+    message = f"{view.label}: this member's row differs from the sender's before the change"
+    return StepError("copies_differ", message, f"key={key!r:.200}")
+
+
+def _check_row(view: SharedView, key: Row, expected: Row | None, ignored: Container[int] = ()) -> None:
     actual = view.read_row(key)
-    if actual == expected:
-        return
+    if actual != expected and not all(index in ignored for index in list_differences(actual, expected)):
+        raise build_mismatch_error(view, actual, expected, ignored)
+
+
+def build_mismatch_error(
+    view: SharedView, actual: Row | None, expected: Row | None, ignored: Container[int] = ()
+) -> StepError:
+    """Describe the first difference of two rows outside the `ignored` column indexes."""
     if actual is None or expected is None:
         cause = "the row is missing" if actual is None else "the row is still there"
     else:
         values = zip(view.shared_table.columns, actual, expected, strict=True)
-        name, *pair = next(item for item in values if item[1] != item[2])
+        name, *pair = next(
+            item for index, item in enumerate(values) if item[1] != item[2] and index not in ignored
+        )
         cause = f"column {name} has another value"
         if view.shared_table.columns[name] in (ColumnType.DECIMAL, ColumnType.FLOAT) and _is_rounded(*pair):
             cause += ", because this member rounds it to fewer digits"
-    raise StepError(
+    return StepError(
         PUTBACK_MISMATCH,
         f"{view.label}: the view does not show the change after the putback: {cause}",
         f"expected={expected!r:.200}, actual={actual!r:.200}",
@@ -324,4 +337,4 @@ def write_shared_table(
     markers.setdefault(view, []).extend(new_markers)
     run_putbacks(combine_key_updates([(view, changes)], {view: new_markers}), executor, None)
     for _, key, _, after in changes:
-        _check_row(view, key, after)
+        _check_row(view, key, after, view.putback.amended_columns)

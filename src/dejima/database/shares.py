@@ -1,6 +1,6 @@
 """A member's compiled shares."""
 
-from functools import cache
+from functools import cache, cached_property
 
 from msgspec import structs
 
@@ -14,8 +14,11 @@ from dejima.errors import ConfigurationError
 from dejima.rules.putbacks.compile import compile_putback, get_view_sql
 from dejima.rules.putbacks.form import Putback
 from dejima.rules.putbacks.tables import BaseTable
+from dejima.rules.putbacks.triggers import is_generated_on_write
 from dejima.rules.rows import build_getter
+from dejima.rules.views.columns import ColumnSources, find_column_sources
 from dejima.rules.views.plan import ViewPlan, compile_view
+from dejima.rules.views.visibility import Cell, list_hiding_cells
 from dejima.sql.text import quote_name
 from dejima.sql.tokens import split_words
 from dejima.values import COLLATIONS, InvalidValueError, RowCanonicalizer, get_collation_name
@@ -47,9 +50,28 @@ class SharedView:
         dialect = executor.backend.catalog.dialect
         self._canonicalize_row = RowCanonicalizer(shared_table.columns, dialect).canonicalize_row
         self._compares_keys_as_text = dialect == "sqlite"
+        self._catalog = executor.backend.catalog
         self._execute_rule = executor.execute_rule
         self._parameter_names = [f"k{index}" for index in range(len(shared_table.key))]
         self._get_lookup_sql = cache(plan.build_lookup_sql)
+
+    @cached_property
+    def column_sources(self) -> ColumnSources:
+        return find_column_sources(self.plan.sql, self.shared_table, self._catalog)
+
+    @cached_property
+    def filter_columns(self) -> list[Cell]:
+        return sorted(set(list_hiding_cells(self.plan, self._catalog)))
+
+    @cached_property
+    def generated_columns(self) -> frozenset[int]:
+        """The indexes of the columns that get a new value on every write, as `updated_at` does."""
+        statements = [statement.sql for statement in self.putback.on_update or ()]
+        return frozenset(
+            index
+            for index, sources in enumerate(self.column_sources.base_columns)
+            if any(is_generated_on_write(*source, statements, self._catalog) for source in sources)
+        )
 
     def get_lookup_sql(self, columns: tuple[str, ...]) -> str:
         return self._get_lookup_sql(columns, ())

@@ -7,6 +7,8 @@ from msgspec import structs
 from dejima.changes import Row, RowChange, RowUpdate, is_key_update_marker, merge_locks
 from dejima.config.model import Settings
 from dejima.database import refusals
+from dejima.database.amendments.steps import AmendedStepRunner
+from dejima.database.amendments.versions import has_amendment
 from dejima.database.backend import Operation
 from dejima.database.deltas import ViewMaintainer
 from dejima.database.execution import SqlExecutor
@@ -48,6 +50,10 @@ class StepRunner:
         self.partial_inputs = PartialInputAnalysis(views.values(), executor.backend.catalog)
         self.totals = tuple(self.maintainer.totals.values())
         self._max_changed_rows = settings.max_changed_rows
+        self._amending_views = {name for name, view in self.views.items() if view.putback.amended_columns}
+        self._amendments = AmendedStepRunner(
+            peer, executor, self.maintainer, self._get_view, self._check_reject_rules
+        )
 
     def run_steps(self, steps: Sequence[Step]) -> list[StepResult]:
         return [self.run_step(step) for step in steps]
@@ -119,13 +125,16 @@ class StepRunner:
         if step.prediction:
             predicted = [(step.prediction.group, self._evaluate_update(step.prediction))]
             self._apply_incoming(predicted, start, requests, markers, is_origin)
-        if step.incoming:
-            if step.expected:
-                _check_prediction(step.expected, expected_changes, self._compute_changes(start))
-            if echo:
-                requests += self._list_requests(step.incoming, markers)
-            else:
-                self._apply_incoming(step.incoming, start, requests, markers, is_origin)
+        if step.incoming and step.expected:
+            _check_prediction(step.expected, expected_changes, self._compute_changes(start))
+        rounds = None
+        if has_amendment(step.incoming) or (self._amending_views and self._may_amend(step)):
+            rounds = self._amendments.run_putbacks(step, start, requests)
+            markers |= rounds.markers
+        elif echo:
+            requests += self._list_requests(step.incoming, markers)
+        elif step.incoming:
+            self._apply_incoming(step.incoming, start, requests, markers, is_origin)
 
         operations = result.operations = backend.operations[start:]
         if len(operations) > row_limit:
@@ -138,19 +147,21 @@ class StepRunner:
         if step.is_partial:
             return result
         backend.check_deferred_constraints(operations)
-        changes = self.maintainer.compute_changes(operations)
+        changes = rounds.changes if rounds else self.maintainer.compute_changes(operations)
+        is_amended = rounds is not None and rounds.round_number > 0
         if step.max_row_count and any(len(each) > row_limit for each in changes.values()):
             raise build_row_limit_error(self._max_changed_rows)  # As a large step, it sends them in chunks.
         if step.expected and not step.incoming:
             _check_prediction(step.expected, expected_changes, changes)
-        if not is_origin:
+        if not (is_origin or is_amended):
             checked = []  # Views for different groups often have the same rules and changes.
             for view in changes:
                 if view.reject_checks and (item := (view.reject_checks, changes[view])) not in checked:
                     self._check_reject_rules(*item)
                     checked.append(item)
         if requests:
-            check_net_changes(requests, changes)
+            if not is_amended:
+                check_net_changes(requests, changes)
             result.awaited_groups = self.partial_inputs.find_awaited_groups(
                 [each[0] for each in requests], changes
             )
@@ -158,12 +169,21 @@ class StepRunner:
             check_key_updates(markers, changes)
         for view in self._constrained_views:
             self._check_rule_constraints(view, operations)
+        if rounds and is_amended:
+            self._amendments.complete_result(step, rounds, result, is_origin=is_origin)
+            return result
         if self._has_preconditions and not is_origin:
             self._check_remaining_preconditions(
-                changes, requests[:1] if step.prediction else requests, operations
+                changes, [] if rounds else requests[:1] if step.prediction else requests, operations
             )
         add_group_changes(changes, result.changes)
         return result
+
+    def _may_amend(self, step: Step) -> bool:
+        names = {(group, change[0]) for group, changes in step.incoming for change in changes}
+        if step.prediction:
+            names.add((step.prediction.group, step.prediction.table))
+        return not self._amending_views.isdisjoint(names)
 
     def _find_echo(self, step: Step, update: RowUpdate) -> list[RowChange]:
         """Return the input of a client's step if it is just what `update` predicts. It needs no lookup."""

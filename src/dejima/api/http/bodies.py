@@ -22,7 +22,7 @@ from dejima.api.http.responses import ErrorBody, describe_refusal
 from dejima.database.comparison import TableReport
 from dejima.sql.errors import StatementError
 from dejima.sql.lists import expand_list_parameters
-from dejima.transactions import Outcome, Statement, StatementResult, Status, TransactionRequest
+from dejima.transactions import AmendedRow, Outcome, Statement, StatementResult, Status, TransactionRequest
 
 T = TypeVar("T")
 TimeoutMilliseconds = Annotated[int, Meta(ge=1, le=limits.MAX_TIMEOUT_MS)]
@@ -53,6 +53,7 @@ class OutcomeBody(Struct, omit_defaults=True, gc=False):
     transaction_id: str
     results: list[StatementResultBody]
     error: ErrorBody | None = None
+    amendments: list[AmendedRow] | None = None
 
 
 class ChangeBody(Struct, gc=False):
@@ -114,6 +115,11 @@ def encode_outcome(outcome: Outcome) -> bytes:
         body.results.append(StatementResultBody(result.columns, _encode_rows(result.rows), result.row_count))
     if outcome.error is not None:
         body.error = describe_refusal(outcome.error)
+    if outcome.amendments:
+        body.amendments = [
+            msgspec.structs.replace(each, key=encode_row(each.key), row=encode_row(each.row))
+            for each in outcome.amendments
+        ]
     return encode_json(body)
 
 
@@ -127,6 +133,10 @@ def encode_value(value: Any) -> Any:
     if type(value) is float and not isfinite(value):
         return {"$float": json.dumps(value)}
     return value
+
+
+def encode_row(row: dict[str, Any] | None) -> dict[str, Any] | None:
+    return row and {column: encode_value(value) for column, value in row.items()}
 
 
 def _encode_rows(rows: Sequence[Sequence[Any]]) -> Sequence[Sequence[Any]]:

@@ -6,11 +6,11 @@ never delays a commit.
 
 import asyncio
 import re
-from typing import Any, NamedTuple
+from typing import NamedTuple
 from urllib.parse import parse_qsl
 
 from dejima.api.context import ApiContext, InvalidRequestError
-from dejima.api.http.bodies import ChangeBody, CommitBody, encode_json, encode_value
+from dejima.api.http.bodies import ChangeBody, CommitBody, encode_json, encode_row
 from dejima.api.http.exchange import Request, Responder
 from dejima.api.http.responses import encode_refusal, format_head
 from dejima.database.interface import Reader
@@ -100,7 +100,7 @@ class ChangeStream:
             for count, (transaction_id, rows) in enumerate(transactions[sent_count:], sent_count + 1):
                 event_cursor = cursor if count == len(transactions) else Cursor(commit.position - 1, count)
                 event_id = event_cursor.format_id(history)
-                changes = [ChangeBody(table, _encode_row(old), _encode_row(new)) for table, old, new in rows]
+                changes = [ChangeBody(table, encode_row(old), encode_row(new)) for table, old, new in rows]
                 origin = commit.origins.get(transaction_id)
                 data = encode_json(CommitBody(event_id, transaction_id, origin, commit.time, changes))
                 events.append(b"id: %b\ndata: %b\n\n" % (event_id.encode(), data))
@@ -165,7 +165,3 @@ def _find_expiry_cause(cursor: Cursor, timeline: int | None, history: TimelineHi
     if cursor.position < history.schema_position:
         return f"the changes up to position={history.schema_position} have the columns of an earlier schema"
     return ""
-
-
-def _encode_row(row: dict[str, Any] | None) -> dict[str, Any] | None:
-    return row and {column: encode_value(value) for column, value in row.items()}

@@ -139,7 +139,7 @@ class Tracker:
             if not isinstance(result, Accepted):
                 continue
             if not step.is_probe:
-                for view, changes in result.changes.items():
+                for view, changes in result.get_net_changes().items():
                     view_changes.setdefault(view, []).extend(filterfalse(is_key_update_marker, changes))
             visible = self._select_changes(result.changes, Stage.STARTED, Stage.INITIAL, Stage.SUSPENDED)
             if not visible and not step.incoming:

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from dejima.changes import Row, RowChange
 from dejima.config.model import SharedTable
+from dejima.database.amendments.versions import decode_version
 from dejima.database.chunks import get_chunks
 from dejima.database.interface import Step, StepResult
 from dejima.protocol.membership import plan
@@ -40,7 +41,7 @@ class Withdrawals:
                 if group == name and not get_chunks(rows)
                 for each in rows
             }
-            changes = [change for change in changes if change not in received]
+            changes = [decode_version(change)[:4] for change in changes if change not in received]
         if record.stage is not Stage.STARTED or not changes:
             return False
         removed = set(record.definition.members).difference(target.definition.members)
@@ -49,7 +50,7 @@ class Withdrawals:
             return True
         if (view := plan.get_proposed_view(record, target)) == name:
             return False
-        proposed_changes = result.changes.get(view, [])
+        proposed_changes = [decode_version(change)[:4] for change in result.changes.get(view, [])]
         if is_packed or get_chunks(proposed_changes):
             return True
         return not all(

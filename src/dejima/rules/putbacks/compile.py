@@ -65,7 +65,24 @@ def compile_putback(share: Share, shared_table: SharedTable, catalog: Catalog, f
         _compile_reject_rule(rule, binder, file, f"{key}.reject[{index}].when")
         for index, rule in enumerate(share.reject)
     )
-    return structs.replace(putback, reject_rules=reject_rules, replaces_updated_keys=replaces_updated_keys)
+    return structs.replace(
+        putback,
+        reject_rules=reject_rules,
+        replaces_updated_keys=replaces_updated_keys,
+        amended_columns=_find_amended_columns(share, shared_table, file),
+    )
+
+
+def _find_amended_columns(share: Share, shared_table: SharedTable, file: str) -> tuple[int, ...]:
+    key, columns = f"{_get_share_key(share)}.amends", shared_table.columns
+    if share.amends and share.datalog is not None:
+        cause = "a Datalog putback must store exactly the incoming rows"
+        raise ConfigurationError(file, key, cause, "write the share in SQL")
+    allowed = [name for name in columns if name not in shared_table.key]
+    for name in sorted(set(share.amends).difference(allowed)):
+        cause = f"{name!r} is {'part of the key' if name in columns else 'not a column'} of the shared table"
+        raise ConfigurationError(file, key, cause, f"list only some of {allowed}")
+    return tuple(index for index, name in enumerate(columns) if name in share.amends)
 
 
 def _compile_reject_rule(rule: RejectRule, binder: StatementBinder, file: str, key: str) -> RejectQuery:

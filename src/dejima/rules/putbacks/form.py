@@ -121,6 +121,8 @@ class Putback(Struct, frozen=True):
     """`narrow_update` also covers a change of the key."""
     replaces_updated_keys: bool = False
     """Any other key update runs as a deletion and an insertion even if that loses private data."""
+    amended_columns: tuple[int, ...] = ()
+    """The indexes of `Share.amends`."""
     agreement_checks: tuple[AgreementCheck, ...] = ()
     notes: tuple[str, ...] = ()
     """The defaults that derivation used, their alternatives, and the reason for each rejected operation."""

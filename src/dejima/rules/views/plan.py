@@ -108,7 +108,7 @@ def compile_view(
         raise ConfigurationError(file, key, error.cause, error.fix) from None
     if catalog.dialect == "postgres":
         coerce_outputs(query, run_query)
-    indexes = {name: query.names.index(_get_output_name(name, query)) for name in shared_table.columns}
+    indexes = find_output_indexes(query, shared_table)
     columns = tuple(shared_table.columns)
     scan_sql = _select_columns(text, columns)
     plan = ViewPlan(text, columns, scan_sql, _plan_branches(query, list(indexes.values()), catalog), [])
@@ -132,6 +132,10 @@ def compile_view(
         _has_private_data(lineage, catalog) for lineage in lineages if lineage.table in plan.row_tables
     )
     return plan
+
+
+def find_output_indexes(query: Query, shared_table: SharedTable) -> dict[str, int]:
+    return {name: query.names.index(_get_output_name(name, query)) for name in shared_table.columns}
 
 
 def _list_output_columns(lineage: Lineage) -> list[str]:

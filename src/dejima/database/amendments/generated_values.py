@@ -1,0 +1,46 @@
+"""Replaces a value that a trigger generates on every write, such as `updated_at`, with the agreed one."""
+
+from collections.abc import Iterable
+
+from dejima.changes import Row
+from dejima.database.amendments.cells import AmendedCell
+from dejima.database.execution import SqlExecutor
+from dejima.rules.rows import build_getter
+from dejima.sql.text import quote_names
+
+
+def overwrite_cells(cells: Iterable[AmendedCell], executor: SqlExecutor, start: int) -> None:
+    """Store `cells` without triggers in the rows that the operations from index `start` have written.
+
+    The values are stored unconverted, so the caller must check that the views show them.
+    """
+    backend = executor.backend
+    images_by_table: dict[str, dict[Row, Row]] = {}
+    operations = []
+    for view, key, column_index, value, _ in cells:
+        parameters = {f"k{index}": part for index, part in enumerate(key)} | {"value": value}
+        for table, clauses in view.column_sources.row_clauses:
+            layout, sources = backend.layouts[table], view.column_sources.base_columns[column_index]
+            columns = [
+                each for each in backend.catalog.tables[table].columns if sources == {(table, each.name)}
+            ]
+            if not (columns and layout.identity):
+                continue
+            if table not in images_by_table:
+                images_by_table[table] = _collect_images(executor, table, start)
+            images, index = images_by_table[table], layout.columns.index(columns[0].name)
+            is_typed = backend.catalog.dialect == "postgres"
+            stored_sql = f"CAST(:value AS {columns[0].declared_type})" if is_typed else ":value"
+            sql = f"SELECT {stored_sql}, {quote_names(layout.identity)} {clauses}"
+            for row in executor.execute_rule(sql, parameters):
+                if old := images.get(row[1:]):
+                    images[row[1:]] = new = (*old[:index], row[0], *old[index + 1 :])
+                    operations.append((table, old, new))
+    backend.replay_operations(operations)
+
+
+def _collect_images(executor: SqlExecutor, table: str, start: int) -> dict[Row, Row]:
+    layout = executor.backend.layouts[table]
+    get_identity = build_getter(layout.columns, layout.identity)
+    operations = executor.backend.operations[start:]
+    return {get_identity(new): new for name, _, new in operations if name == table and new}

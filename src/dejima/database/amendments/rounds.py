@@ -1,0 +1,331 @@
+"""Runs the putbacks of one step round by round, and derives what its groups must be told next."""
+
+from collections.abc import Iterator, Sequence
+from itertools import groupby
+
+from dejima.changes import Row, RowChange, is_key_update_marker
+from dejima.database.amendments.cells import AmendedCell, CellIndex, get_key_space, list_base_columns
+from dejima.database.amendments.generated_values import overwrite_cells
+from dejima.database.amendments.rows import SharedRow, list_differences
+from dejima.database.amendments.versions import (
+    AMENDMENT_PENDING,
+    EARLY_ROUND,
+    MAX_ROUND_COUNT,
+    WHOLE_ROW,
+    RowVersion,
+    encode_version,
+)
+from dejima.database.deltas import ViewMaintainer
+from dejima.database.execution import SqlExecutor
+from dejima.database.interface import Step
+from dejima.database.key_updates import Markers, Request, combine_key_updates
+from dejima.database.projections import ViewChanges
+from dejima.database.putbacks import build_before_image_error, build_mismatch_error, run_putbacks
+from dejima.database.refusals import StepError
+from dejima.database.shares import SharedView
+
+
+class RoundRunner:
+    """Its methods raise `StepError`. Add all versions, then call `run_rounds` and `collect_deltas` once."""
+
+    def __init__(
+        self,
+        peer: str,
+        step: Step,
+        start: int,
+        predicted: list[Request],
+        executor: SqlExecutor,
+        maintainer: ViewMaintainer,
+    ) -> None:
+        """`start` is the index of the step's first operation. The putbacks of `predicted` have run."""
+        self.rows: dict[tuple[SharedView, Row], SharedRow] = {}
+        self.changes: ViewChanges = {}
+        """The net changes of the step so far."""
+        self.markers: Markers = {}
+        self.round_number = 0
+        """The last round that this member knows of."""
+        self._peer = peer
+        self._step = step
+        self._start = self._operation_count = start
+        self._executor = executor
+        self._backend = executor.backend
+        self._maintainer = maintainer
+        self._own_cells = CellIndex()
+        """Where this member's putbacks have stored another value than the requested one."""
+        self._withdrawn: set[RowChange] = set()
+        self._predicted = {(view, change[1]): change for view, changes in predicted for change in changes}
+        for (view, _), change in self._predicted.items():
+            self.add_version(view, RowVersion(*change), is_sent=False)
+
+    def add_version(self, view: SharedView, version: RowVersion, *, is_sent: bool) -> None:
+        _, key, before, after, round_number, _ = version
+        if before is after and not round_number:
+            if not is_sent:
+                self.markers.setdefault(view, []).append(version[:4])
+            return
+        row = self.rows.setdefault((view, key), SharedRow(view, key, before, before))
+        if row.before != before:
+            raise build_before_image_error(view, key)
+        (row.sent if is_sent else row.received).append(version)
+        self.round_number = max(self.round_number, round_number)
+
+    def list_requests(self) -> list[Request]:
+        requests: dict[SharedView, list[RowChange]] = {}
+        for row in self.rows.values():
+            for version in row.received:
+                requests.setdefault(row.view, []).append(version[:4])
+        return list(requests.items())
+
+    def drop_superseded_versions(self) -> None:
+        for row in self.rows.values():
+            self._record_requested_values(row)
+            last = max(version.round_number for version in row.sent + row.received)
+            last_received = max((version.round_number for version in row.received), default=0)
+            row.received = [version for version in row.received if version.round_number == last_received]
+            row.sent = [version for version in row.sent if version.round_number == last]
+
+    def run_rounds(self, *, separates_authors: bool) -> None:
+        """With `separates_authors`, a row gets one putback for each member that set some of its values."""
+        self._follow_writes(None)
+        for row_id, change in self._predicted.items():
+            self._record_own_cells(self.rows[row_id], change[3])
+        numbers = {each.round_number for row in self.rows.values() for each in row.sent + row.received}
+        for number in sorted(numbers):
+            inputs = [
+                (row, each)
+                for row in self.rows.values()
+                for each in row.received
+                if each.round_number == number and (number or (row.view, row.key) not in self._predicted)
+            ]
+            assignments = [_list_assignments(*each, separates_authors=separates_authors) for each in inputs]
+            for author in sorted({author or "" for each in assignments for author in each}):
+                pairs = zip(inputs, assignments, strict=True)
+                writes = [(*each, by_author[author]) for each, by_author in pairs if author in by_author]
+                self._apply_writes(writes, author or None)
+            self._restore_generated_values(number)
+            self._check_round(number)
+        self._attribute_cells()
+
+    def _apply_writes(
+        self, writes: list[tuple[SharedRow, RowVersion, list[int]]], author: str | None
+    ) -> None:
+        """A row that arrives through several views waits for the first putback that may amend it."""
+        if self._backend.origin_readers:
+            self._backend.set_origin(author or self._step.origin or self._peer)
+        while writes:
+            deferred = _find_dependent_rows([row for row, _, _ in writes])
+            targets = [
+                (row, target)
+                for row, version, indexes in writes
+                if row not in deferred
+                and (target := self._build_target(row, version, indexes)) != row.current
+            ]
+            requests = [
+                (view, [(view.table, row.key, row.current, target) for row, target in dict(pairs).items()])
+                for view, pairs in groupby(targets, lambda pair: pair[0].view)
+            ]
+            if requests:
+                earlier = self._backend.operations[self._start :]
+                run_putbacks(combine_key_updates(requests, self.markers), self._executor, earlier)
+                self._backend.run_deferred_triggers()
+                self._follow_writes(author)
+            for row, target in targets:
+                self._record_own_cells(row, target)
+            writes = [write for write in writes if write[0] in deferred]
+
+    def _build_target(self, row: SharedRow, version: RowVersion, indexes: Sequence[int]) -> Row | None:
+        assigned = {index for index in indexes if not self._is_overruled(row, version, index)}
+        if row.current is None or version.after is None:
+            return row.current if self._is_overruled(row, version, WHOLE_ROW) else version.after
+        pairs = enumerate(zip(row.current, version.after, strict=True))
+        return tuple(requested if index in assigned else current for index, (current, requested) in pairs)
+
+    def _is_overruled(self, row: SharedRow, version: RowVersion, index: int) -> bool:
+        """Return whether an own amendment through another view explains a difference from `version`."""
+        view = row.view
+        if index == WHOLE_ROW:
+            return bool(self._own_cells.find_cell(view, row.key, view.filter_columns, accepts_any_row=False))
+        columns = list_base_columns(view, index)
+        cell = self._own_cells.find_cell(view, row.key, columns, accepts_any_row=row.has_changed(index))
+        author = version.authors.get(index)
+        return cell is not None and (author == self._peer or (author is None and cell.view is not view))
+
+    def _record_own_cells(self, row: SharedRow, requested: Row | None) -> None:
+        for cell in self._list_deviations(row, requested):
+            self._own_cells.add_cell(cell)
+
+    def _list_deviations(self, row: SharedRow, requested: Row | None) -> Iterator[AmendedCell]:
+        for index in row.view.putback.amended_columns:
+            if row.current and requested and row.current[index] != requested[index]:
+                yield AmendedCell(row.view, row.key, index, row.current[index], self._peer)
+
+    def _follow_writes(self, author: str | None) -> None:
+        """Bring `changes` and `rows` up to date with the operations, whose new ones are due to `author`."""
+        if self._operation_count == len(self._backend.operations):
+            return
+        self._executor.lock_operations(self._operation_count)
+        self._operation_count = len(self._backend.operations)
+        self.changes = self._maintainer.compute_changes(self._backend.operations[self._start :])
+        images = {row: row.before for row in self.rows.values()}
+        for view, changes in self.changes.items():
+            for _, key, before, after in changes:
+                if before is not after:
+                    row = self.rows.setdefault((view, key), SharedRow(view, key, before, before))
+                    if row.before != before:
+                        raise build_before_image_error(view, key)
+                    images[row] = after
+        for row, image in images.items():
+            row.record_write(image, author)
+
+    def _restore_generated_values(self, round_number: int) -> None:
+        """Undo the triggers that have generated a new value for a column which is already amended."""
+        cells = [
+            AmendedCell(row.view, row.key, index, version.after[index], "")
+            for row in self.rows.values()
+            for index in row.view.generated_columns.intersection(row.view.putback.amended_columns)
+            if row.current and (version := row.find_version(round_number)) and version.after
+            if (index in version.authors or not self._step.origin)
+            and row.current[index] != version.after[index]
+        ]
+        if cells:
+            overwrite_cells(cells, self._executor, self._start)
+            self._follow_writes(self._peer)
+
+    def _check_round(self, round_number: int) -> None:
+        """Check PutGet for the inputs of a round. A sent version that fails it is withdrawn."""
+        for row in self.rows.values():
+            amended = row.view.putback.amended_columns if self._step.origin else ()
+            for version in row.received:
+                if version.round_number == round_number and any(
+                    index not in amended and not self._is_overruled(row, version, index)
+                    for index in list_differences(row.current, version.after)
+                ):
+                    raise build_mismatch_error(row.view, row.current, version.after, amended)
+            for version in row.sent:
+                if version.round_number == round_number and any(
+                    version.authors.get(index) == self._peer
+                    or not (index in row.view.generated_columns or self._is_overruled(row, version, index))
+                    for index in list_differences(row.current, version.after)
+                ):
+                    self._withdrawn.add(encode_version(version))
+
+    def _attribute_cells(self) -> None:
+        """Give each amended value its author in every view, and refuse the step if it needs a round."""
+        cells = CellIndex()
+        versions = [(row, version) for row in self.rows.values() if (version := row.find_version())]
+        for row, version in sorted(versions, key=lambda pair: pair[1].round_number):
+            self._record_requested_values(row)
+            for index, author in version.authors.items():
+                if version.after and index != WHOLE_ROW:
+                    cells.add_cell(AmendedCell(row.view, row.key, index, version.after[index], author))
+        new_cells = [
+            cell
+            for row in self.rows.values()
+            if row.received
+            for cell in self._list_deviations(
+                row, max(row.received, key=lambda each: each.round_number).after
+            )
+            if not self._is_agreed(cell, cells)
+        ]
+        if new_cells:
+            self._enter_granted_round(new_cells)
+        for cell in new_cells:
+            cells.add_cell(cell)
+        for row in self.rows.values() if self.round_number else ():
+            for index in range(len(row.current or ())):
+                columns, is_changed = list_base_columns(row.view, index), row.has_changed(index)
+                if found := cells.find_cell(row.view, row.key, columns, accepts_any_row=is_changed):
+                    row.authors[index] = found.author
+
+    def _enter_granted_round(self, new_cells: Sequence[AmendedCell]) -> None:
+        """A grant is spent once a later round has begun, or once the amended input is of its own round."""
+        granted_round = self._step.granted_round
+        inputs = (version for cell in new_cells for version in self.rows[cell.view, cell.key].received)
+        outputs = (version for row in self.rows.values() for version in row.sent)
+        if (
+            granted_round < self.round_number
+            or any(version.round_number >= granted_round for version in inputs)
+            or (granted_round == EARLY_ROUND and not all(version.round_number for version in outputs))
+        ):
+            message = f"{new_cells[0].view.label}: the amendments exceed max_round_count={MAX_ROUND_COUNT}"
+            raise StepError(AMENDMENT_PENDING, message)
+        self.round_number = granted_round
+
+    def _record_requested_values(self, row: SharedRow) -> None:
+        for version in sorted(row.received, key=lambda each: -each.round_number):
+            for index, value in enumerate(version.after or ()):
+                if index not in version.authors:
+                    row.replaced_values.setdefault(index, value)
+
+    def _is_agreed(self, cell: AmendedCell, known_cells: CellIndex) -> bool:
+        """Return whether some group knows the value of `cell` as an amendment."""
+        if (known := known_cells.find_equal_cell(cell)) is None:
+            return False
+        current = self.rows[known.view, known.key].current
+        if current and current[known.column_index] == known.value:
+            return True
+        if known.author != self._peer:
+            column = cell.view.plan.columns[cell.column_index]
+            message = f"{cell.view.label}: both {known.author} and {self._peer} amend column {column}"
+            raise StepError("amendment_conflict", message)
+        return False
+
+    def collect_deltas(self) -> dict[str, list[RowChange]]:
+        """Return `Accepted.changes`: the known versions that still hold, after those that supersede them.
+
+        Once a group knows exactly these changes, its last version of each row is this member's row.
+        """
+        deltas: dict[str, dict[RowChange, None]] = {}
+        for row in self.rows.values():
+            last_number = last.round_number if (last := row.find_version()) else -1
+            outdated = [
+                version
+                for version in row.received + row.sent
+                if version.round_number == last_number and version.after != row.current
+            ]
+            if last_number == self.round_number:
+                if outdated and outdated[0] in row.received:
+                    raise build_mismatch_error(row.view, row.current, outdated[0].after)
+                self._withdrawn.update(map(encode_version, outdated))
+            if outdated or (last is None and row.current != row.before):
+                version = RowVersion(*row.get_change(), self.round_number, row.authors)
+                deltas.setdefault(row.view.group, {})[encode_version(version)] = None
+        predicted = [(view.group, [change]) for (view, _), change in self._predicted.items()]
+        for group, known in (*predicted, *self._step.incoming, *self._step.sent):
+            deltas.setdefault(group, {}).update({each: None for each in known if each not in self._withdrawn})
+        for view, changes in self.changes.items():
+            deltas.get(view.group, {}).update(dict.fromkeys(filter(is_key_update_marker, changes)))
+        return {group: list(changes) for group, changes in deltas.items()}
+
+
+def _list_assignments(
+    row: SharedRow, version: RowVersion, *, separates_authors: bool
+) -> dict[str, list[int]]:
+    """Return, by amender or "" for the client, the columns in which `version` tells something new."""
+    previous = row.find_version(version.round_number - 1) or RowVersion("", (), None, row.before)
+    row_author = version.authors.get(WHOLE_ROW, "")
+    if previous.after is None or version.after is None:
+        indexes, assignments = list(range(len(version.after or ()))), {row_author: list[int]()}
+    else:
+        indexes, assignments = list_differences(previous.after, version.after), {}
+        indexes += [index for index, _ in version.authors.items() - previous.authors.items()]
+    for index in indexes:
+        assignments.setdefault(version.authors.get(index, row_author), []).append(index)
+    return assignments if separates_authors or not assignments else {min(assignments): indexes}
+
+
+def _find_dependent_rows(rows: Sequence[SharedRow]) -> set[SharedRow]:
+    """Return the `rows` whose values the putback of another one, in another view, may amend."""
+    keys_by_view: dict[SharedView, set[Row]] = {}
+    dependent_rows = set()
+    for row in sorted(rows, key=lambda row: not row.view.putback.amended_columns):
+        if any(
+            view is not row.view
+            and not view.plan.row_tables.isdisjoint(row.view.plan.row_tables)
+            and (row.key in keys or get_key_space(view) != get_key_space(row.view))
+            for view, keys in keys_by_view.items()
+        ):
+            dependent_rows.add(row)
+        elif row.view.putback.amended_columns:
+            keys_by_view.setdefault(row.view, set()).add(row.key)
+    return dependent_rows

@@ -1,0 +1,70 @@
+"""The state of the shared rows that one step changes, and who set each of their values."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import Any
+
+from dejima.changes import Row, RowChange
+from dejima.database.amendments.versions import WHOLE_ROW, RowVersion
+from dejima.database.shares import SharedView
+
+
+def list_differences(left: Row | None, right: Row | None) -> list[int]:
+    """Return the indexes of the columns that differ, or `WHOLE_ROW` if just one of the rows exists."""
+    if left is None or right is None:
+        return [] if left is right else [WHOLE_ROW]
+    return [index for index, value in enumerate(left) if value != right[index]]
+
+
+@dataclass(slots=True, eq=False)
+class SharedRow:
+    view: SharedView
+    key: Row
+    before: Row | None
+    current: Row | None
+    received: list[RowVersion] = field(default_factory=list)
+    sent: list[RowVersion] = field(default_factory=list)
+    authors: dict[int, str] = field(default_factory=dict)
+    """As in `RowVersion`, for `current`."""
+    replaced_values: dict[int, Any] = field(default_factory=dict)
+    """By column index, what this member held or was told before an amendment."""
+
+    def find_version(self, max_round_number: float = float("inf")) -> RowVersion | None:
+        """Return the last version that the group knows, up to a round."""
+        versions = (each for each in self.sent + self.received if each.round_number <= max_round_number)
+        return max(versions, key=lambda version: version.round_number, default=None)
+
+    def record_write(self, row: Row | None, author: str | None) -> None:
+        """Follow a write of the amender `author`, or of the client if that is None."""
+        for index in list_differences(self.current, row):
+            if author is None:
+                self.authors.pop(index, None)
+            else:
+                self.authors[index] = author
+                if self.current and row:
+                    self.replaced_values.setdefault(index, self.current[index])
+        self.current = row
+
+    def has_changed(self, column_index: int) -> bool:
+        return not (self.before and self.current) or self.before[column_index] != self.current[column_index]
+
+    def get_change(self) -> RowChange:
+        return self.view.table, self.key, self.before, self.current
+
+    def split_change(self) -> Iterator[tuple[str | None, RowChange]]:
+        """Yield the client's own change with the author None, and then each amender's to the final row."""
+        table, before, final = self.view.table, self.before, self.current
+        authors = {index: author for index, author in self.authors.items() if final and index != WHOLE_ROW}
+        replaced = dict(enumerate(before or ())) | self.replaced_values
+        first = final and tuple(
+            replaced.get(index, value) if index in authors else value for index, value in enumerate(final)
+        )
+        if first != before:
+            yield self.authors.get(WHOLE_ROW), (table, self.key, before, first)
+        for author in sorted(set(authors.values())):
+            pairs = enumerate(final or ())
+            old = tuple(
+                replaced.get(index) if authors.get(index) == author else value for index, value in pairs
+            )
+            if old != final:
+                yield author, (table, self.key, old, final)

@@ -1,0 +1,121 @@
+"""Runs a step that this member may amend, or that carries another member's amendment."""
+
+from collections.abc import Callable, Iterator, Sequence
+
+from dejima.changes import RowChange
+from dejima.database.amendments.rounds import RoundRunner
+from dejima.database.amendments.rows import SharedRow
+from dejima.database.amendments.versions import WHOLE_ROW, decode_version
+from dejima.database.deltas import ViewMaintainer
+from dejima.database.execution import SqlExecutor
+from dejima.database.interface import PUTBACK_MISMATCH, Accepted, Step
+from dejima.database.key_updates import Request
+from dejima.database.projections import add_group_changes
+from dejima.database.refusals import FOREIGN_KEY_VIOLATION, StepError
+from dejima.database.row_rules import RejectCheck
+from dejima.database.shares import SharedView
+from dejima.transactions import AmendedRow
+
+_INTERMEDIATE_STATE_CODES = (
+    PUTBACK_MISMATCH,
+    FOREIGN_KEY_VIOLATION[0],
+    "check_violation",
+    "not_null_violation",
+    "unique_violation",
+)
+"""They may concern only a value that an amendment replaces. The refusal of a trigger is final."""
+
+
+class AmendedStepRunner:
+    """Its methods raise `StepError`."""
+
+    def __init__(
+        self,
+        peer: str,
+        executor: SqlExecutor,
+        maintainer: ViewMaintainer,
+        get_view: Callable[[str, str], SharedView],
+        check_rules: Callable[[Sequence[RejectCheck], list[RowChange]], None],
+    ) -> None:
+        self._peer = peer
+        self._executor = executor
+        self._backend = executor.backend
+        self._maintainer = maintainer
+        self._get_view = get_view
+        self._check_rules = check_rules
+
+    def run_putbacks(self, step: Step, start: int, requests: list[Request]) -> RoundRunner:
+        """Apply `step.incoming`, and add it to `requests`, which has the applied prediction, if any.
+
+        If the tables cannot hold the rows before their amendment, they get the final rows at once.
+        """
+        predicted, earlier = requests.copy(), self._backend.operations[start:]
+        rounds = self._create_rounds(step, start, predicted)
+        requests[:] = rounds.list_requests()
+        try:
+            rounds.run_rounds(separates_authors=True)
+        except StepError as error:
+            if not rounds.round_number or error.code not in _INTERMEDIATE_STATE_CODES:
+                raise
+            self._executor.lock_operations(start)
+            self._backend.rollback_to_savepoint()
+            self._backend.replay_operations(earlier)
+            rounds = self._create_rounds(step, start, predicted)
+            rounds.drop_superseded_versions()
+            rounds.run_rounds(separates_authors=False)
+        return rounds
+
+    def _create_rounds(self, step: Step, start: int, predicted: list[Request]) -> RoundRunner:
+        rounds = RoundRunner(self._peer, step, start, predicted, self._executor, self._maintainer)
+        for entries, is_sent in ((step.incoming, False), (step.sent, True)):
+            for group, changes in entries:
+                for version in map(decode_version, changes):
+                    rounds.add_version(self._get_view(group, version.table), version, is_sent=is_sent)
+        return rounds
+
+    def complete_result(self, step: Step, rounds: RoundRunner, result: Accepted, *, is_origin: bool) -> None:
+        """Evaluate the `reject` rules, and give `result` its changes."""
+        for row in rounds.rows.values():
+            for evaluation in self._list_evaluations(step, row, row.view.reject_checks, is_origin):
+                self._evaluate_rule(*evaluation)
+        if evaluations := [
+            evaluation
+            for row in rounds.rows.values()
+            for evaluation in self._list_evaluations(step, row, row.view.preconditions, is_origin)
+        ]:
+            self._backend.rollback_to_savepoint()
+            self._backend.replay_operations(result.client_operations)
+            for evaluation in evaluations:
+                self._evaluate_rule(*evaluation)
+            self._backend.replay_operations(result.operations[len(result.client_operations) :])
+        result.changes, result.net_changes = rounds.collect_deltas(), add_group_changes(rounds.changes, {})
+        if is_origin:
+            result.amended_rows = tuple(_describe_row(row) for row in rounds.rows.values() if row.authors)
+
+    def _list_evaluations(
+        self, step: Step, row: SharedRow, checks: Sequence[RejectCheck], is_origin: bool
+    ) -> Iterator[tuple[RejectCheck, str, RowChange]]:
+        """A rule sees the net change. At the origin, or if it asks who wrote, it sees each other member's."""
+        for check in checks:
+            is_split = is_origin or check in row.view.origin_checks
+            for amender, change in row.split_change() if is_split else [(None, row.get_change())]:
+                author, (old, new) = amender or step.origin, change[2:]
+                if author != self._peer and old != new and not check.is_refuted(old, new):
+                    yield check, author, change
+
+    def _evaluate_rule(self, check: RejectCheck, author: str, change: RowChange) -> None:
+        if self._backend.origin_readers:
+            self._backend.set_origin(author)
+        self._check_rules([check], [change])
+
+
+def _describe_row(row: SharedRow) -> AmendedRow:
+    columns = row.view.plan.columns
+    authors = {
+        name: author
+        for index, name in enumerate(columns)
+        if (author := row.authors.get(index) or row.authors.get(WHOLE_ROW))
+    }
+    key = dict(zip(row.view.shared_table.key, row.key, strict=True))
+    values = None if row.current is None else dict(zip(columns, row.current, strict=True))
+    return AmendedRow(row.view.group, row.view.table, key, values, authors)

@@ -1,0 +1,55 @@
+"""What a group is told about one row in one round, and how a delta carries that."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
+
+from msgspec import msgpack
+
+from dejima.changes import Row, RowChange
+
+AMENDMENT_PENDING = "too_many_amendments"
+"""The refusal code of a step that needs a round. A client sees it only if none is granted."""
+MAX_ROUND_COUNT = 8
+EARLY_ROUND = 1
+"""The coordinator may grant it together with the first delta of a step, if that goes to just one member."""
+
+WHOLE_ROW = -1
+"""In `RowVersion.authors`, stands for an insertion or a deletion."""
+
+_AMENDED_TABLE = "*"
+
+_decode_authors = msgpack.Decoder(dict[int, str]).decode
+
+
+class RowVersion(NamedTuple):
+    table: str
+    key: Row
+    before: Row | None
+    """The row before the step, in every round. It equals `after` if an amendment has undone the change."""
+    after: Row | None
+    round_number: int = 0
+    authors: Mapping[int, str] = {}
+    """By column index, the member whose amendment set the value. The client's write set all others."""
+
+
+def encode_version(version: RowVersion) -> RowChange:
+    """Return a change of no table, or an ordinary one for round 0. In a delta, the former come first."""
+    table, key, before, after, round_number, authors = version
+    if not round_number:
+        return table, key, before, after
+    header = table, round_number, msgpack.encode(dict(sorted(authors.items())))
+    return _AMENDED_TABLE, header + key, before, after
+
+
+def decode_version(change: RowChange) -> RowVersion:
+    table, key, before, after = change
+    if table != _AMENDED_TABLE:
+        return RowVersion(table, key, before, after)
+    return RowVersion(key[0], key[3:], before, after, key[1], _decode_authors(key[2]))
+
+
+def has_amendment(incoming: Iterable[tuple[str, Sequence[RowChange]]]) -> bool:
+    for _, changes in incoming:  # noqa: SIM110  Every incoming step passes here.
+        if changes and changes[0][0] == _AMENDED_TABLE:
+            return True
+    return False
