@@ -1,8 +1,11 @@
 """Member a on PostgreSQL and b on SQLite. A change of item.value returns to a as a change of item.echo."""
 
+from contextlib import ExitStack, contextmanager
+
 import psycopg
 
 from tests.support.alliances import ITEM_VIEW, AllianceBuilder, create_item_schema
+from tests.support.clusters import wait_until
 
 REJECTED_VALUE = 13
 SCHEMA = """
@@ -33,7 +36,7 @@ INSERT INTO archive.item VALUES (1, 0), (2, 0);
 """
 RESET_STATEMENTS = [
     *(f"UPDATE {table} SET value = 0" for table in ("item", "archive.item")),
-    *(f"DELETE FROM {table}" for table in ("note", "job", "event")),
+    *(f"DELETE FROM {table}" for table in ("note", "job", "event", "task")),
     "UPDATE driver SET license = id, rating = NULL",
     "DELETE FROM shift WHERE id > 1",
 ]
@@ -65,6 +68,22 @@ def get_result(connection, sql, parameters=None):
     except psycopg.Error as error:
         return error.sqlstate
     return cursor.statusmessage if cursor.description is None else cursor.fetchall()
+
+
+def wait_until_locked(connect, table):
+    """Wait until a transaction holds the peer's write lock on a row of `table`."""
+    with connect(options="-c lock_timeout=1ms") as connection:
+        wait_until(lambda: get_result(connection, f"BEGIN; TABLE {table}; END") == "55P03")
+
+
+@contextmanager
+def pause_witnesses(cluster):
+    """Keep every shared transaction undecided after its vote."""
+    with ExitStack() as cleanup:
+        for name in cluster.manifest.witnesses:
+            cluster.pause_node(name)
+            cleanup.callback(cluster.resume_node, name)
+        yield
 
 
 def get_values(cluster, item_id=1):

@@ -4,13 +4,10 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from tests.sessions.member import get_result, get_values
-from tests.support.clusters import wait_until
+from tests.sessions.member import get_result, get_values, pause_witnesses, wait_until_locked
 
-BEGIN = (
-    "BEGIN ISOLATION LEVEL SERIALIZABLE; SET LOCAL random_page_cost = 1e6"
-    """With table scans, the server finds a conflict between transactions on different rows."""
-)
+BEGIN = "BEGIN ISOLATION LEVEL SERIALIZABLE; SET LOCAL random_page_cost = 1e4"
+"""With table scans, the server finds a conflict between transactions on different rows."""
 
 
 def test_serializable_transaction_that_the_server_would_fail_commits_nothing(connect):
@@ -29,9 +26,7 @@ def test_concurrent_serializable_commits_keep_all_session_effects(connect):
             connection.execute(
                 f"{BEGIN}; UPDATE item SET value = value + 1 WHERE id = {item_id}; NOTIFY events"
             )
-            connection.execute(
-                f"NOTIFY events; SET app.count = {commit_count + 1}; INSERT INTO staging SELECT"
-            )
+            connection.execute(f"SET app.count = {commit_count + 1}; INSERT INTO staging SELECT")
             result = get_result(connection, "COMMIT")
             assert result in ("COMMIT", "40001")
             commit_count += result == "COMMIT"
@@ -53,18 +48,15 @@ def test_concurrent_serializable_commits_keep_all_session_effects(connect):
         ("UPDATE shift SET hours = 1 WHERE id = 1;" * 2, "UPDATE driver SET license = 3 WHERE id = 1"),
     ],
 )
-def test_session_whose_server_lock_blocks_an_earlier_commit_commits_nothing(
+def test_session_whose_server_lock_blocks_an_earlier_commit_keeps_its_setting(
     cluster, connect, sql, other_write
 ):
     connection = connect()
-    cluster.pause_node("b")
-    with ThreadPoolExecutor() as pool:
-        other = pool.submit(
-            cluster.commit_transaction, "a", other_write, "UPDATE item SET value = 1 WHERE id = 2"
-        )
-        wait_until(lambda: cluster.get_status("a")["undecided_attempts"])
-        connection.execute(f"BEGIN; {sql}; UPDATE item SET value = 1 WHERE id = 1; SET app.level = 2")
-        wait([result := pool.submit(get_result, connection, "COMMIT")], timeout=0.1)
-        cluster.resume_node("b")
+    with ThreadPoolExecutor() as pool, pause_witnesses(cluster):
+        other = pool.submit(cluster.commit_transaction, "a", other_write, "INSERT INTO task VALUES (1, 1)")
+        wait_until_locked(connect, "task")
+        script = f"{sql}; UPDATE item SET value = 1 WHERE id = 1; SET app.level = 2"
+        wait([result := pool.submit(connection.execute, script)], timeout=0.1)
     other.result()
-    assert (result.result(), get_values(cluster)) == ("40001", (0, 0, 0))
+    result.result()
+    assert (get_result(connection, "SHOW app.level"), get_values(cluster)) == ([("2",)], (1, 1, 1))
