@@ -85,6 +85,15 @@ class SpanIndex:
         return False
 
 
+def have_conflict(first: LockSet, second: LockSet) -> bool:
+    """Return whether one of two complete lock sets writes what the other reads."""
+    for key in first.keys() & second.keys():
+        if first[key] and second[key] and first[key] | second[key] == EXCLUSIVE:
+            return True
+    pairs = (first, second), (second, first)
+    return any(HAS_SPANS in locks and SpanIndex(locks).has_conflict(other.items()) for locks, other in pairs)
+
+
 def _covers_key(span: LockKey, key: LockKey) -> bool:
     low, high, codes = span[2:5]
     if low is None:

@@ -6,10 +6,10 @@ transactions hold at the peer, and those that other trials have claimed but not 
 
 import math
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Iterator, Set
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence, Set
 from contextlib import contextmanager
 from contextvars import ContextVar
-from functools import cache
+from functools import cache, cached_property
 from typing import Any, Generic, TypeVar
 
 from msgspec import json
@@ -29,6 +29,12 @@ _MAX_RANGE_COUNT = 10_000
 
 current_request: ContextVar[TrialRequest | None] = ContextVar("current_request", default=None)
 """The request of the trial that runs in this greenlet."""
+
+
+class DetachedRequest(TrialRequest):
+    """It runs without its base. Its ordered claims skip the rows that the base has changed."""
+
+    omitted_operations: Sequence[Any] = ()
 
 
 class ClaimRegistry:
@@ -216,14 +222,14 @@ class OrderedClaimRunner:
     """Runs a rule that writes the first rows of a range (see `dejima.rules.locks.orders`)."""
 
     def __init__(
-        self, plan: OrderedClaimPlan, backend: Backend, registry: ClaimRegistry, prepared: Any
+        self, sql: str, plan: OrderedClaimPlan, backend: Backend, registry: ClaimRegistry, prepared: Any
     ) -> None:
         registry.key_names.update(
             (access.prefix or plan.order.table).name for access in plan.range_reads.accesses
         )
         self._plan = plan
         self._backend = backend
-        self._prepared = prepared
+        self._sql, self._prepared = sql, prepared
         self._ranked_ranges: set[LockKey] = set()
         """Those without a writer from before `plan` existed. Such a writer has not locked its ranks."""
 
@@ -247,7 +253,10 @@ class OrderedClaimRunner:
             self._ranked_ranges.add(range_key)
         plan.other_reads.add_locks(parameters, locks)
         start = len(backend.operations)
-        rows = backend.fetch_rows(self._prepared, parameters)
+        if isinstance(request, DetachedRequest) and (keys := self._list_skipped_keys(request)):
+            rows = backend.fetch_rows(self._filtered_statement, parameters | _bind_filter(keys, False))
+        else:
+            rows = backend.fetch_rows(self._prepared, parameters)
         claimed = [
             old for name, old, _ in backend.operations[start:] if old and name == plan.order.table.name
         ]
@@ -256,6 +265,18 @@ class OrderedClaimRunner:
         else:
             locks[range_key] = locks.get(range_key, 0) | READ
         return rows
+
+    def _list_skipped_keys(self, request: DetachedRequest) -> list[LockKey]:
+        """The values are not encoded, because a lock key may stand for several rows."""
+        table = self._plan.claim.table
+        indexes = [table.image_indexes[name] for name in self._plan.claim.identity.columns]
+        images = (old for name, old, _ in request.omitted_operations if old and name == table.name)
+        return [("", *(old[index] for index in indexes)) for old in images]
+
+    @cached_property
+    def _filtered_statement(self) -> Any:
+        dialect = self._backend.catalog.dialect
+        return self._backend.prepare_rule(self._plan.claim.build_statement(self._sql, dialect, None))
 
 
 def _bind_filter(keys: list[LockKey], is_included: bool) -> dict[str, Any]:

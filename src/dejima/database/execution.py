@@ -82,12 +82,16 @@ class SqlExecutor:
         if not compiled.claim_runner and (plan := compiled.lock_plan.plan_ordered_claim()):
             self.planner.add_order(plan.order)
             compiled = compiled._replace(
-                claim_runner=OrderedClaimRunner(plan, self.backend, self.claims, compiled.prepared)
+                claim_runner=OrderedClaimRunner(sql, plan, self.backend, self.claims, compiled.prepared)
             )
         if len(self._rules) >= _MAX_RULE_COUNT:
             del self._rules[next(iter(self._rules))]
         self._rules[sql] = compiled
         return compiled
+
+    def get_claim_runner(self, sql: str) -> ClaimRunner[Any] | OrderedClaimRunner | None:
+        """Return None also for a rule that has not been compiled."""
+        return compiled.claim_runner if (compiled := self._rules.get(sql)) else None
 
     def _compile_statement(
         self, sql: str, prepare_sql: Callable[[str], Any], run_statement: Callable[[Any, Any], Any]

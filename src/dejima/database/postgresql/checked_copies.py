@@ -6,7 +6,7 @@ cached rows, and the rules of many steps share one round trip. That is valid if 
 
 from collections.abc import Sequence
 
-from dejima.changes import READ, WRITE, LockSet, Row, merge_locks
+from dejima.changes import LockSet, Row, merge_locks
 from dejima.database.column_copies import CopyPlan
 from dejima.database.execution import SqlExecutor, needs_rows_for_locks
 from dejima.database.interface import Accepted, Refused, Step, StepResult, Trial, TrialRequest
@@ -16,6 +16,7 @@ from dejima.database.postgresql.row_cache import Images
 from dejima.database.prediction import Predictor
 from dejima.database.refusals import StepError
 from dejima.rules.putbacks.form import RULE_REJECTED
+from dejima.spans import have_conflict
 
 _MIN_WINDOW_SIZE = 4
 
@@ -62,7 +63,7 @@ class CheckedCopyRunner:
             window_size = max(2 * len(results), _MIN_WINDOW_SIZE)
         written = trial.locks.copy()
         self._executor.add_operation_locks(request.base, written, is_complete=False)
-        if any(mode & READ and written.get(key, 0) & WRITE for key, mode in rule_locks.items()):
+        if have_conflict(rule_locks, written):
             raise _NeedsSqlError
         merge_locks(trial.locks, rule_locks)
         self._executor.add_intention_locks(trial.locks)
@@ -119,7 +120,7 @@ class CheckedCopyRunner:
         if (update := step.prediction) is None:
             return step
         plan, key = self._locate_row(step)
-        image = (images if (plan.table, key) in images else self._copies.cache.images).get((plan.table, key))
+        image = self._copies.cache.get_image((plan.table, key), images)
         if image is None or plan.project_image is None:
             raise _NeedsSqlError
         shared_key, before = plan.project_image(image, plan.view)

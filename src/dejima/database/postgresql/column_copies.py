@@ -120,14 +120,18 @@ class CachedCopyRunner(ColumnCopyRunner):
         self._executor.add_intention_locks(trial.locks)
         return trial if len(trial.steps) == len(steps) else None
 
-    def run_mixed_steps(self, steps: Sequence[Step], plans: _Plans, base: Sequence[Any]) -> list[StepResult]:
-        """Run `steps` in the open trial. The server gets only the net changes of the copies."""
+    def run_mixed_steps(
+        self, steps: Sequence[Step], plans: _Plans, base: Sequence[Any], is_hot: bool
+    ) -> list[StepResult]:
+        """Run `steps` in the open trial. The server gets only the net changes of the copies.
+
+        `is_hot` is the result of `has_repeated_rows`.
+        """
         operations = self._backend.operations
         if not any(plans):
             return self._run_sql(steps, ends_trial=True)
         run_lengths = [len(list(run)) for is_copy, run in groupby(plans, bool) if not is_copy]
         has_few_copies = len(steps) - sum(run_lengths) < _COPIES_PER_ROUND_TRIP * (len(run_lengths) - 1)
-        is_hot = has_repeated_rows(steps, plans)
         if has_few_copies and not is_hot:
             return self._run_sql(steps, ends_trial=True)
         images = self._build_images(base)
@@ -188,5 +192,4 @@ class CachedCopyRunner(ColumnCopyRunner):
         return results
 
     def _fetch_image(self, plan: CopyPlan, key: Row) -> Row | None:
-        image_key = plan.table, key
-        return (self._trial_images if image_key in self._trial_images else self.cache.images).get(image_key)
+        return self.cache.get_image((plan.table, key), self._trial_images)

@@ -19,6 +19,7 @@ from dejima.database.interface import Commit, OpenCommit, Refused, Step, Trial, 
 from dejima.database.postgresql import installation
 from dejima.database.postgresql.attachment import Attachment
 from dejima.database.postgresql.backend import PostgresqlBackend
+from dejima.database.postgresql.bases import BaseDetacher
 from dejima.database.postgresql.blockers import BlockerRemover
 from dejima.database.postgresql.capture import Capture
 from dejima.database.postgresql.checked_copies import CheckedCopyRunner
@@ -81,6 +82,7 @@ class PostgresqlDatabase(Engine):
         connection.on_wait = lambda seconds: self.blockers.remove_blockers(
             self.store.connection.backend_pid, seconds
         )
+        self._bases = BaseDetacher(self._runner.views, self._executor)
         self._scheduler = StepScheduler(self.backend, self._runner, self._executor)
         self._copies = CachedCopyRunner(
             self._runner, self._executor, self._predictor, schema.tables, self._scheduler
@@ -144,8 +146,13 @@ class PostgresqlDatabase(Engine):
         self.store.is_recovering = False
         try:
             self.backend.check_writability()
-            with self._executor.claims.open_batch(requests):
-                trials = self._run_requests(requests)
+            detached = list(map(self._bases.detach_base, requests))
+            trials = self._run_batch(detached)
+            if indexes := [n for n, each in enumerate(detached) if not self._bases.is_valid(each, trials[n])]:
+                for index, trial in zip(
+                    indexes, self._run_batch([requests[n] for n in indexes]), strict=True
+                ):
+                    trials[index] = trial
             self.unblock_trials(trials)
             self._complete_trials(requests, trials)
         except StepError as error:
@@ -158,6 +165,10 @@ class PostgresqlDatabase(Engine):
             step.refusal and step.refusal.code == "database_busy" for each in trials for step in each.steps
         ):
             self.session_host.abort_waiting_writers()
+
+    def _run_batch(self, requests: Sequence[TrialRequest]) -> list[Trial]:
+        with self._executor.claims.open_batch(requests):
+            return self._run_requests(requests)
 
     def _run_requests(self, requests: Sequence[TrialRequest]) -> list[Trial]:
         """Try cached rows first, then one transaction for all remaining trials, and then one for each."""
@@ -196,13 +207,13 @@ class PostgresqlDatabase(Engine):
     def _run_request(self, request: TrialRequest, plans: Sequence[CopyPlan | None]) -> Trial:
         locks = self._executor.locks = {}
         claims.current_request.set(request)
-        if has_repeated_rows(request.steps, plans):
+        if is_hot := has_repeated_rows(request.steps, plans):
             self._copies.load_rows(request.steps, plans)
         try:
             self.backend.begin_trial(request.base)
             if request.steps[0].is_partial:
                 self.backend.get_runner().extend_timeout()
-            return Trial(self._copies.run_mixed_steps(request.steps, plans, request.base), locks)
+            return Trial(self._copies.run_mixed_steps(request.steps, plans, request.base, is_hot), locks)
         except StepError as error:
             return self._build_refused_trial(request, error, locks)
         finally:

@@ -49,6 +49,10 @@ class RowCache:
         for row in self._fetch_rows(table.lookup_sql, [json.encode(list(keys)).decode()]):
             images.setdefault((name, table.get_key(row)), row + table.padding)
 
+    def get_image(self, image_key: tuple[str, Row], trial_images: Images) -> Row | None:
+        """Return None if the row is deleted or not cached."""
+        return (trial_images if image_key in trial_images else self.images).get(image_key)
+
     def add_operations(self, operations: Iterable[Any], images: Images) -> None:
         for name, old, new in operations:
             if table := self._tables.get(name):

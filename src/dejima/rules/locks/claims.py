@@ -5,6 +5,7 @@ A claim depends only on the rows that it returns, so it needs no lock on the ran
 
 import math
 from dataclasses import dataclass
+from itertools import count
 from typing import Any
 
 from dejima.rules.locks.conditions import get_parameter_key
@@ -64,11 +65,8 @@ class Claim:
         if dialect == "sqlite":  # It would give the filter's parameters the numbers of later `?N` ones.
             sql = "".join(f":{each[1:]}" if each[0] == "?" else each for each in split_tokens(sql, dialect))
         tokens = Tokens(sql, dialect)
-        clause = next(clause for clause in list_locking_clauses(tokens) if clause.skips_locked)
-        start, depth = clause.start, 0
-        while depth or tokens[start] != "select":
-            start -= 1
-            depth += (tokens[start] == ")") - (tokens[start] == "(")
+        clause = next((clause for clause in list_locking_clauses(tokens) if clause.skips_locked), None)
+        start = _find_enclosing_select(tokens, clause.start) if clause else _find_condition_select(tokens)
         sources = tokens.find_token(start, "from")
         while tokens[sources - 1] == "distinct":
             sources = tokens.find_token(sources + 1, "from")
@@ -92,7 +90,7 @@ class Claim:
             f"(({folded_key}) IN ({self._build_key_list(dialect)})) = :{IS_INCLUDED_PARAMETER}",
             remove_locking_clauses(tokens.get_text(tail, end), dialect),
             f"OFFSET {offset}" if offset else "",
-            "" if offset is None else tokens.get_text(clause.start, clause.stop),
+            "" if offset is None or clause is None else tokens.get_text(clause.start, clause.stop),
         ]
         texts = [sql[: tokens.items[start].start], " ".join(pieces), sql[tokens.items[end].start :]]
         return [remove_locking_clauses(text, dialect) for text in texts] if dialect == "sqlite" else texts
@@ -107,6 +105,19 @@ class Claim:
         )
         function = "json_array_elements" if len(columns) > 1 else "json_array_elements_text"
         return f"SELECT {', '.join(casts)} FROM {function}(:{KEYS_PARAMETER})"
+
+
+def _find_enclosing_select(tokens: Tokens, index: int) -> int:
+    depth = 0
+    while depth or tokens[index] != "select":
+        index -= 1
+        depth += (tokens[index] == ")") - (tokens[index] == "(")
+    return index
+
+
+def _find_condition_select(tokens: Tokens) -> int:
+    """Return the index of the first SELECT in the statement's own WHERE clause."""
+    return next(index for index in count(tokens.find_token(0, "where")) if tokens[index] == "select")
 
 
 def list_skipping_clauses(statement: exp.Expr) -> list[exp.Lock]:

@@ -34,9 +34,7 @@ class LockPlanner:
         self._schema = Schema(catalog, image_columns)
         self._rows = rows
         self._row_plans = {name: RowPlan(table, self._schema) for name, table in self._schema.tables.items()}
-        self._row_functions: dict[str, Callable[[Image | None, Image | None, LockSet], None]] = {
-            NOTIFICATION_TABLE: lambda old, new, locks: None
-        }
+        self._get_row_function = cache(self._compile_row_function)
         self.escalator = LockEscalator(
             {name: table for table, plan in self._row_plans.items() for name in (table, *plan.key_names)}
         )
@@ -45,7 +43,7 @@ class LockPlanner:
             for name, table in catalog.tables.items()
             if any(each.tables is None or each.statements for each in table.triggers)
         }
-        self._orders: dict[str, dict[RowOrder, None]] = {}
+        self.orders: dict[str, dict[RowOrder, None]] = {}
         self.get_trigger_plan = cache(self._compile_triggers)
 
     def compile_statement(self, sql: str, reported_tables: Collection[str] = ()) -> StatementPlan:
@@ -54,7 +52,7 @@ class LockPlanner:
 
     def add_order(self, order: RowOrder) -> None:
         """Make all later row operations lock their rank in `order`."""
-        self._orders.setdefault(order.table.name, {})[order] = None
+        self.orders.setdefault(order.table.name, {})[order] = None
         self.escalator.add_key_name(order.name, order.table.name)
 
     @cached_property
@@ -69,16 +67,29 @@ class LockPlanner:
         `is_complete` says that they are all that changed the database since their first statement began.
         """
         for table, old, new in operations:
-            if table not in self._row_functions:
-                self._row_functions[table] = self._row_plans[table].compile_function()
-            self._row_functions[table](old, new, locks)
-            if table in self._orders:
-                for order, image in product(self._orders[table], filter(None, (old, new))):
+            self._get_row_function(table)(old, new, locks)
+            if table in self.orders:
+                for order, image in product(self.orders[table], filter(None, (old, new))):
                     order.add_row_locks(image, locks)
             if len(locks) > MAX_LOCK_COUNT:
                 self.escalator.escalate_locks(locks)
         if self._trigger_tables:
             self._add_trigger_locks(operations, locks, is_complete)
+
+    def lock_skipped_rows(self, operations: Sequence[RowOperation]) -> LockSet:
+        """Return the row locks of `operations` for a trial whose ordered claims skip their old rows."""
+        locks: LockSet = {}
+        for table, old, new in operations:
+            self._get_row_function(table)(old, new, locks)
+            if new and table in self.orders:
+                for order in self.orders[table]:
+                    order.add_row_locks(new, locks)
+        return locks
+
+    def _compile_row_function(self, table: str) -> Callable[[Image | None, Image | None, LockSet], None]:
+        if table == NOTIFICATION_TABLE:
+            return lambda old, new, locks: None
+        return self._row_plans[table].compile_function()
 
     def _add_trigger_locks(
         self, operations: Sequence[RowOperation], locks: LockSet, is_complete: bool

@@ -1,0 +1,54 @@
+"""Runs ordered claims on top of their predecessors without replaying those on the server.
+
+Such a claim depends on its base only through the rows that the base has taken, so it can skip them by key.
+The lock sets then show whether the trial depended on anything else (journal/postgresql-bases.md).
+"""
+
+from collections.abc import Mapping
+from contextlib import suppress
+
+from msgspec import structs
+
+from dejima.database.claims import DetachedRequest, OrderedClaimRunner
+from dejima.database.execution import SqlExecutor
+from dejima.database.interface import Trial, TrialRequest
+from dejima.database.shares import SharedView
+from dejima.spans import have_conflict
+from dejima.transactions import RefusalError
+
+
+class BaseDetacher:
+    def __init__(self, views: Mapping[tuple[str, str], SharedView], executor: SqlExecutor) -> None:
+        self._views = views
+        self._executor = executor
+
+    def detach_base(self, request: TrialRequest) -> TrialRequest:
+        """Return a `DetachedRequest` if `request` has a base and an ordered claim, or else `request`."""
+        if not (request.base and self._executor.planner.orders and self._has_ordered_claim(request)):
+            return request
+        layouts = self._executor.backend.layouts
+        operations = [each for each in request.base if each[0] in layouts]
+        fields = structs.asdict(structs.replace(request, base=()))
+        return DetachedRequest(**fields, omitted_operations=operations)
+
+    def is_valid(self, request: TrialRequest, trial: Trial) -> bool:
+        """Return whether `trial`, of a result of `detach_base`, is also a trial of the original request."""
+        if not isinstance(request, DetachedRequest):
+            return True
+        if any(step.refusal for step in trial.steps):
+            return False
+        return not have_conflict(
+            trial.locks, self._executor.planner.lock_skipped_rows(request.omitted_operations)
+        )
+
+    def _has_ordered_claim(self, request: TrialRequest) -> bool:
+        with suppress(RefusalError):
+            return any(
+                isinstance(self._executor.get_claim_runner(statement.sql), OrderedClaimRunner)
+                for step in request.steps
+                for group, changes in step.incoming
+                for table, _, old, new in changes
+                if old is not new and (view := self._views.get((group, table)))
+                for statement in view.prepared_putback.select_statements(old, new)
+            )
+        return False
