@@ -7,6 +7,7 @@ into its own C stack, which a greenlet overwrites. Stopping a watcher or a timer
 """
 
 import asyncio
+import select
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -49,7 +50,9 @@ class Lane(Waiter):
         """Abandon the running call at its current wait, once it no longer uses another thread."""
         self._wait_count += 1
         self.is_idle = False
-        self._unwatch_socket()
+        if "_poller" in vars(self) and not self._poller.closed:
+            self._loop.remove_reader(self._poller.fileno())
+            self._poller.close()
         self._thread.shutdown()
 
     def wait_for_callback(self, register: Callable[[Callable[[Result], object]], object]) -> Result:
@@ -59,13 +62,15 @@ class Lane(Waiter):
 
     def wait_for_socket(self, descriptor: int, timeout_seconds: float | None, needs_write: bool) -> bool:
         loop, timer, self._descriptor = self._loop, None, descriptor
-        loop.add_reader(descriptor, loop.call_soon, self._resume, self._wait_count, True)
-        if needs_write:
-            loop.add_writer(descriptor, loop.call_soon, self._resume, self._wait_count, True)
+        events = select.EPOLLIN | select.EPOLLONESHOT | (select.EPOLLOUT if needs_write else 0)
+        try:
+            self._poller.modify(descriptor, events)
+        except FileNotFoundError:
+            self._poller.register(descriptor, events)
         if timeout_seconds is not None:
             timer = loop.call_later(timeout_seconds, loop.call_soon, self._resume, self._wait_count, False)
         is_ready: bool = self._suspend()
-        self._unwatch_socket()
+        self._descriptor = None
         if timer is not None:
             timer.cancel()
         return is_ready
@@ -96,11 +101,17 @@ class Lane(Waiter):
             self._loop.call_soon(self._resume, self._wait_count)
             self._suspend()
 
-    def _unwatch_socket(self) -> None:
-        if self._descriptor is not None:
-            self._loop.remove_reader(self._descriptor)
-            self._loop.remove_writer(self._descriptor)
-            self._descriptor = None
+    @cached_property
+    def _poller(self) -> select.epoll:
+        """A wait costs two system calls here, and six with `add_reader` and `remove_reader`."""
+        poller = select.epoll()
+        self._loop.add_reader(poller.fileno(), self._handle_socket_events)
+        return poller
+
+    def _handle_socket_events(self) -> None:
+        for descriptor, _ in self._poller.poll(0, 1):
+            if descriptor == self._descriptor:  # Otherwise its wait has timed out.
+                self._loop.call_soon(self._resume, self._wait_count, True)
 
     def _run_calls(self, _: None) -> None:
         while True:
