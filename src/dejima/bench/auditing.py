@@ -2,9 +2,11 @@
 
 import asyncio
 import math
+import sys
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
+from itertools import chain
 from pathlib import Path
 from random import Random
 from threading import Event
@@ -12,7 +14,9 @@ from threading import Event
 import httpx
 import msgspec
 
+from dejima.bench.connections import ConnectionPool
 from dejima.bench.generator import Endpoint
+from dejima.bench.primaries import PROBE_BODY, PrimaryRouter
 from dejima.bench.sql_sessions import SessionPool
 from dejima.bench.workload import Route
 from dejima.history.checksums import MODULUS, format_checksum_query
@@ -24,6 +28,7 @@ from dejima.tools.manifest import read_manifest
 
 FEED_INTERVAL_SECONDS = 1.0
 FEED_TIMEOUT_SECONDS = 1.0
+FAILOVER_CHECK_SECONDS = 0.5
 
 
 class ReadSampler:
@@ -49,6 +54,7 @@ class ReadSampler:
         }
         self._next_read_times = dict.fromkeys(columns, -math.inf)
         self._tasks: dict[str, asyncio.Task[None]] = {}
+        self._replica_tasks: dict[str, list[asyncio.Task[None]]] = {}
         self._random = Random()
 
     def start_reads(self, clock: str, route: Route, get_time: Callable[[], float]) -> None:
@@ -59,18 +65,23 @@ class ReadSampler:
                 self._tasks[peer] = asyncio.create_task(self._record_read(peer, clock, get_time))
 
     def close(self) -> None:
-        for task in self._tasks.values():
+        for task in chain(self._tasks.values(), *self._replica_tasks.values()):
             if not task.cancel():
                 task.result()
 
     async def _record_read(self, peer: str, clock: str, get_time: Callable[[], float]) -> None:
         start_time = get_time()
+        if isinstance(router := self._endpoints[peer], PrimaryRouter) and peer not in self._replica_tasks:
+            self._replica_tasks[peer] = [
+                asyncio.create_task(self._read_former_primary(peer, router, index, pool, clock, get_time))
+                for index, pool in enumerate(router.create_pools())
+            ]
         if peer in self._databases and self._random.random() < 0.5:
             read = await asyncio.to_thread(self._databases[peer].read_checksum, clock, get_time)
         elif peer in self._session_pools and self._random.random() < 0.5:
             read = await self._read_in_session(peer, clock, get_time)
         else:
-            read = await self._query_peer(peer, clock, get_time)
+            read = await self._query_peer(peer, self._endpoints[peer], clock, get_time)
         if read is not None:
             self._record(read)
         now = get_time()
@@ -85,10 +96,37 @@ class ReadSampler:
             return None
         return Read(peer, clock, sent_time, get_time(), sum(checksums) % MODULUS, is_interactive=True)
 
-    async def _query_peer(self, peer: str, clock: str, get_time: Callable[[], float]) -> Read | None:
+    async def _read_former_primary(
+        self,
+        peer: str,
+        router: PrimaryRouter,
+        index: int,
+        pool: ConnectionPool,
+        clock: str,
+        get_time: Callable[[], float],
+    ) -> None:
+        """Once its successor has acknowledged writes, read at replica `index` on an older connection."""
+        with closing(pool):
+            while True:
+                while router.primary_index != index:
+                    await asyncio.sleep(FAILOVER_CHECK_SECONDS)
+                await self._query_peer(peer, pool, clock, get_time)
+                await asyncio.sleep(FAILOVER_CHECK_SECONDS)
+                while router.primary_index == index:
+                    pool.post_request(b"/v1/query", b"", PROBE_BODY, lambda _: None)
+                    await asyncio.sleep(FAILOVER_CHECK_SECONDS)
+                await asyncio.sleep(FAILOVER_CHECK_SECONDS)
+                if read := await self._query_peer(peer, pool, clock, get_time):
+                    self._record(read)
+                result = "answered" if read else "refused"
+                print(f"The former primary of {peer}, replica {index}, {result} a read.", file=sys.stderr)
+
+    async def _query_peer(
+        self, peer: str, endpoint: Endpoint, clock: str, get_time: Callable[[], float]
+    ) -> Read | None:
         responses: asyncio.Queue[bytes] = asyncio.Queue()
         sent_time = get_time()
-        self._endpoints[peer].post_request(b"/v1/query", b"", self._bodies[peer], responses.put_nowait)
+        endpoint.post_request(b"/v1/query", b"", self._bodies[peer], responses.put_nowait)
         rows = msgspec.json.decode(await responses.get()).get("rows")
         return Read(peer, clock, sent_time, get_time(), rows[0][0]) if rows else None
 

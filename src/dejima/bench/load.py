@@ -22,13 +22,14 @@ from dejima.bench.connections import ConnectionPool
 from dejima.bench.generator import LoadGenerator, record_shard
 from dejima.bench.history import format_clock_name, get_samples_path
 from dejima.bench.parameters import BenchmarkError, Load, read_parameters
+from dejima.bench.primaries import PrimaryRouter
 from dejima.bench.regions import count_regions
 from dejima.bench.resources import record_usage
 from dejima.bench.sql_sessions import CLIENT_ERRORS, SessionPool
 from dejima.bench.workload import Shard
 from dejima.history.faults.proxy import raise_file_limit
 from dejima.history.files import open_recorder
-from dejima.tools.manifest import read_manifest
+from dejima.tools.manifest import PeerEntry, read_manifest
 
 START_DELAY_SECONDS = 0.05
 CONTROL_POLL_SECONDS = 0.05
@@ -143,7 +144,7 @@ async def _run_shard(
     tls_context = ssl.create_default_context(cafile=manifest.authority_file)
     with ExitStack() as resources:
         pools = {
-            name: resources.enter_context(closing(ConnectionPool(peer.http_url, peer.token, tls_context)))
+            name: resources.enter_context(closing(_create_endpoint(name, peer, tls_context)))
             for name, peer in manifest.peers.items()
         }
         session_pools = {}
@@ -158,7 +159,7 @@ async def _run_shard(
                 notifies = load.is_audited and peer.database_url.startswith("postgresql")
                 sql_tls_context = tls_context if peer.http_url.startswith("https:") else None
                 pool = session_pools[name] = SessionPool(
-                    peer.sql_url,
+                    peer.primary_sql_url,
                     sql_tls_context,
                     size,
                     load.timeout_seconds,
@@ -184,6 +185,15 @@ async def _run_shard(
         await record_shard(
             history_directory, workload, pools, load, shard, start_time, controller, listener, session_pools
         )
+
+
+def _create_endpoint(
+    name: str, peer: PeerEntry, tls_context: ssl.SSLContext
+) -> ConnectionPool | PrimaryRouter:
+    def create_pools() -> list[ConnectionPool]:
+        return [ConnectionPool(url, peer.token, tls_context) for url in peer.http_urls]
+
+    return PrimaryRouter(name, create_pools) if peer.standbys else create_pools()[0]
 
 
 async def _connect_to_peer(description: str, connecting: Awaitable[None]) -> None:

@@ -33,7 +33,7 @@ class ClusterReader:
         sql = f"SELECT * FROM ({query}) AS source WHERE id >= :min_id ORDER BY id LIMIT {PAGE_ROW_COUNT}"
         rows: Rows = {}
         with Client(
-            entry.http_url, entry.token, authority_file=authority_file, timeout_seconds=QUERY_TIMEOUT_SECONDS
+            entry.http_urls, entry.token, authority_file=authority_file, timeout_seconds=QUERY_TIMEOUT_SECONDS
         ) as client:
             while True:
                 page = client.execute_query(sql, {"min_id": min_id}).rows

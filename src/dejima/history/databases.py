@@ -40,7 +40,8 @@ class DatabaseReader:
         checksum = (_query_sqlite if url.startswith(SQLITE_PREFIX) else _query_postgresql)(url, self._query)
         if checksum is None:
             return None
-        is_serving = pid is not None and pid == self._get_serving_pid()
+        may_be_standby = self._entry.standbys and url.startswith(SQLITE_PREFIX)
+        is_serving = pid is not None and pid == self._get_serving_pid() and not may_be_standby
         return Read(self._peer, clock, sent_time, get_time(), checksum, True, is_serving)
 
     def _get_serving_pid(self) -> int | None:

@@ -1,7 +1,9 @@
 """Records change feeds and reads through the peers' HTTP API."""
 
+import ssl
+from collections import deque
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
 
@@ -41,11 +43,34 @@ class _Event(msgspec.Struct, gc=False):
 _decode_event = msgspec.json.Decoder(_Event).decode
 
 
+class _PrimaryTransport(httpx.HTTPTransport):
+    """Sends each request to the replicas at `urls` in turn, beginning with the last one that answered."""
+
+    def __init__(self, urls: list[str], tls_context: ssl.SSLContext) -> None:
+        super().__init__(verify=tls_context)
+        self._urls = deque(map(httpx.URL, urls))
+
+    def handle_request(self, request: httpx.Request) -> httpx.Response:
+        for _ in range(len(self._urls) - 1):
+            with suppress(httpx.TransportError):
+                response = self._send_request(request)
+                if response.is_success or b"not_primary" not in response.read():
+                    return response
+            self._urls.rotate()
+        return self._send_request(request)
+
+    def _send_request(self, request: httpx.Request) -> httpx.Response:
+        request.url = request.url.copy_with(netloc=self._urls[0].netloc)
+        return super().handle_request(request)
+
+
 def create_http_client(manifest: Manifest, peer: str, timeout_seconds: float) -> httpx.Client:
     """Return a client of `peer` that raises `httpx.HTTPError` for every status except success."""
     entry = manifest.peers[peer]
+    options = create_http_options(entry.http_url, entry.token, manifest.authority_file)
     return httpx.Client(
-        **create_http_options(entry.http_url, entry.token, manifest.authority_file),
+        **options,
+        transport=_PrimaryTransport(entry.http_urls, options["verify"]),
         timeout=timeout_seconds,
         event_hooks={"response": [httpx.Response.raise_for_status]},
     )

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 from typing import TypeVar
+from urllib.parse import urlsplit
 
 import msgspec
 from msgspec import Struct
@@ -40,6 +41,20 @@ class PeerEntry(NodeEntry, kw_only=True):
     mirror: str = ""
     standbys: list[StandbyEntry] = []
     """These entries and the peer's own describe processes, any of which may be the primary."""
+
+    @property
+    def http_urls(self) -> list[str]:
+        return [self.http_url, *(standby.http_url for standby in self.standbys)]
+
+    @property
+    def primary_sql_url(self) -> str:
+        """A libpq URL that finds the primary."""
+        if not self.standbys:
+            return self.sql_url
+        url = urlsplit(self.sql_url)
+        hosts = [urlsplit(standby.sql_url).netloc.rpartition("@")[2] for standby in self.standbys]
+        query = "&".join(filter(None, [url.query, "target_session_attrs=read-write"]))
+        return url._replace(netloc=",".join([url.netloc, *hosts]), query=query).geturl()
 
 
 class Manifest(Struct):
