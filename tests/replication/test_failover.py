@@ -294,13 +294,11 @@ def test_directly_changed_indexes_survive_a_failover_and_block_no_migration(star
         connection.executescript("CREATE INDEX direct ON note (body); DROP INDEX by_tag; DROP INDEX reused")
         run_migration("DROP INDEX direct; ALTER TABLE note DROP COLUMN tag; CREATE INDEX reused ON note (id)")
         connection.executescript("DROP INDEX removed; CREATE INDEX retained ON note (body)")
-    wait_until(
-        lambda: all(b"retained" in (directories[name] / "primary_state").read_bytes() for name in standbys)
-    )
+    query = "SELECT name FROM pragma_index_list('note') WHERE name NOT GLOB 'dejima_*' ORDER BY 1"
+    wait_until(lambda: all(("retained",) in cluster.query_database(name, query) for name in standbys))
 
     cluster.kill_node(primary)
 
-    query = "SELECT name FROM pragma_index_list('note') WHERE name NOT GLOB 'dejima_*' ORDER BY 1"
     assert cluster.query_database(find_primary(cluster, standbys), query) == [("retained",), ("reused",)]
 
 

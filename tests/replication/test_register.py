@@ -33,7 +33,9 @@ class Network:
         def send_messages(witness, messages):
             self._send_messages(f"a/{index}", witness, messages)
 
-        return self.registers.setdefault(f"a/{index}", ConfigurationRegister(WITNESSES, send_messages))
+        return self.registers.setdefault(
+            f"a/{index}", ConfigurationRegister(WITNESSES, send_messages, self._random)
+        )
 
     def poll_witness(self, name, now=0.0):
         effects = self.witnesses[name].poll(now)

@@ -72,7 +72,7 @@ class Recorder:
 async def start_driver(directory):
     recorder = Recorder()
     with closing(LogDirectory(directory, "node")) as local:
-        driver = Driver(recorder, writer.LogWriter(Log(local, recorder)), recorder, recorder.failure)
+        driver = Driver(recorder, writer.LogWriter(Log(local), recorder), recorder, recorder.failure)
         database = SimpleNamespace(
             adapter=SimpleNamespace(trial_connection_count=0),
             run_job=lambda job: job() if callable(job) else 2,

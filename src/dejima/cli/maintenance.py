@@ -81,7 +81,10 @@ def uninstall_peer(
 ) -> None:
     """Remove the guards and the tables of a stopped peer from its database. The member's rows stay."""
     from dejima.server import maintenance
-    from dejima.tools.endpoints import find_peer_launch
+    from dejima.tools.endpoints import find_latest_launch
 
-    maintenance.uninstall_peer(find_peer_launch(directory, name, data_directory))
+    launch = find_latest_launch(directory, name, data_directory, must_be_stopped=True)
+    maintenance.uninstall_peer(launch)
     typer.echo(f"The database of {name} accepts direct writes again.")
+    if launch.replica_count > 1 and launch.database_url.startswith("sqlite:"):
+        typer.echo(f"It is {launch.database_url}. Delete the data directories of the other replicas.")

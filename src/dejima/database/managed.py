@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from typing import Any, Self
+from typing import Any, Protocol, Self, cast
 
 from msgspec.structs import replace
 
@@ -26,6 +26,12 @@ def _describe_rules(alliance: Alliance, config: PeerConfig) -> object:
     return shares, config.exempt_tables, config.function_tables
 
 
+class _SupportsTakeover(Protocol):
+    def has_current_schema(self) -> bool: ...
+
+    def take_over(self) -> bool: ...
+
+
 class ManagedDatabase:
     """Runs the protocol's jobs on the current `adapter`. Implements `CommitStore` and `LockEstimator`."""
 
@@ -35,6 +41,7 @@ class ManagedDatabase:
         self._open_adapter = open_adapter
         self._alliance, self.config = alliance, config
         self._retention = Retention.from_files(alliance.settings, config)
+        self.is_open = False
         self.position = 0
         """That of the last commit whose apply has finished."""
         self.read_time: Callable[[], float] | None = None
@@ -49,10 +56,22 @@ class ManagedDatabase:
         self.position = self.get_applied_position()
         return self
 
+    def has_current_schema(self) -> bool:
+        """Return whether a standby's rules were compiled for the schema that the database has now."""
+        return cast(_SupportsTakeover, self.adapter).has_current_schema()
+
+    def take_over(self) -> Self:
+        """Like `open_handle`, but keep an adapter that a standby has opened, unless it is outdated."""
+        if not (self.is_open and cast(_SupportsTakeover, self.adapter).take_over()):
+            self.close()
+            return self.open_handle()
+        self.position = self.get_applied_position()
+        return self
+
     def install_shares(self, alliance: Alliance, config: PeerConfig) -> None:
         """Reopen with other rules, while no operations are pending. `ConfigurationError` leaves no shares."""
         if _describe_rules(alliance, config) != _describe_rules(self._alliance, self.config):
-            self.adapter.close()
+            self.close()
             try:
                 self._open(alliance, config)
             except ConfigurationError:
@@ -159,13 +178,15 @@ class ManagedDatabase:
         self.adapter.reserve_keys(operations)
 
     def close(self) -> None:
-        self.adapter.close()
+        if self.is_open:
+            self.is_open = False
+            self.adapter.close()
 
     def apply_migration(self, commit: Commit, position: int, now: float) -> None:
         self.install_shares(self._alliance, replace(self.config, shares=()))
         self.adapter.apply_migration(commit, position, now)
         self.position = position
-        self.adapter.close()
+        self.close()
         self._open_without_shares()
 
     def _open_without_shares(self) -> None:
@@ -175,5 +196,5 @@ class ManagedDatabase:
             self._open(self._alliance, replace(self.config, shares=(), exempt_tables=()))
 
     def _open(self, alliance: Alliance, config: PeerConfig) -> None:
-        self.adapter = self._open_adapter(alliance, config)
+        self.adapter, self.is_open = self._open_adapter(alliance, config), True
         self._alliance, self.config = alliance, config

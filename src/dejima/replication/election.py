@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import secrets
 from collections.abc import Callable
 from contextlib import closing, suppress
 from dataclasses import dataclass
@@ -16,8 +15,8 @@ from dejima.replication.standby import StandbyServer
 from dejima.storage.interface import MirrorUnavailableError
 
 TICK_SECONDS = 0.05
-STAGGER_SECONDS = 0.02
-"""Standbys that lose their primary at the same moment try in the order of their indexes."""
+STAGGER_SECONDS = 0.08
+"""Between the campaigns of standbys that lose their primary at the same moment."""
 REQUEST_TIMEOUT_SECONDS = 2.0
 _EPOCH_RANDOM_BITS = 32
 
@@ -62,7 +61,8 @@ class Election:
                 async with asyncio.timeout(TICK_SECONDS):
                     await server.has_lost_primary.wait()
             server.silent_tick_count += 1
-        await asyncio.sleep(0 if server.wants_switchover else STAGGER_SECONDS * (self._index + 1))
+        rank = self._index if server.successor_rank is None else server.successor_rank
+        await asyncio.sleep(0 if server.wants_switchover else STAGGER_SECONDS * rank)
 
     def _is_primary_silent(self) -> bool:
         server = self._server
@@ -85,13 +85,15 @@ class Election:
         server.is_campaigning, self.former_primary = True, expected.primary
         server.close_connection()
         epoch = (expected.epoch >> _EPOCH_RANDOM_BITS) + 1 << _EPOCH_RANDOM_BITS
-        promoted = replace(expected, epoch=epoch | secrets.randbits(_EPOCH_RANDOM_BITS), primary=self._index)
+        epoch |= self._register.random.getrandbits(_EPOCH_RANDOM_BITS)
+        promoted = replace(expected, epoch=epoch, primary=self._index)
         chosen = await self._register.change_configuration(lambda old: promoted if old == expected else old)
         return chosen if chosen == promoted else ""
 
     async def _compare_logs(self, configuration: ReplicaConfiguration) -> str | None:
         """Return None if no in-sync replica is a better candidate than this one, whose disk may be old."""
-        own_state = self._server.describe_state()
+        own_state = self._server.inspect_state()
+        own_rank = _rank_candidate(own_state, self._index, configuration)
         for index in set(range(self._replica_count)).intersection(configuration.in_sync) - {self._index}:
             with closing(self._create_client(index)) as client:
                 try:
@@ -99,12 +101,16 @@ class Election:
                     state = await asyncio.to_thread(client.send_request, request, REQUEST_TIMEOUT_SECONDS)
                 except MirrorUnavailableError:
                     return f"after its start, this replica needs the primary or the log of replica {index}"
-            if _rank_candidate(state, index) > _rank_candidate(own_state, self._index):
+            if _rank_candidate(state, index, configuration) > own_rank:
                 return ""
-        return None if own_state == self._server.describe_state() else ""
+        return None if own_state == self._server.inspect_state() else ""
 
 
-def _rank_candidate(state: StandbyState, index: int) -> tuple[bool, int, bool, bool, int]:
-    """An outdated standby does not campaign, so it ranks like a restarted one: by its log."""
+def _rank_candidate(state: StandbyState, index: int, configuration: ReplicaConfiguration) -> tuple[int, ...]:
+    """An outdated standby does not campaign, so it ranks like a restarted one: by its log.
+
+    Among equals, the last primary goes first, because only its SQLite file may have direct changes.
+    """
     is_current = not state.is_outdated
-    return state.is_verified and is_current, state.next_sequence, state.has_database_file, is_current, -index
+    tie_breakers = state.has_database, is_current, index == configuration.primary, -index
+    return state.is_verified and is_current, state.next_sequence, *tie_breakers

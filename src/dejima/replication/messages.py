@@ -1,9 +1,21 @@
-"""The requests that a standby serves besides those of a mirror. Each gets a `StandbyState` in reply."""
+"""The requests that a standby serves besides those of a mirror."""
+
+import logging
+from pathlib import Path
+from typing import TYPE_CHECKING
 
 from msgspec import Struct, msgpack
 
-from dejima.replication.unlogged_state import UnloggedState
+from dejima.database.sqlite.direct_changes import SchemaVersion, read_schema_version
+from dejima.runtime import mirror_protocol
 from dejima.runtime.mirror_client import RemoteMirror
+
+if TYPE_CHECKING:
+    from dejima.replication.standby_store import StandbyStore
+
+REQUEST_TIMEOUT_SECONDS = 30.0
+
+logger = logging.getLogger(__name__)
 
 
 class _Message(Struct, array_like=True, gc=False):
@@ -20,6 +32,9 @@ class KeepAlive(_Message, tag=21):
     """The primary of `epoch` is running. The end of this connection means that it has stopped."""
 
     epoch: int
+    successor_rank: int = 0
+    """The number of standbys that should try to take over before this one."""
+    configuration_digest: bytes = b""
 
 
 class Inspect(_Message, tag=22):
@@ -31,33 +46,55 @@ class Inspect(_Message, tag=22):
 class MarkVerified(_Message, tag=23):
     """The log has every durable frame, and it continues the database."""
 
+    retention_time: float
+
 
 class RequestSwitchover(_Message, tag=24):
     """Ask the primary to step down, and be the first to replace it."""
 
 
-class StoreUnloggedState(_Message, tag=25):
-    """Valid only on the connection of the current primary's `KeepAlive` requests."""
+class BeginUpload(_Message, tag=25):
+    """Serve the `UploadRequest`s of this connection, beside the log of the primary of `epoch`."""
 
-    state: UnloggedState
+    epoch: int
 
 
 class ProbeDatabase(_Message, tag=26):
     """Try to connect to the PostgreSQL server before replying."""
 
 
-StandbyRequest = (
-    Follow | KeepAlive | Inspect | MarkVerified | RequestSwitchover | StoreUnloggedState | ProbeDatabase
+class DescribeSchema(_Message, tag=27):
+    def execute(self, store: "StandbyStore") -> SchemaVersion | None:
+        return store.describe_schema()
+
+
+class InstallStagedTables(_Message, tag=28):
+    exempt_tables: tuple[str, ...]
+
+    def execute(self, store: "StandbyStore") -> None:
+        store.install_staged_tables(self.exempt_tables)
+
+
+StandbyRequest = Follow | KeepAlive | Inspect | MarkVerified | RequestSwitchover | BeginUpload | ProbeDatabase
+"""Each gets a `StandbyState` in reply."""
+UploadRequest = (
+    DescribeSchema
+    | mirror_protocol.StageSnapshotChunk
+    | mirror_protocol.InstallStagedSnapshot
+    | InstallStagedTables
 )
 
 
 class StandbyState(_Message):
-    next_sequence: int
-    is_verified: bool
-    wants_switchover: bool
-    has_database_file: bool
-    is_outdated: bool
-    """See `UnloggedStateStore.is_outdated`."""
+    next_sequence: int = 0
+    is_verified: bool = False
+    wants_switchover: bool = False
+    is_outdated: bool = False
+    """See `ConfigurationDigests.is_outdated`."""
+    is_warm: bool = False
+    """See `StandbyStore.is_warm`."""
+    has_database: bool = False
+    """Set only in the reply to `Inspect`."""
     is_database_reachable: bool = False
     """Set only in the reply to `ProbeDatabase`."""
 
@@ -68,3 +105,21 @@ class StandbyClient(RemoteMirror):
         if not self.is_connected:
             self.connect()
         return msgpack.decode(self._execute(request, timeout_seconds), type=StandbyState)
+
+    def refresh_database(self, path: Path) -> bool:
+        """Copy the SQLite file `path` if the standby's is unusable or lacks a direct schema change.
+
+        Return False if a migration that only one of them has applied prevents the comparison.
+        """
+        version = msgpack.decode(self._execute(DescribeSchema()), type=SchemaVersion | None)
+        own_version = read_schema_version(path)
+        if version is not None and version.migration_digest != own_version.migration_digest:
+            return False
+        if version != own_version:
+            self.store_snapshot(path)
+            logger.info("snapshot_stored")
+        return True
+
+    def store_exempt_tables(self, export_path: Path, exempt_tables: tuple[str, ...]) -> None:
+        self._stage_file(export_path)
+        self._execute(InstallStagedTables(exempt_tables))

@@ -1,34 +1,16 @@
-"""The primary's periodic checks of its configuration and its database."""
+"""The primary's periodic checks of its PostgreSQL server."""
 
 import asyncio
 from contextlib import closing, suppress
 
-import apsw
-
 from dejima.database.managed import ManagedDatabase
-from dejima.database.sqlite.indexes import read_indexes
 from dejima.errors import StorageError
-from dejima.replication.link import KEEP_ALIVE_SECONDS
 from dejima.replication.messages import ProbeDatabase, RequestSwitchover
 from dejima.replication.primary import Primary
-from dejima.replication.unlogged_state import UnloggedState, UnloggedStateStore
 from dejima.storage.interface import MirrorUnavailableError
 
 CHECK_INTERVAL_SECONDS = 1.0
 PROBE_TIMEOUT_SECONDS = 10.0
-
-
-async def publish_unlogged_state(primary: Primary, store: UnloggedStateStore) -> None:
-    indexes = None
-    while True:
-        if primary.database_path is not None:
-            with suppress(apsw.Error):  # The peer's own connection reports a locked or corrupt database.
-                indexes = await asyncio.to_thread(read_indexes, primary.database_path)
-        for _ in range(round(CHECK_INTERVAL_SECONDS / KEEP_ALIVE_SECONDS)):
-            digest = store.get_own_digest()
-            store.store_state(UnloggedState(digest))  # This replica's database has its own indexes.
-            primary.send_unlogged_state(UnloggedState(digest, indexes))
-            await asyncio.sleep(KEEP_ALIVE_SECONDS)
 
 
 async def probe_database(url: str) -> bool:

@@ -3,8 +3,7 @@
 import asyncio
 import logging
 import time
-from collections import deque
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -14,13 +13,14 @@ from dejima.database.connect import get_sqlite_path
 from dejima.errors import ReplacedError
 from dejima.protocol.interface import ReplicaStatus
 from dejima.protocol.witness_messages import ReplicaConfiguration
-from dejima.replication.link import KeepAliveSender, StandbyLink
-from dejima.replication.messages import StandbyClient
+from dejima.replication.keep_alive import KeepAliveSender
+from dejima.replication.messages import KeepAlive, StandbyClient
 from dejima.replication.register import ConfigurationRegister
-from dejima.replication.unlogged_state import UnloggedState
+from dejima.replication.replicator import Replicator
+from dejima.replication.standby_link import StandbyLink
 from dejima.runtime.writer import LogWriter
 from dejima.storage.directory import LogDirectory
-from dejima.storage.interface import LogFrame, MirrorUnavailableError
+from dejima.storage.interface import MirrorUnavailableError
 
 TICK_SECONDS = 0.025
 DISK_TIMEOUT_SECONDS = 5.0
@@ -28,82 +28,68 @@ DISK_TIMEOUT_SECONDS = 5.0
 logger = logging.getLogger(__name__)
 
 
-class Primary:
+class Primary(Replicator[StandbyLink]):
     """A round ends once every standby that could be promoted has answered a request sent after its start.
 
     That makes the round's frame durable, and proves that no other replica had taken over at its start.
     """
 
-    local: LogDirectory
+    keep_alive_sender_type = KeepAliveSender
 
     def __init__(
         self,
         launch: PeerLaunch,
+        local: LogDirectory,
         configuration: ReplicaConfiguration,
         former_primary: int,
         register: ConfigurationRegister,
         create_client: Callable[[int], StandbyClient],
         report_failure: Callable[[BaseException], None],
     ) -> None:
+        super().__init__(local, report_failure)
         self.epoch = configuration.epoch
         self.database_path: Path | None = get_sqlite_path(launch.database_url)
         self.has_database = asyncio.Event()
-        self.round_number = 0
-        self.last_frame: LogFrame | None = None
-        """It may not be in `local` yet."""
-        self.is_available = True
-        """False while rounds cannot end, because too few standbys answer or none can be removed."""
+        self.read_retention_time: Callable[[], float] = time.time
+        self.get_configuration_digest: Callable[[], bytes] = bytes
         self.is_vouched: Callable[[], bool] = lambda: False
-        self.availability_listeners: list[Callable[[bool], None]] = []
+        self.availability_listeners.append(_log_availability)
         self.switchover_event = asyncio.Event()
         self.create_client = create_client
         self._index = launch.replica_index
         self._min_copy_count = launch.min_log_copies
         self._timeout_tick_count = launch.alliance.settings.unreachable_timeout_ms / 2000 / TICK_SECONDS
         self._register = register
-        self._report_failure = report_failure
         indexes = [index for index in range(launch.replica_count) if index != self._index]
-        self._links = [StandbyLink(self, index, create_client(index)) for index in indexes]
-        for link in self._links:
+        self.links = [StandbyLink(self, index, create_client(index)) for index in indexes]
+        for link in self.links:
             link.failure = "it was replaced" if link.index == former_primary else ""
-        self._in_sync = {link for link in self._links if link.index in configuration.in_sync}
+        self._in_sync = {link for link in self.links if link.index in configuration.in_sync}
         self._required = set(self._in_sync)
         """Also has the standbys whose addition is proposed, because it may be chosen."""
         self._was_promoted_alone = not self._in_sync
         self._has_unlisted_replica = len(self._in_sync) + 1 < len(configuration.in_sync)
-        self._write: tuple[int, asyncio.Future[None]] | None = None
-        self._confirmations: deque[tuple[int, Callable[[bool], None]]] = deque()
-        self._silent_tick_counts = dict.fromkeys(self._links, 0)
+        self._silent_tick_counts = dict.fromkeys(self.links, 0)
         self._review_event = asyncio.Event()
         self._loop_time = time.monotonic()
         self._keep_alive_senders = {
-            link: KeepAliveSender(create_client(link.index), self.epoch, lambda: self._loop_time)
-            for link in self._links
+            link: self.keep_alive_sender_type(create_client(link.index), self.epoch) for link in self.links
         }
-        self._tasks: list[asyncio.Task[None]] = []
+        self._update_keep_alives()
+        for sender in self._keep_alive_senders.values():
+            sender.start(lambda: self._loop_time)
 
-    async def replicate_log(self, local: LogDirectory) -> None:
+    async def replicate_log(self) -> None:
         """Return once every in-sync standby has all of `local`, whose commits may then become visible."""
-        self.local = local
         work = [
             self._count_ticks(),
             self._change_membership(),
-            *(link.replicate_log() for link in self._links),
+            *(link.replicate_log() for link in self.links),
         ]
         for coroutine in work:
             self.start_task(coroutine)
         while self._has_unlisted_replica or not all(link.has_log for link in self._required):
             await asyncio.sleep(TICK_SECONDS / 5)
-
-    def start_task(self, coroutine: Coroutine[None, None, None]) -> None:
-        """Run `coroutine` until `close`. Its failure stops the process."""
-        self._tasks.append(task := asyncio.create_task(coroutine))
-        task.add_done_callback(self._handle_task_end)
-
-    async def close(self) -> None:
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
 
     def release_standbys(self) -> None:
         """Let a standby take over at once."""
@@ -119,12 +105,12 @@ class Primary:
         return sorted(
             link.index
             for link in self._in_sync
-            if not (self._is_silent(link) or self._keep_alive_senders[link].is_outdated)
+            if not (self._is_silent(link) or self._keep_alive_senders[link].state.is_outdated)
         )
 
-    def send_unlogged_state(self, state: UnloggedState) -> None:
-        for sender in self._keep_alive_senders.values():
-            sender.unlogged_state = state
+    def list_snapshot_sources(self) -> list[StandbyClient]:
+        """Return the clients of the standbys that have the log. They are idle until `has_database` is set."""
+        return [link.client for link in self.links if link.is_waiting_for_database]
 
     async def watch_disk(self, writer: LogWriter) -> None:
         """Give way to a standby if one sync of `writer` outlasts `DISK_TIMEOUT_SECONDS`."""
@@ -135,13 +121,6 @@ class Primary:
             if blocked_sync is not None and blocked_sync == writer.blocked_sync and self.list_successors():
                 return self.step_down("a sync of the log has not finished")
 
-    def start_write(self, frame: LogFrame) -> asyncio.Future[None]:
-        """Return a future that is done when `frame` is durable at the standbys. Write one at a time."""
-        self.last_frame = frame
-        self._write = self.round_number + 1, (future := asyncio.get_running_loop().create_future())
-        self._start_round(frame)
-        return future
-
     def confirm_epoch(self, callback: Callable[[bool], None]) -> None:
         """Call `callback` with True if this replica is still the primary now, or False if that is unknown."""
         if not self.is_available:
@@ -151,9 +130,9 @@ class Primary:
 
     def describe_replicas(self) -> list[ReplicaStatus]:
         statuses = {self._index: ReplicaStatus("primary", 0)}
-        for link in self._links:
+        for link in self.links:
             role = "in_sync" if link.is_streaming and link in self._in_sync else "catching_up"
-            if self._keep_alive_senders[link].is_outdated:
+            if self._keep_alive_senders[link].state.is_outdated:
                 role = "outdated"
             is_reachable = link.is_following and not (link.is_streaming and self._is_silent(link))
             frame_lag = max(0, self.local.next_sequence - link.next_sequence)
@@ -172,38 +151,36 @@ class Primary:
         await self._validate_epoch()
 
     def finish_rounds(self) -> None:
-        if len(self._in_sync) + 1 < self._min_copy_count:
-            return
-        round_number = min([link.answered_round for link in self._required], default=self.round_number)
-        if self._write is not None and self._write[0] <= round_number:
-            (_, future), self._write = self._write, None
-            future.set_result(None)
-        while self._confirmations and self._confirmations[0][0] <= round_number:
-            self._confirmations.popleft()[1](True)
+        if len(self._in_sync) + 1 >= self._min_copy_count:
+            super().finish_rounds()
 
     def review_standbys(self) -> None:
         self._review_event.set()
 
-    def _start_round(self, frame: LogFrame | None) -> None:
-        self.round_number += 1
-        for link in self._links:
-            link.start_round(frame)
-        if not self._required:
-            self.finish_rounds()
+    def _update_keep_alives(self) -> None:
+        """Rank the standbys, so that the best one takes over without delay and without competition."""
+
+        def rate_standby(link: StandbyLink) -> tuple[bool, ...]:
+            state = self._keep_alive_senders[link].state
+            return link in self._in_sync, not state.is_outdated, state.wants_switchover, state.is_warm
+
+        for rank, link in enumerate(sorted(self.links, key=rate_standby, reverse=True)):
+            self._keep_alive_senders[link].request = KeepAlive(
+                self.epoch, rank, self.get_configuration_digest()
+            )
 
     def _is_silent(self, link: StandbyLink) -> bool:
         return bool(link.failure) or self._silent_tick_counts[link] > self._timeout_tick_count
 
     async def _count_ticks(self) -> None:
         """Timeouts count ticks, so that a stall of this process is not blamed on a standby."""
-        awaited_rounds = dict.fromkeys(self._links, 0)
+        awaited_rounds = dict.fromkeys(self.links, 0)
         stalled_tick_count = 0
         while True:
             await asyncio.sleep(TICK_SECONDS)
             self._loop_time = time.monotonic()
-            for link in self._links:
-                is_waiting_for_primary = link.has_log and not self.has_database.is_set()
-                if link.answered_round >= awaited_rounds[link] or is_waiting_for_primary:
+            for link in self.links:
+                if link.answered_round >= awaited_rounds[link] or link.is_waiting_for_database:
                     awaited_rounds[link], self._silent_tick_counts[link] = self.round_number, 0
                 else:
                     self._silent_tick_counts[link] += 1
@@ -211,31 +188,19 @@ class Primary:
                 map(self._is_silent, self._required)
             )
             stalled_tick_count = stalled_tick_count + 1 if is_stalled else 0
-            self._set_available(stalled_tick_count <= self._timeout_tick_count)
-            if any(self._keep_alive_senders[link].wants_switchover for link in self._in_sync):
+            self.set_available(stalled_tick_count <= self._timeout_tick_count)
+            if any(self._keep_alive_senders[link].state.wants_switchover for link in self._in_sync):
                 self.switchover_event.set()
+            self._update_keep_alives()
             self.review_standbys()
-
-    def _set_available(self, is_available: bool) -> None:
-        if is_available != self.is_available:
-            self.is_available = is_available
-            logger.log(
-                *(
-                    (logging.INFO, "standbys_available")
-                    if is_available
-                    else (logging.ERROR, "standbys_unavailable")
-                )
-            )
-            for listener in self.availability_listeners:
-                listener(is_available)
-        while self._confirmations and not is_available:
-            self._confirmations.popleft()[1](False)
 
     async def _change_membership(self) -> None:
         while True:
             await self._review_event.wait()
             self._review_event.clear()
-            candidates = self._in_sync.union(link for link in self._links if link.is_streaming)
+            candidates = self._in_sync.union(
+                link for link in self.links if link.is_streaming or link.is_waiting_for_database
+            )
             links = {link for link in candidates if not self._is_silent(link)}
             if 1 + sum(link.is_following for link in links) < self._min_copy_count:
                 links |= self._in_sync  # Any of them may be the first to answer again.
@@ -250,7 +215,9 @@ class Primary:
         """A new standby is proposed only once no frame can be durable without it."""
         new_links, round_number = links - self._in_sync, self.round_number
         self._required |= new_links
-        while any(link.answered_round < round_number for link in new_links):
+        while any(
+            link.answered_round < round_number and not link.is_waiting_for_database for link in new_links
+        ):
             if any(map(self._is_silent, new_links)):
                 self._required = set(self._in_sync)
                 return self.finish_rounds()
@@ -272,7 +239,9 @@ class Primary:
         if configuration.epoch != self.epoch:
             raise ReplacedError(f"replica {configuration.primary} has taken over")
 
-    def _handle_task_end(self, task: asyncio.Task[None]) -> None:
-        if not task.cancelled() and (error := task.exception()):
-            self._set_available(False)
-            self._report_failure(error)
+
+def _log_availability(is_available: bool) -> None:
+    if is_available:
+        logger.info("standbys_available")
+    else:
+        logger.error("standbys_unavailable")

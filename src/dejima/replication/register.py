@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import suppress
-from random import SystemRandom
+from random import Random
 from typing import Any
 
 from dejima.protocol.witness_messages import ReplicaConfiguration, ReplicaReply, ReplicaRequest
@@ -18,10 +18,12 @@ Change = Callable[[ReplicaConfiguration], ReplicaConfiguration]
 class ConfigurationRegister:
     """Implements `Receiver`. Each operation waits until a majority of recovered witnesses answers."""
 
-    def __init__(self, witnesses: tuple[str, ...], send_messages: Callable[[str, list[Any]], None]) -> None:
+    def __init__(
+        self, witnesses: tuple[str, ...], send_messages: Callable[[str, list[Any]], None], random: Random
+    ) -> None:
         self._witnesses = witnesses
         self._send_messages = send_messages
-        self._random = SystemRandom()
+        self.random = random
         self._lock = asyncio.Lock()
         self._ballot = 0
         self._incarnations = (0,) * len(witnesses)
@@ -42,14 +44,14 @@ class ConfigurationRegister:
         async with self._lock:
             while True:
                 round_number = (self._ballot >> _BALLOT_RANDOM_BITS) + 1
-                ballot = round_number << _BALLOT_RANDOM_BITS | self._random.getrandbits(_BALLOT_RANDOM_BITS)
+                ballot = round_number << _BALLOT_RANDOM_BITS | self.random.getrandbits(_BALLOT_RANDOM_BITS)
                 replies = await self._ask_majority(ballot, None)
                 if all(reply.register.promised == ballot for reply in replies):
                     configuration = change(_select_latest(replies))
                     replies = await self._ask_majority(ballot, configuration)
                     if all(reply.register.promised == ballot for reply in replies):
                         return configuration
-                await asyncio.sleep(self._random.random() * MAX_BACKOFF_SECONDS)
+                await asyncio.sleep(self.random.random() * MAX_BACKOFF_SECONDS)
 
     def handle_messages(self, sender: str, messages: list[Any]) -> None:
         for reply in messages:
@@ -63,7 +65,7 @@ class ConfigurationRegister:
         """Requests are repeated on a timer."""
 
     async def _ask_majority(self, ballot: int, value: ReplicaConfiguration | None) -> list[ReplicaReply]:
-        self._nonce, self._replies = self._random.getrandbits(63), {}
+        self._nonce, self._replies = self.random.getrandbits(63), {}
         request = ReplicaRequest(self._nonce, ballot, value)
         while True:
             for witness in self._witnesses:

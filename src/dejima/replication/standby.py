@@ -1,35 +1,47 @@
-"""A replica that is not the primary: a mirror whose snapshot is the database that it would take over with."""
+"""The server of a replica that is not the primary."""
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable
 from typing import Any
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
+from dejima.errors import DejimaError
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.replication import messages
-from dejima.replication.unlogged_state import UnloggedStateStore
+from dejima.replication.configuration_digests import ConfigurationDigests
+from dejima.replication.standby_store import StandbyStore
 from dejima.runtime.connection import Connection
 from dejima.runtime.mirror_protocol import MirrorRequest, RequestChunk, RetainSegments
 from dejima.runtime.mirror_server import MirrorServer
 from dejima.runtime.tls import TlsIdentity
-from dejima.storage.mirror import DirectoryMirror
+
+_DECODER = msgpack.Decoder(MirrorRequest | RequestChunk | messages.StandbyRequest | messages.UploadRequest)
+
+logger = logging.getLogger(__name__)
 
 
 class StandbyServer(MirrorServer):
     def __init__(
         self,
-        mirror: DirectoryMirror,
+        store: StandbyStore,
         identity: TlsIdentity,
         failure: asyncio.Future[BaseException],
-        state_store: UnloggedStateStore,
+        digests: ConfigurationDigests,
         probe_database: Callable[[], Awaitable[bool]],
     ) -> None:
-        super().__init__(mirror, identity, failure)
-        self._decoder = msgpack.Decoder(MirrorRequest | RequestChunk | messages.StandbyRequest)
-        self._state_store = state_store
+        super().__init__(store, identity, failure)
+        self._decoder = _DECODER
+        self._store = store
+        self._digests = digests
         self._probe_database = probe_database
         self._probe_task: asyncio.Task[None] | None = None
+        self._upload_connection: Connection | None = None
+        self._upload_task: asyncio.Task[None] | None = None
+        self.successor_rank: int | None = None
+        """From the last `KeepAlive`."""
         self.epoch = 0
         """The latest that this process has heard of."""
         self.is_verified = False
@@ -43,14 +55,34 @@ class StandbyServer(MirrorServer):
         self._connections: set[Connection] = set()
 
     def describe_state(self) -> messages.StandbyState:
-        mirror = self._mirror
         return messages.StandbyState(
-            mirror.next_sequence,
+            self._store.log.next_sequence,
             self.is_verified,
             self.wants_switchover,
-            mirror.has_snapshot(),
-            self._state_store.is_outdated(),
+            self._digests.is_outdated(),
+            self._store.is_warm,
         )
+
+    def inspect_state(self) -> messages.StandbyState:
+        return replace(self.describe_state(), has_database=self._store.has_database())
+
+    def handle_database_failure(self, error: Exception) -> None:
+        """Make the primary store the database again, and until then give way to other standbys."""
+        if isinstance(error, DejimaError):
+            logger.error("standby_database_failed", extra={"cause": str(error)})
+            self.is_verified = False
+            self.close_connection()
+        elif not self._failure.done():
+            self._failure.set_result(error)
+
+    def close_connection(self) -> None:
+        super().close_connection()
+        self._upload_connection = None
+
+    async def wait_for_upload(self) -> None:
+        """Return once no `UploadRequest` is running."""
+        if self._upload_task is not None:
+            await asyncio.wait([self._upload_task])
 
     def adopt_epoch(self, epoch: int) -> None:
         """Stop following earlier primaries, and give that of a new `epoch` a whole timeout to connect."""
@@ -79,34 +111,51 @@ class StandbyServer(MirrorServer):
         if connection in self._connections:
             connection.send_frame(msgpack.encode(state))
 
+    async def _answer_upload(self, connection: Connection, request: Any) -> None:
+        try:
+            connection.send_frame(msgpack.encode(await asyncio.to_thread(request.execute, self._store)))
+        except (DejimaError, OSError) as error:
+            logger.warning("direct_changes_not_copied", extra={"cause": str(error)})
+            connection.abort()
+        finally:
+            self._upload_task = None
+
     def _handle_request(self, connection: Connection, request: Any) -> None:
         match request:
             case messages.Follow(epoch) | messages.KeepAlive(epoch) if epoch < self.epoch:
                 raise ProtocolViolationError(f"{epoch=} has ended")
             case messages.Follow() if self.is_campaigning:
                 raise ProtocolViolationError("this standby is taking over")
+            case messages.Follow() | messages.BeginUpload() if self._upload_task is not None:
+                raise ProtocolViolationError("an upload is using the staging file")
+            case messages.BeginUpload(epoch) if epoch == self.epoch and self._connection is not None:
+                self._upload_connection = connection
+            case _ if connection is self._upload_connection and isinstance(request, messages.UploadRequest):
+                self._upload_task = asyncio.create_task(self._answer_upload(connection, request))
+                return None
             case messages.Follow(epoch):
                 self.adopt_epoch(epoch)
                 super().handle_established(connection)
-            case messages.KeepAlive(epoch):
+            case messages.KeepAlive(epoch, successor_rank, digest):
                 self.adopt_epoch(epoch)
                 self._keep_alive_connection, self.silent_tick_count = connection, 0
-                self.has_met_primary = True
+                self.has_met_primary, self.successor_rank = True, successor_rank
                 self.has_lost_primary.clear()
-            case messages.Inspect(epoch):
-                self.adopt_epoch(epoch)
-            case messages.RequestSwitchover():
-                self.wants_switchover = self.is_verified and not self._state_store.is_outdated()
-            case messages.StoreUnloggedState(state) if connection is self._keep_alive_connection:
                 try:
-                    self._state_store.store_state(state)
+                    self._digests.store_primary_digest(digest)
                 except OSError as error:
                     return self._failure.set_result(error)
+            case messages.Inspect(epoch):
+                self.adopt_epoch(epoch)
+                return connection.send_frame(msgpack.encode(self.inspect_state()))
+            case messages.RequestSwitchover():
+                self.wants_switchover = self.is_verified and not self._digests.is_outdated()
             case messages.ProbeDatabase():
                 self._probe_task = asyncio.create_task(self._answer_probe(connection))
                 return None
-            case messages.MarkVerified() if connection is self._connection:
+            case messages.MarkVerified(retention_time) if connection is self._connection:
                 self.is_verified = self.has_met_primary = True
+                self._store.start_following(retention_time)
             case _:
                 self.is_verified &= not isinstance(request, RetainSegments)
                 return super()._handle_request(connection, request)

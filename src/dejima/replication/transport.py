@@ -7,7 +7,8 @@ from functools import partial
 from typing import Any
 
 from dejima.config.model import Alliance
-from dejima.protocol import messages, recovery_messages
+from dejima.protocol import messages
+from dejima.replication.confirmations import reports_state
 from dejima.replication.primary import Primary
 from dejima.runtime.connection import Connection
 from dejima.runtime.framing import Origin
@@ -17,21 +18,6 @@ from dejima.runtime.transport import Transport
 ANNOUNCE_RETRY_SECONDS = 1.0
 MAX_HOLD_SECONDS = 2.0
 READY_CHECK_SECONDS = 0.005
-
-_STATE_REPORTS = (
-    messages.DelegateReply,
-    messages.GroupOffer,
-    messages.CopyChunk,
-    messages.VerifyReply,
-    messages.ReleaseReply,
-    recovery_messages.VouchReply,
-    recovery_messages.KeyDigestReply,
-)
-
-
-def _reports_state(message: Any) -> bool:
-    """Return whether `message` could be false from a replaced primary, and waits for no log record."""
-    return type(message) in _STATE_REPORTS or (type(message) is messages.Vote and bool(message.refusals))
 
 
 class PrimaryTransport(Transport):
@@ -67,7 +53,7 @@ class PrimaryTransport(Transport):
                 self.connect_node(node)
 
     def send_messages(self, node: str, messages: list[Any]) -> None:
-        if any(map(_reports_state, messages)):
+        if any(map(reports_state, messages)):
             self._primary.confirm_epoch(partial(self._send_if_confirmed, node, messages))
         else:
             super().send_messages(node, messages)

@@ -95,9 +95,7 @@ class RemoteMirror:
     def store_snapshot(self, database_path: Path) -> None:
         try:
             copy_database(database_path, self._upload_path)
-            with self._upload_path.open("rb") as file:
-                while chunk := file.read(requests.CHUNK_BYTES):
-                    self._execute(requests.StageSnapshotChunk(file.tell() == len(chunk), chunk))
+            self._stage_file(self._upload_path)
             self._execute(requests.InstallStagedSnapshot())
         finally:
             self._upload_path.unlink(missing_ok=True)
@@ -112,6 +110,11 @@ class RemoteMirror:
         if connection is not None:
             with suppress(OSError):
                 socket.socket.shutdown(connection, socket.SHUT_RDWR)
+
+    def _stage_file(self, path: Path) -> None:
+        with path.open("rb") as file:
+            while chunk := file.read(requests.CHUNK_BYTES):
+                self._execute(requests.StageSnapshotChunk(file.tell() == len(chunk), chunk))
 
     def _execute(self, request: Struct, timeout_seconds: float = RECOVERY_TIMEOUT_SECONDS) -> bytes:
         return wait_for_reply(self._send_request(request), timeout_seconds)

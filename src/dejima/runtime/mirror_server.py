@@ -11,7 +11,7 @@ from dejima.runtime.connection import Connection
 from dejima.runtime.framing import MIRROR_GREETING, decode_payload
 from dejima.runtime.mirror_protocol import MirrorRequest, RequestChunk
 from dejima.runtime.tls import TlsIdentity
-from dejima.storage.mirror import CompactionError, DirectoryMirror
+from dejima.storage.mirror import CompactionError
 
 logger = logging.getLogger(__name__)
 
@@ -22,9 +22,8 @@ class MirrorServer:
     The peer waits for each reply, so requests run on the event loop's thread.
     """
 
-    def __init__(
-        self, mirror: DirectoryMirror, identity: TlsIdentity, failure: asyncio.Future[BaseException]
-    ) -> None:
+    def __init__(self, mirror: object, identity: TlsIdentity, failure: asyncio.Future[BaseException]) -> None:
+        """`mirror` is a `DirectoryMirror`, or has those of its methods that the requests use."""
         self._failure = failure
         self._mirror = mirror
         self._identity = identity

@@ -12,15 +12,12 @@ from dejima.api.server import ClientApis
 from dejima.config.idempotency_secret import read_idempotency_secret
 from dejima.config.launch import Launch, PeerLaunch
 from dejima.database.connect import get_sqlite_path
-from dejima.database.sqlite.indexes import restore_indexes
 from dejima.protocol.membership.plan import Files
 from dejima.protocol.peer import Peer
-from dejima.replication.monitors import publish_unlogged_state, watch_database_server
+from dejima.replication.monitors import watch_database_server
 from dejima.replication.primary import Primary
 from dejima.replication.transport import PrimaryTransport
-from dejima.replication.unlogged_state import UnloggedStateStore
 from dejima.runtime.jobs import JobRunner
-from dejima.runtime.mirror_client import RemoteMirror
 from dejima.runtime.transport import Transport
 from dejima.server.node import start_driver
 from dejima.server.peer_storage import PeerStorage
@@ -49,24 +46,22 @@ def _select_job_runner(launch: PeerLaunch) -> type[JobRunner]:
     return WorkerJobRunner
 
 
-async def start_peer(process: NodeProcess, launch: PeerLaunch, primary: Primary | None = None) -> None:
-    """`primary` is given if the peer has standbys."""
+async def start_peer(
+    process: NodeProcess,
+    launch: PeerLaunch,
+    primary: Primary | None = None,
+    storage: PeerStorage | None = None,
+) -> None:
+    """A promoted standby passes `primary`, and the `storage` that it has kept current."""
     resources = process.resources
-    storage = resources.enter_context(closing(PeerStorage(launch, process.identity)))
+    storage = storage or resources.enter_context(closing(PeerStorage(launch, process.identity)))
     if primary is not None:
         resources.push_async_callback(primary.close)
-        await primary.replicate_log(storage.local)
+        await primary.replicate_log()
         if primary.database_path is None:
             primary.start_task(watch_database_server(primary, launch.database_url, storage.managed_database))
-    recovery = await storage.retry_while_unavailable(
-        partial(storage.recover_database, takes_over=primary is not None)
-    )
+    recovery = await storage.retry_while_unavailable(partial(storage.recover_database, primary))
     managed_database = resources.enter_context(closing(storage.managed_database))
-    if primary is not None:
-        state_store = UnloggedStateStore(process.data_directory, process.reloader.get_accepted_launch)
-        if primary.database_path and state_store.state.indexes:
-            await asyncio.to_thread(restore_indexes, primary.database_path, state_store.state.indexes)
-        primary.start_task(publish_unlogged_state(primary, state_store))
     scans = resources.enter_context(closing(ChildScanRunner(launch.database_url, managed_database)))
 
     files = Files(launch.alliance, launch.peer)
@@ -74,13 +69,14 @@ async def start_peer(process: NodeProcess, launch: PeerLaunch, primary: Primary 
     peer = Peer(files, managed_database, scans, recovery.state, secret, Random(), time.time())
     managed_database.run_procedure(peer.install_files(files, recovery.state))
     if primary is not None:
+        primary.read_retention_time = recovery.clock.read_time
         primary.has_database.set()
-    writer = await storage.start_writer(recovery, primary)
+    if mirror_replicator := storage.start_mirror_link(process.report_failure):
+        resources.push_async_callback(mirror_replicator.close)
+    writer = await storage.start_writer(recovery, primary or mirror_replicator)
     create_transport = Transport if primary is None else partial(PrimaryTransport, primary)
     create_job_runner = partial(_select_job_runner(launch), managed_database)
     driver = await start_driver(process, peer, writer, create_job_runner, create_transport)
-    if isinstance(storage.mirror, RemoteMirror):
-        resources.callback(storage.mirror.close)  # Interrupts a request that the driver would wait for.
     scans.schedule_poll, scans.job_runner = driver.schedule_poll, driver.job_runner
 
     create_service = RunningPeer if primary is None else partial(PrimaryService, primary)
@@ -94,7 +90,6 @@ async def start_peer(process: NodeProcess, launch: PeerLaunch, primary: Primary 
         assert isinstance(driver.transport, PrimaryTransport)
         primary.is_vouched, apis.context.queries.confirm_epoch = peer.is_ready, primary.confirm_epoch
         resources.callback(asyncio.create_task(primary.watch_disk(writer)).cancel)
-        primary.availability_listeners.append(partial(setattr, writer, "is_mirror_available"))
         resources.callback(asyncio.create_task(driver.transport.announce_epoch(peer.is_ready)).cancel)
     await apis.start(launch)
     workers = None

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from contextlib import ExitStack, closing
 from functools import partial
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
@@ -21,16 +21,22 @@ from dejima.database.timelines import TimelineHistory, read_history, write_histo
 from dejima.errors import DatabaseUnavailableError, LogGapError
 from dejima.protocol.records import LogHeader
 from dejima.protocol.upgrade import upgrade_peer_state
+from dejima.replication.mirror_link import MirrorReplicator
+from dejima.replication.primary import Primary
+from dejima.replication.replicator import Replicator
 from dejima.runtime.mirror_client import RemoteMirror
 from dejima.runtime.tls import TlsIdentity
-from dejima.runtime.writer import MIRROR_RETRY_SECONDS, LogWriter, RemoteCopy
+from dejima.runtime.writer import LogWriter
 from dejima.server.process import get_directory_owner
 from dejima.storage.directory import LogDirectory
+from dejima.storage.follower import LogFollower
 from dejima.storage.interface import Expiry, Mirror, MirrorUnavailableError
 from dejima.storage.log import Log
 from dejima.storage.mirror import RETAINED_SEGMENT_COUNT_WITHOUT_SNAPSHOT, DirectoryMirror, read_definitions
-from dejima.storage.recovery import Recovery, recover_database, resynchronize_mirror
+from dejima.storage.recovery import Recovery, recover_database
 from dejima.storage.replay import compute_table_versions, list_altered_tables
+
+RETRY_SECONDS = 0.2
 
 _Result = TypeVar("_Result")
 
@@ -40,8 +46,11 @@ logger = logging.getLogger(__name__)
 class PeerStorage:
     """Holds the locks of the peer's directories until `close`. The caller closes the database."""
 
-    def __init__(self, launch: PeerLaunch, identity: TlsIdentity) -> None:
+    def __init__(self, launch: PeerLaunch, identity: TlsIdentity, *, is_standby: bool = False) -> None:
         self._launch = launch
+        self._is_standby = is_standby
+        self._ends_other_writers = False
+        self._follower: LogFollower | None = None
         self._database_path = get_sqlite_path(launch.database_url)
         self._log: Log | None = None
         self._table_versions: dict[str, bytes] = {}
@@ -64,14 +73,11 @@ class PeerStorage:
                 resources.enter_context(closing(self.mirror))
             self.close = resources.pop_all().close
 
-    def recover_database(self, *, takes_over: bool = False) -> Recovery:
-        """See `dejima.storage.recovery.recover_database`. `takes_over` is for a promoted standby."""
-        if isinstance(self.mirror, RemoteMirror):
-            self.mirror.connect()
-        if self._database_path is None and takes_over:
-            from dejima.database.postgresql.takeover import end_other_writers
+    def end_standby(self, follower: LogFollower | None) -> None:
+        self._is_standby, self._follower = False, follower
 
-            end_other_writers(self._launch.database_url)
+    def check_installation(self) -> None:
+        """Raise `LogGapError` if a replay could overwrite the direct writes that followed an uninstall."""
         copies = [self.local] if self.mirror is None else [self.local, self.mirror]
         if any(copy.describe_log().next_sequence for copy in copies) and self._is_uninstalled():
             raise LogGapError(
@@ -79,9 +85,20 @@ class PeerStorage:
                 "database precedes the peer's first start; restore a newer backup, or keep this database "
                 "with `dejima peer resynchronize`"
             )
+
+    def recover_database(self, primary: Primary | None = None) -> Recovery:
+        """See `dejima.storage.recovery.recover_database`. `primary` is given for a promoted standby."""
+        if isinstance(self.mirror, RemoteMirror):
+            self.mirror.connect()
+        follower, self._follower = self._follower, None
+        self._ends_other_writers = primary is not None and self._database_path is None
+        if not self.managed_database.is_open:
+            self.check_installation()
+        standbys = primary.list_snapshot_sources() if primary else []
         recovery = recover_database(
-            self.local, self.mirror, self._database_path, self.managed_database.open_handle
+            self.local, self.mirror, self._database_path, self.managed_database.take_over, follower, standbys
         )
+        self._ends_other_writers = False
         if recovery.is_restored and (tables := ", ".join(self._launch.peer.exempt_tables)):
             cause = f"the log has no writes to exempt tables; restore these from your own backup: {tables}"
             logger.warning("exempt_tables_outdated", extra={"cause": cause})
@@ -92,7 +109,12 @@ class PeerStorage:
         state.is_vouched_by_mirror = is_confirmed and state.identity.is_vouched
         return recovery
 
-    async def start_writer(self, recovery: Recovery, standbys: RemoteCopy | None = None) -> LogWriter:
+    def start_mirror_link(self, report_failure: Callable[[BaseException], None]) -> MirrorReplicator | None:
+        if not isinstance(self.mirror, RemoteMirror):
+            return None
+        return MirrorReplicator(self.local, self.mirror, self._database_path, report_failure)
+
+    async def start_writer(self, recovery: Recovery, replicator: Replicator[Any] | None) -> LogWriter:
         """Begin a timeline in the log and then in the database, whose state thus stays one of the log."""
         state, database = recovery.state, recovery.database
         create_header = None
@@ -102,12 +124,13 @@ class PeerStorage:
             if state.header and list_altered_tables(state.header.table_versions, self._table_versions):
                 self.history = replace(self.history, schema_position=state.position)
             create_header = partial(self.create_header, recovery.clock.read_time)
-        if standbys is None:
-            self._log = await self.retry_while_unavailable(partial(self._open_log, create_header))
-            writer = LogWriter(self._log, self._reconnect_mirror)
+        if replicator is None:
+            self._log = Log(self.local, self.mirror, create_header)
+            writer = LogWriter(self._log)
         else:
             self._log = Log(self.local, None, create_header, writes_first_frame=False)
-            writer = LogWriter(self._log, standbys=standbys)
+            writer = LogWriter(self._log, replicator)
+            replicator.availability_listeners.append(partial(setattr, writer, "is_mirror_available"))
             failure: asyncio.Future[BaseException | None] = asyncio.get_running_loop().create_future()
             writer.start_sync(failure.set_result)
             if error := await asyncio.shield(failure):
@@ -138,12 +161,19 @@ class PeerStorage:
                     last_cause = str(error)
                     event = "mirror_unavailable" if is_mirror else "database_unavailable"
                     logger.warning(event, extra={"cause": last_cause})
-                await asyncio.sleep(MIRROR_RETRY_SECONDS)
+                await asyncio.sleep(RETRY_SECONDS)
 
     def _open_adapter(self, alliance: Alliance, config: PeerConfig) -> Database:
         for listener in self.open_listeners:
             listener()
-        database = open_database(alliance, config, self._launch.database_url)
+        url = self._launch.database_url
+        if self._ends_other_writers:
+            from dejima.database.postgresql.connection import Connection
+            from dejima.database.postgresql.takeover import end_other_writers
+
+            with closing(Connection(url)) as connection:
+                end_other_writers(connection)
+        database = open_database(alliance, config, url)
         for warning in database.list_schema_warnings():
             logger.warning("schema_warning", extra={"cause": warning})
         exempt_tables = {name.lower() for name in config.exempt_tables}
@@ -163,16 +193,6 @@ class PeerStorage:
         from dejima.database.postgresql.installation import is_installed
 
         return not is_installed(self._launch.database_url)
-
-    def _open_log(self, create_header: Callable[[], LogHeader] | None) -> Log:
-        if isinstance(self.mirror, RemoteMirror) and not self.mirror.is_connected:
-            self._reconnect_mirror()
-        return Log(self.local, self.mirror, create_header)
-
-    def _reconnect_mirror(self) -> None:
-        assert isinstance(self.mirror, RemoteMirror)
-        self.mirror.connect()
-        resynchronize_mirror(self.local, self.mirror, self._database_path)
 
 
 def _open_mirror(launch: PeerLaunch, identity: TlsIdentity) -> Mirror | None:

@@ -5,6 +5,7 @@ from functools import partial
 from typing import Any
 
 from dejima.protocol.interface import Captured, PeerStatus, ReplyCallback
+from dejima.replication.confirmations import confirm_outcome
 from dejima.replication.primary import Primary
 from dejima.runtime.service import create_not_primary_refusal
 from dejima.server.service import RunningPeer
@@ -18,16 +19,18 @@ class PrimaryService(RunningPeer):
         super().__init__(*arguments)
         self._primary = primary
         self._refusal = create_not_primary_refusal(self.name)
+        self._pending = Outcome(Status.PENDING, error=self._refusal)
+        self._unavailable = Outcome(Status.UNAVAILABLE, error=self._refusal)
         self._has_successor = True
 
     def submit(self, request: TransactionRequest, reply: ReplyCallback) -> None:
-        super().submit(request, partial(self._confirm_outcome, reply, Status.PENDING))
+        super().submit(request, partial(confirm_outcome, self._primary, reply, self._pending))
 
     async def get_outcome(self, idempotency_key: str) -> Outcome | None:
         outcome = await super().get_outcome(idempotency_key)
         is_confirmed: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
         self._primary.confirm_epoch(is_confirmed.set_result)
-        return outcome if await asyncio.shield(is_confirmed) else Outcome(Status.PENDING, error=self._refusal)
+        return outcome if await asyncio.shield(is_confirmed) else self._pending
 
     def execute_in_session(
         self,
@@ -36,13 +39,13 @@ class PrimaryService(RunningPeer):
         reply: ReplyCallback,
         lock_timeout_seconds: float | None = None,
     ) -> None:
-        reply = partial(self._confirm_outcome, reply, Status.UNAVAILABLE)
+        reply = partial(confirm_outcome, self._primary, reply, self._unavailable)
         super().execute_in_session(session_id, statement, reply, lock_timeout_seconds)
 
     def commit_session(
         self, session_id: int, captured: Captured | None, idempotency_key: str | None, reply: ReplyCallback
     ) -> None:
-        reply = partial(self._confirm_outcome, reply, Status.PENDING)
+        reply = partial(confirm_outcome, self._primary, reply, self._pending)
         super().commit_session(session_id, captured, idempotency_key, reply)
 
     def is_ready(self) -> bool:
@@ -57,9 +60,3 @@ class PrimaryService(RunningPeer):
 
     def _check_admission(self, idempotency_key: str | None) -> Refusal | None:
         return super()._check_admission(idempotency_key) if self._primary.is_available else self._refusal
-
-    def _confirm_outcome(self, reply: ReplyCallback, unconfirmed_status: Status, outcome: Outcome) -> None:
-        if outcome.timeline or outcome.error is self._refusal:
-            return reply(outcome)
-        unconfirmed = Outcome(unconfirmed_status, error=self._refusal)
-        self._primary.confirm_epoch(lambda is_confirmed: reply(outcome if is_confirmed else unconfirmed))

@@ -3,41 +3,54 @@
 import asyncio
 import gc
 import logging
-from collections.abc import Callable
+import secrets
+import sys
 from contextlib import AsyncExitStack, closing
 from functools import partial
+from random import SystemRandom
 
 from msgspec import msgpack
 
 from dejima.api.standby import start_standby_api
 from dejima.config.launch import Launch, PeerLaunch
 from dejima.database.connect import get_sqlite_path
-from dejima.errors import ReplacedError
 from dejima.protocol.witness_messages import ReplicaConfiguration, ReplicaReply
+from dejima.replication.configuration_digests import ConfigurationDigests
+from dejima.replication.direct_changes import DirectChangeCopier
 from dejima.replication.election import Election
+from dejima.replication.epochs import store_primary_epoch
 from dejima.replication.messages import StandbyClient
 from dejima.replication.monitors import probe_database
 from dejima.replication.primary import Primary
 from dejima.replication.register import ConfigurationRegister
 from dejima.replication.standby import StandbyServer
-from dejima.replication.unlogged_state import UnloggedStateStore
+from dejima.replication.standby_store import StandbyStore
 from dejima.runtime.framing import Origin
 from dejima.runtime.sockets import start_listener
 from dejima.runtime.transport import Transport
 from dejima.server.peer import import_peer_modules, start_peer
+from dejima.server.peer_storage import PeerStorage
 from dejima.server.process import NodeProcess
 from dejima.server.reloads import Activation
-from dejima.storage.mirror import DirectoryMirror
+
+STANDBY_SWITCH_INTERVAL_SECONDS = 0.0002
+"""The longest that the apply thread delays each step of a frame's acknowledgement."""
 
 logger = logging.getLogger(__name__)
 
 
 async def start_replica(process: NodeProcess, launch: PeerLaunch) -> None:
     import_peer_modules(launch)
+    storage = process.resources.enter_context(closing(PeerStorage(launch, process.identity, is_standby=True)))
+    process.resources.callback(storage.managed_database.close)
+    if get_sqlite_path(launch.database_url):
+        storage.check_installation()
+    for upload_path in process.data_directory.glob("*.upload"):
+        upload_path.unlink()
     decode_replies = msgpack.Decoder(list[ReplicaReply]).decode
     transport = Transport(launch.alliance, process.identity, decode_replies, Origin(0, launch.replica_index))
     witnesses = launch.alliance.witness_sets[launch.alliance.peers[launch.name]]
-    register = ConfigurationRegister(witnesses, transport.send_messages)
+    register = ConfigurationRegister(witnesses, transport.send_messages, SystemRandom())
     transport.gossip = process.gossip
     await transport.start(None, register)
     process.resources.callback(transport.close)
@@ -47,7 +60,7 @@ async def start_replica(process: NodeProcess, launch: PeerLaunch) -> None:
         transport.reload_alliance(new_launch.alliance)
 
     process.reloader.hooks.append(reload_launch)
-    task = asyncio.create_task(_run_roles(process, register))
+    task = asyncio.create_task(_run_roles(process, register, storage))
     process.resources.callback(task.cancel)
 
     async def stop_roles() -> None:
@@ -57,47 +70,65 @@ async def start_replica(process: NodeProcess, launch: PeerLaunch) -> None:
     process.drain, process.is_ready = stop_roles, lambda: False
 
 
-async def _run_roles(process: NodeProcess, register: ConfigurationRegister) -> None:
+async def _run_roles(process: NodeProcess, register: ConfigurationRegister, storage: PeerStorage) -> None:
     try:
-        create_client = partial(_create_client, process)
-        configuration, former_primary = await _run_standby(process, register, create_client)
+        digests = ConfigurationDigests(process.data_directory, process.reloader.get_accepted_launch)
+        configuration, former_primary = await _run_standby(process, register, storage, digests)
         logger.info("promoted", extra={"epoch": configuration.epoch})
-        launch = _get_launch(process)
+        store_primary_epoch(process.data_directory, configuration.epoch)
         primary = Primary(
-            launch, configuration, former_primary, register, create_client, process.report_failure
+            _get_launch(process),
+            storage.local,
+            configuration,
+            former_primary,
+            register,
+            partial(_create_client, process),
+            process.report_failure,
         )
+        primary.get_configuration_digest = digests.publish_own_digest
         process.resources.callback(primary.release_standbys)
-        await start_peer(process, launch, primary)
-        gc.freeze()
-        await primary.switchover_event.wait()
-        assert process.drain is not None
-        await process.drain()
-        raise ReplacedError("a switchover was requested")
+        await _run_primary(process, primary, storage)
     except Exception as error:
         process.report_failure(error)
 
 
+async def _run_primary(process: NodeProcess, primary: Primary, storage: PeerStorage) -> None:
+    await start_peer(process, _get_launch(process), primary, storage)
+    gc.freeze()
+    drain_clients = process.drain
+    assert drain_clients is not None
+    if primary.database_path is not None:
+        copier = DirectChangeCopier(
+            primary, primary.database_path, lambda: storage.managed_database.config.exempt_tables
+        )
+        primary.start_task(copier.watch_database())
+
+        async def drain() -> None:
+            await drain_clients()
+            await copier.copy_changes()
+
+        process.drain = drain
+    await primary.switchover_event.wait()
+    await (process.drain or drain_clients)()
+    primary.step_down("a switchover was requested")
+
+
 async def _run_standby(
-    process: NodeProcess, register: ConfigurationRegister, create_client: Callable[[int], StandbyClient]
+    process: NodeProcess, register: ConfigurationRegister, storage: PeerStorage, digests: ConfigurationDigests
 ) -> tuple[ReplicaConfiguration, int]:
     """Return the configuration that promotes this replica, and the index of the former primary."""
     launch = _get_launch(process)
     async with AsyncExitStack() as resources:
-        mirror = DirectoryMirror(
-            process.data_directory,
-            process.owner,
-            snapshot_path=get_sqlite_path(launch.database_url),
-            compaction_segment_count=1,
-        )
-        resources.enter_context(closing(mirror))
-        state_store = UnloggedStateStore(process.data_directory, process.reloader.get_accepted_launch)
+        resources.callback(sys.setswitchinterval, sys.getswitchinterval())
+        sys.setswitchinterval(STANDBY_SWITCH_INTERVAL_SECONDS)
+        store = StandbyStore(storage.local, storage.managed_database, partial(_get_launch, process))
+        resources.callback(lambda: storage.end_standby(store.stop_following()))
         server = StandbyServer(
-            mirror,
-            process.identity,
-            process.failure,
-            state_store,
-            partial(probe_database, launch.database_url),
+            store, process.identity, process.failure, digests, partial(probe_database, launch.database_url)
         )
+        loop = asyncio.get_running_loop()
+        store.on_failure = lambda error: loop.call_soon_threadsafe(server.handle_database_failure, error)
+        resources.push_async_callback(server.wait_for_upload)
         resources.callback(server.close)
         resources.callback((await start_listener(server.create_connection, launch.listen_address)).close)
         api = await start_standby_api(launch)
@@ -112,7 +143,12 @@ async def _run_standby(
         process.is_ready = lambda: server.is_verified
         timeout_seconds = launch.alliance.settings.unreachable_timeout_ms / 1000
         election = Election(
-            launch.replica_index, launch.replica_count, server, register, create_client, timeout_seconds
+            launch.replica_index,
+            launch.replica_count,
+            server,
+            register,
+            partial(_create_client, process),
+            timeout_seconds,
         )
         return await election.wait_for_promotion(), election.former_primary
 
@@ -124,4 +160,4 @@ def _get_launch(process: NodeProcess) -> PeerLaunch:
 
 def _create_client(process: NodeProcess, index: int) -> StandbyClient:
     address = process.launch.alliance.list_addresses(process.launch.name)[index]
-    return StandbyClient(address, process.identity, process.data_directory / f"snapshot-{index}.upload")
+    return StandbyClient(address, process.identity, process.data_directory / f"{secrets.token_hex(8)}.upload")

@@ -37,20 +37,11 @@ class CompactionError(StorageError):
 class DirectoryMirror(LogDirectory):
     """Implements `Mirror`. `database_path` is the member's SQLite file, if it is on this machine."""
 
-    def __init__(
-        self,
-        path: Path,
-        owner: str,
-        database_path: Path | None = None,
-        *,
-        snapshot_path: Path | None = None,
-        compaction_segment_count: int | None = None,
-    ) -> None:
+    def __init__(self, path: Path, owner: str, database_path: Path | None = None) -> None:
         super().__init__(path, owner, RETAINED_SEGMENT_COUNT_WITHOUT_SNAPSHOT, archives_segments=True)
-        self.snapshot_path = snapshot_path or path / "snapshot.db"
+        self.snapshot_path = path / "snapshot.db"
         self.staging_path = self.snapshot_path.with_suffix(".staging")
         self.staging_path.unlink(missing_ok=True)
-        self._compaction_segment_count = compaction_segment_count or COMPACTION_SEGMENT_COUNT
         self._database_path = database_path
         self._executor = ThreadPoolExecutor(1, "mirror-compaction")
         self._compaction: Future[None] | None = None
@@ -65,22 +56,11 @@ class DirectoryMirror(LogDirectory):
         return self.snapshot_path.exists()
 
     def describe_snapshot(self) -> str | None:
-        segments = self.describe_log().segments
+        self.wait_for_compaction()
         schema_digest = compute_schema_digest(self.snapshot_path)
         if schema_digest is None or (self._compaction is not None and self._compaction.exception()):
             return None
-        if segments:
-            header = recover_state(read_current_records(self)).header
-            try:
-                with closing(open_snapshot(self.snapshot_path)) as snapshot:
-                    check_ancestor(snapshot, header.history if header else TimelineHistory())
-                    if snapshot.get_applied_position() < read_start_position(
-                        self, segments[0].first_sequence
-                    ):
-                        return None
-            except StorageError:
-                return None
-        return schema_digest
+        return schema_digest if is_snapshot_usable(self, self.snapshot_path) else None
 
     def store_snapshot(self, database_path: Path) -> None:
         self.staging_path.unlink(missing_ok=True)
@@ -88,10 +68,7 @@ class DirectoryMirror(LogDirectory):
         self.install_staged_snapshot()
 
     def install_staged_snapshot(self) -> None:
-        for suffix in SQLITE_SIDECAR_SUFFIXES:
-            Path(f"{self.snapshot_path}{suffix}").unlink(missing_ok=True)
-        sync_path(self.snapshot_path.parent)
-        replace_file(self.staging_path, self.snapshot_path)
+        install_snapshot(self.staging_path, self.snapshot_path)
         if self._compaction is not None and self._compaction.done():
             self._compaction = None
 
@@ -119,7 +96,7 @@ class DirectoryMirror(LogDirectory):
         closed_segments = self.list_closed_segments()
         if self._database_path is None and not self.has_snapshot():
             super()._apply_retention()
-        elif self._expiry and (self._is_sweep() or len(closed_segments) >= self._compaction_segment_count):
+        elif self._expiry and (self._is_sweep() or len(closed_segments) >= COMPACTION_SEGMENT_COUNT):
             self._compaction = self._executor.submit(self._compact_segments, closed_segments, self._expiry)
 
     def _compact_segments(self, closed_segments: list[int], expiry: Expiry) -> None:
@@ -158,6 +135,26 @@ class DirectoryMirror(LogDirectory):
             last_error_line = process.stderr.read().strip().rpartition("\n")[2]
             if exit_code := process.wait():
                 raise CompactionError(f"replay ended with {exit_code=}: {last_error_line}")
+
+
+def is_snapshot_usable(log: LogDirectory, snapshot_path: Path) -> bool:
+    """Return whether `log` is empty or continues the database at `snapshot_path`."""
+    if not (segments := log.describe_log().segments):
+        return True
+    header = recover_state(read_current_records(log)).header
+    try:
+        with closing(open_snapshot(snapshot_path)) as snapshot:
+            check_ancestor(snapshot, header.history if header else TimelineHistory())
+            return snapshot.get_applied_position() >= read_start_position(log, segments[0].first_sequence)
+    except StorageError:
+        return False
+
+
+def install_snapshot(staging_path: Path, snapshot_path: Path) -> None:
+    for suffix in SQLITE_SIDECAR_SUFFIXES:
+        Path(f"{snapshot_path}{suffix}").unlink(missing_ok=True)
+    sync_path(snapshot_path.parent)
+    replace_file(staging_path, snapshot_path)
 
 
 def compute_schema_digest(database_path: Path) -> str | None:

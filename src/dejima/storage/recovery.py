@@ -1,7 +1,7 @@
 """Makes a peer's log, mirror and database agree before the peer uses them."""
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import NamedTuple
@@ -9,11 +9,12 @@ from typing import NamedTuple
 from dejima.database.interface import CommitStore
 from dejima.database.sqlite.damage import CorruptDatabaseError
 from dejima.database.timelines import TimelineHistory
-from dejima.errors import LogGapError, StorageError
+from dejima.errors import LogGapError
 from dejima.protocol.recovery import RecoveredState, recover_state
 from dejima.storage.files import create_directory, replace_file, sync_path
+from dejima.storage.follower import LogFollower
 from dejima.storage.interface import LogCopy, Mirror
-from dejima.storage.log import list_segments, reconcile_copies, repair_copy
+from dejima.storage.log import list_segments, reconcile_copies
 from dejima.storage.mirror import SQLITE_SIDECAR_SUFFIXES, compute_schema_digest
 from dejima.storage.replay import adopt_header, check_ancestor, read_current_records, replay_segments
 from dejima.storage.retention_clock import RetentionClock
@@ -37,24 +38,28 @@ def recover_database(
     mirror: Mirror | None,
     database_path: Path | None,
     open_database: Callable[[], CommitStore],
+    follower: LogFollower | None = None,
+    standbys: Sequence[Mirror] = (),
 ) -> Recovery:
     """Repair whichever part is old, empty or corrupt. A crash at any point loses nothing.
 
     `database_path` is None unless the database is a SQLite file. Raises `LogGapError` if the log continues
-    neither the database nor a snapshot.
+    neither the database nor a snapshot. A promoted standby passes its `follower` of `local`, and the other
+    `standbys`, whose databases serve as snapshots.
     """
     mirror_frame_lag = _reconcile_logs(local, mirror) if mirror is not None else 0
-    state, has_log = recover_state(read_current_records(local)), bool(list_segments(local))
+    state = follower.recover_state() if follower else recover_state(read_current_records(local))
+    has_log = bool(list_segments(local))
     is_missing = database_path is not None and compute_schema_digest(database_path) is None
     try:
         if is_missing and (has_log or (mirror is not None and mirror.describe_snapshot() is not None)):
             raise LogGapError(f"the database {database_path} is missing, empty or corrupt")
-        recovery = _open_and_replay(open_database, mirror or local, state)
+        recovery = _open_and_replay(open_database, mirror or local, state, follower)
     except (LogGapError, CorruptDatabaseError) as error:
         # The operator of a fenced peer restores a backup on purpose, before resynchronizing.
         if database_path is None or (state.identity.fence_reason and not (is_missing or state.position)):
             raise
-        _restore_database(mirror, database_path, str(error))
+        _restore_database(standbys if mirror is None else [mirror], database_path, str(error))
         recovery = _open_and_replay(open_database, mirror or local, state)._replace(is_restored=True)
     try:
         refresh_snapshot(mirror, database_path, mirror_frame_lag)
@@ -62,15 +67,6 @@ def recover_database(
         recovery.database.close()
         raise
     return recovery._replace(was_mirror_current=mirror is not None and has_log and mirror_frame_lag <= 1)
-
-
-def resynchronize_mirror(local: LogCopy, mirror: Mirror, database_path: Path | None) -> None:
-    """Bring a mirror process that has come back up to date with a running peer."""
-    mirror_frame_lag = local.describe_log().next_sequence - mirror.describe_log().next_sequence
-    if mirror_frame_lag < 0:
-        raise StorageError("the mirror is ahead of this running peer: another process is using its identity")
-    repair_copy(local, mirror, "mirror")
-    refresh_snapshot(mirror, database_path, mirror_frame_lag)
 
 
 def _reconcile_logs(local: LogCopy, mirror: LogCopy) -> int:
@@ -93,7 +89,10 @@ def _is_superseded(state: RecoveredState, other: RecoveredState) -> bool:
 
 
 def _open_and_replay(
-    open_database: Callable[[], CommitStore], copy: LogCopy, state: RecoveredState
+    open_database: Callable[[], CommitStore],
+    copy: LogCopy,
+    state: RecoveredState,
+    follower: LogFollower | None = None,
 ) -> Recovery:
     with ExitStack() as cleanup:
         database = cleanup.enter_context(closing(open_database()))
@@ -101,7 +100,10 @@ def _open_and_replay(
         clock = RetentionClock(max(database.get_applied_time(), header.time if header else 0.0))
         if database.get_applied_position() <= state.position and list_segments(copy):
             check_ancestor(database, header.history if header else TimelineHistory())
-            replay_segments(copy, database, clock.read_time())
+            if follower and 0 < follower.state.position <= database.get_applied_position():
+                follower.replay_frames(len(follower.payloads), database, clock.read_time())
+            else:
+                replay_segments(copy, database, clock.read_time())
             if header is not None:
                 prepared = [record for revisions in state.prepared.values() for record in revisions.values()]
                 adopt_header(database, header, [record.commit for record in prepared])
@@ -111,8 +113,8 @@ def _open_and_replay(
     return Recovery(database, state, clock)
 
 
-def _restore_database(mirror: Mirror | None, database_path: Path, cause: str) -> None:
-    if mirror is None or mirror.describe_snapshot() is None:
+def _restore_database(mirrors: Sequence[Mirror], database_path: Path, cause: str) -> None:
+    if (mirror := next((each for each in mirrors if each.describe_snapshot() is not None), None)) is None:
         raise LogGapError(
             f"{cause}. No mirror has a usable snapshot: "
             "attach the mirror, or restore a newer backup of the database"

@@ -45,13 +45,15 @@ def check_ancestor(database: CommitStore, history: TimelineHistory) -> None:
         raise LogGapError(f"the database is at {position=} of another timeline than the log")
 
 
-def replay_records(records: Iterable[Record], database: CommitStore, now: float) -> None:
-    """Apply the commits in `records` that `database` lacks.
+def replay_records(
+    records: Iterable[Record], database: CommitStore, now: float, state: RecoveredState | None = None
+) -> None:
+    """Apply the commits in `records` that `database` lacks. They continue `state`, if it is given.
 
     Raises `LogGapError` at the first commit that does not follow the database's position or fit its schema.
     """
     stored_position = position = database.get_applied_position()
-    state = RecoveredState()
+    state = state or RecoveredState()
     batches: list[tuple[LogHeader | None, list[Commit]]] = []
     for record in records:
         header = state.header

@@ -33,20 +33,25 @@ def find_peer_launch(directory: Path, name: str, data_directory: Path | None = N
     return read_generated_file(RunDirectory(directory).get_launch_file(name), PeerLaunch)
 
 
-def find_latest_launch(directory: Path, name: str, data_directory: Path | None) -> PeerLaunch:
-    """Like `find_peer_launch`, but select the replica of a cluster that has applied the most commits."""
+def find_latest_launch(
+    directory: Path, name: str, data_directory: Path | None, *, must_be_stopped: bool = False
+) -> PeerLaunch:
+    """Like `find_peer_launch`, but select the replica of a cluster that is or last was the primary."""
     launch = find_peer_launch(directory, name, data_directory)
     if is_deployment(directory) or data_directory is not None:
         return launch
-    from dejima.tools.replicas import find_latest_replica
+    from dejima.tools.replicas import check_standbys_stopped, find_latest_replica
 
-    replica = find_latest_replica(name, read_manifest(directory).peers[name])
+    entry = read_manifest(directory).peers[name]
+    if must_be_stopped:
+        check_standbys_stopped(directory, name, entry)
+    replica = find_latest_replica(name, entry)
     return read_generated_file(RunDirectory(directory).get_launch_file(replica), PeerLaunch)
 
 
 def find_own_peer_launch(directory: Path, name: str, data_directory: Path | None) -> PeerLaunch:
     """Refuse the peer of another user: it could not open the files that this process creates."""
-    launch = find_peer_launch(directory, name, data_directory)
+    launch = find_latest_launch(directory, name, data_directory, must_be_stopped=True)
     lock_file = Path(launch.data_directory, "lock")
     reference = lock_file if lock_file.exists() else Path(launch.private_key_file)
     if (uid := reference.stat().st_uid) != os.geteuid():

@@ -1,13 +1,9 @@
 """Inspects the replicas of a peer of `cluster up`, any of which may be or have been its primary."""
 
-from contextlib import closing
 from pathlib import Path
 
-import apsw
-
-from dejima.database.connect import get_sqlite_path
-from dejima.database.read_snapshots import ReadSnapshot
-from dejima.tools.manifest import PeerEntry, RunDirectory
+from dejima.replication.epochs import read_primary_epoch
+from dejima.tools.manifest import ClusterError, PeerEntry, RunDirectory
 from dejima.tools.processes import get_running_pid
 
 
@@ -25,19 +21,16 @@ def is_peer_stopped(directory: Path, name: str, entry: PeerEntry) -> bool:
 
 
 def find_latest_replica(name: str, entry: PeerEntry) -> str:
-    """Return the node name of the replica on this host whose database has the highest applied position."""
-    urls = {replica: url for replica, url in list_database_urls(name, entry).items() if url}
-    if len(urls) < 2:
-        return next(iter(urls), name)
-    return max(urls, key=lambda replica: _read_applied_position(urls[replica]))
+    """Return the node name of the replica on this host that was the primary most recently."""
+    nodes = {name: entry, **{standby.name: standby for standby in entry.standbys}}
+    directories = {
+        replica: Path(node.data_directory) for replica, node in nodes.items() if node.data_directory
+    }
+    return max(directories, key=lambda replica: read_primary_epoch(directories[replica]), default=name)
 
 
-def _read_applied_position(url: str) -> int:
-    """Return -1 for a missing or unreadable file, and for PostgreSQL, where replicas share one database."""
-    if get_sqlite_path(url) is None:
-        return -1
-    try:
-        with closing(ReadSnapshot(url, {})) as snapshot:
-            return snapshot.get_applied_position()
-    except apsw.Error:
-        return -1
+def check_standbys_stopped(directory: Path, name: str, entry: PeerEntry) -> None:
+    """Raise `ClusterError` if a running replica of a peer with standbys could undo an offline change."""
+    for replica in list_database_urls(name, entry) if entry.standbys else ():
+        if get_running_pid(RunDirectory(directory).get_pid_file(replica)):
+            raise ClusterError(f"{replica} is running; stop all replicas of {name} first")

@@ -111,7 +111,11 @@ class PostgresqlStore:
         self._url = url
         self._tables = tables
         self._expiry = RowExpiry()
-        self._state = self._read_state(connection)
+        self.load_state()
+
+    def load_state(self) -> None:
+        """Read the position and the stored keys that another writer has left."""
+        self._state = self._read_state(self.connection)
         self._begin_session()
 
     def _begin_session(self) -> None:

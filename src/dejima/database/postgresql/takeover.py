@@ -1,20 +1,45 @@
 """Takes a database from the former primary of a peer, which may be paused or cut off."""
 
-from contextlib import closing
+from collections.abc import Iterable
 
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.installation import WRITER_LOCK_KEY
+from dejima.database.postgresql.queries import OWN_SCHEMA
 
 _TERMINATE_SQL = f"""SELECT pg_terminate_backend(pid) FROM pg_stat_activity
 WHERE datname = current_database() AND usename = session_user AND pid <> pg_backend_pid()
+    AND pid <> ALL ($1::int[])
     AND (application_name = current_setting('application_name') OR pid IN (SELECT pid FROM pg_locks
         WHERE locktype = 'advisory' AND (classid, objid) = (0, {WRITER_LOCK_KEY})
             OR mode NOT IN ('AccessShareLock', 'ShareUpdateExclusiveLock')
                 AND relation IN (SELECT tgrelid FROM pg_trigger WHERE tgname ~ '^dejima_')))"""
 """A SQL session's backend has its client's application_name, so only its locks identify it."""
+_CATALOG_VERSION_SQL = f"""
+WITH namespaces AS (SELECT oid, xmin FROM pg_namespace WHERE nspname !~ '^(pg_|{OWN_SCHEMA}$)'),
+    relations AS (SELECT oid, xmin FROM pg_class
+        WHERE oid >= 16384 AND relnamespace IN (SELECT oid FROM namespaces))
+SELECT count(*), sum(hashtext(xmin::text)) FROM (
+    SELECT xmin FROM namespaces UNION ALL SELECT xmin FROM relations
+    UNION ALL SELECT xmin FROM pg_attribute WHERE attrelid = ANY (ARRAY(SELECT oid FROM relations))
+    UNION ALL SELECT xmin FROM pg_attrdef WHERE adrelid IN (SELECT oid FROM relations)
+    UNION ALL SELECT xmin FROM pg_index WHERE indrelid IN (SELECT oid FROM relations)
+    UNION ALL SELECT xmin FROM pg_trigger WHERE tgrelid IN (SELECT oid FROM relations)
+    UNION ALL SELECT xmin FROM pg_rewrite WHERE ev_class IN (SELECT oid FROM relations)
+    UNION ALL SELECT xmin FROM pg_sequence WHERE seqrelid IN (SELECT oid FROM relations)
+    UNION ALL SELECT xmin FROM pg_constraint WHERE connamespace IN (SELECT oid FROM namespaces)
+    UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384 AND pronamespace IN (SELECT oid FROM namespaces)
+    UNION ALL SELECT xmin FROM pg_type WHERE oid >= 16384 AND typnamespace IN (SELECT oid FROM namespaces)
+    UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_cast
+    UNION ALL SELECT xmin FROM pg_enum UNION ALL SELECT xmin FROM pg_inherits
+    UNION ALL SELECT xmin FROM pg_policy UNION ALL SELECT xmin FROM pg_db_role_setting
+) AS definitions"""
 
 
-def end_other_writers(url: str) -> None:
+def end_other_writers(connection: Connection, own_pids: Iterable[int] = ()) -> None:
     """End the backends of other replicas. One that reconnects finds the writer's lock taken."""
-    with closing(Connection(url)) as connection, connection.open_session() as session:
-        session.execute(_TERMINATE_SQL)
+    connection.fetch_rows(_TERMINATE_SQL, "{" + ",".join(map(str, own_pids)) + "}")
+
+
+def read_catalog_version(connection: Connection) -> object:
+    """Return a value that changes with every definition of the member. Temporary objects do not count."""
+    return connection.fetch_rows(_CATALOG_VERSION_SQL)

@@ -133,6 +133,17 @@ class SqliteDatabase(Engine):
             backend.spilled = None
         return Trial([Accepted([], {})], trial.locks) if is_lost else trial
 
+    def has_current_schema(self) -> bool:
+        self._sqlite.schema.check_schema()
+        return not self._sqlite.schema.problem
+
+    def take_over(self) -> bool:
+        """Prepare the adapter of a standby for trials. Return False if it has to be opened again."""
+        with suppress(apsw.Error):
+            self.reload_state()
+            return self.has_current_schema()
+        return False
+
     def reload_state(self) -> None:
         """Call this after replacing the contents of `connection`, as a simulated restart does."""
         self._sqlite.reload_state()

@@ -1,0 +1,17 @@
+"""Records when a replica was last the primary, so that offline commands can select its directory."""
+
+from pathlib import Path
+
+_FILE_NAME = "primary_epoch"
+
+
+def store_primary_epoch(data_directory: Path, epoch: int) -> None:
+    (data_directory / _FILE_NAME).write_text(str(epoch))
+
+
+def read_primary_epoch(data_directory: Path) -> int:
+    """Return 0 if the replica has never been the primary."""
+    try:
+        return int((data_directory / _FILE_NAME).read_text())
+    except (FileNotFoundError, ValueError):
+        return 0

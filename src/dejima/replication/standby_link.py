@@ -1,0 +1,57 @@
+"""The primary's link to one standby."""
+
+import asyncio
+import logging
+from typing import TYPE_CHECKING
+
+from dejima.replication.link import LogLink
+from dejima.replication.messages import REQUEST_TIMEOUT_SECONDS, Follow, MarkVerified, StandbyClient
+
+if TYPE_CHECKING:
+    from dejima.replication.primary import Primary
+
+logger = logging.getLogger(__name__)
+
+
+class StandbyLink(LogLink):
+    def __init__(self, primary: "Primary", index: int, client: StandbyClient) -> None:
+        super().__init__(primary, client, "standby")
+        self.index = index
+        self.client = client
+        self.is_following = False
+        self.has_log = False
+        """The standby has the log with which this primary took over."""
+        self.is_waiting_for_database = False
+        self.failure = ""
+        """Why the last connection ended, until the next one is established."""
+        self.connection_count = 0
+        self._primary = primary
+
+    def __hash__(self) -> int:
+        return self.index  # Sets of links then have the same order in every run of a simulation.
+
+    async def _connect(self) -> None:
+        request = Follow(self._primary.epoch)
+        state = await asyncio.to_thread(self.client.send_request, request, REQUEST_TIMEOUT_SECONDS)
+        self.failure, self.is_following, self.next_sequence = "", True, state.next_sequence
+        self.connection_count += 1
+        self._primary.review_standbys()
+        await self._primary.authorize_repair(self.index, state.next_sequence)
+
+    async def _copy_database(self) -> None:
+        self.has_log = self.is_waiting_for_database = True
+        await self._primary.has_database.wait()
+        self.is_waiting_for_database = False
+        if self._primary.database_path is not None:
+            await asyncio.to_thread(self.client.refresh_database, self._primary.database_path)
+
+    async def _finish_catch_up(self) -> int:
+        request = MarkVerified(self._primary.read_retention_time())
+        state = await asyncio.to_thread(self.client.send_request, request, REQUEST_TIMEOUT_SECONDS)
+        return state.next_sequence
+
+    def _handle_failure(self, cause: str) -> None:
+        if cause != self.failure:
+            logger.warning("standby_unavailable", extra={"cause": cause})
+        self.failure, self.is_following = cause, False
+        self._primary.review_standbys()

@@ -1,0 +1,254 @@
+"""A standby's log, and a thread that keeps its rules compiled and its database current."""
+
+import gc
+import logging
+import time
+from collections.abc import Callable
+from contextlib import closing, nullcontext, suppress
+from pathlib import Path
+from threading import Event, Lock, RLock, Thread
+
+import apsw
+
+from dejima.config.launch import PeerLaunch
+from dejima.database import waiting
+from dejima.database.connect import get_sqlite_path
+from dejima.database.jobs import CheckServer
+from dejima.database.managed import ManagedDatabase
+from dejima.database.sqlite.connection import open_connection
+from dejima.database.sqlite.damage import check_marked_database, check_structure
+from dejima.database.sqlite.direct_changes import SchemaVersion, import_tables, read_schema_version
+from dejima.errors import ConfigurationError, StorageError
+from dejima.storage.directory import LogDirectory
+from dejima.storage.files import sync_path
+from dejima.storage.follower import LogFollower, read_needed_frames
+from dejima.storage.interface import LogFrame
+from dejima.storage.mirror import compute_schema_digest, install_snapshot, is_snapshot_usable
+from dejima.storage.recovery import replace_database
+from dejima.storage.retention_clock import RetentionClock
+
+APPLY_INTERVAL_SECONDS = 0.025
+BACKLOG_INTERVAL_SECONDS = 0.001
+CHECK_INTERVAL_SECONDS = 0.5
+SERVER_CHECK_INTERVAL_SECONDS = 2.0
+MAX_STEP_FRAME_COUNT = 256
+
+logger = logging.getLogger(__name__)
+
+
+class _FailingWaiter(waiting.Waiter):
+    """Ends the repetition of a blocked apply: a standby gets a new database instead."""
+
+    def __init__(self, database: ManagedDatabase) -> None:
+        self._database = database
+
+    def sleep(self, seconds: float) -> None:
+        if self._database.is_open and (problem := self._database.adapter.get_problem()):
+            raise StorageError(problem)
+        super().sleep(seconds)
+
+
+class StandbyStore:
+    """Stands in for a `DirectoryMirror`. On PostgreSQL, the primary applies the commits for all replicas."""
+
+    def __init__(
+        self, log: LogDirectory, database: ManagedDatabase, get_launch: Callable[[], PeerLaunch]
+    ) -> None:
+        self.log = log
+        self.describe_log, self.get_segment_path = log.describe_log, log.get_segment_path
+        self.on_failure: Callable[[Exception], object] = lambda error: None
+        """Called on another thread. After a `DejimaError`, the database has to be stored again."""
+        self.is_warm = False
+        """A promotion would have neither rules to compile nor a backlog to apply."""
+        self._database = database
+        self._get_launch = get_launch
+        self._path = get_sqlite_path(get_launch().database_url)
+        self.snapshot_path = self._path or Path()
+        self.staging_path = Path(f"{self._path}.staging")
+        self._database_lock = RLock()
+        self._append_lock = Lock()
+        self._clock: RetentionClock | None = None
+        """Set while the log is known to be the primary's."""
+        self._follower: LogFollower | None = None
+        self._has_synced_tail = False
+        """The database durably has all closed segments."""
+        self._checked_frame_count = 0
+        self._next_check_time = self._next_compile_time = 0.0
+        self._compiled: tuple[object, object] = None, None
+        self._is_damaged = self._is_scanned = False
+        self._stop_event = Event()
+        self._thread = Thread(target=self._follow_log, name="standby-apply")
+        self._thread.start()
+
+    def write_frame(self, frame: LogFrame) -> None:
+        with self._append_lock:
+            with nullcontext() if self._has_synced_tail else self.log.pin_segments():
+                self.log.write_frame(frame)
+            self._has_synced_tail &= not frame.is_checkpoint
+            if self._follower is not None:
+                self._follower.payloads.append(frame.payload)
+
+    def install_segment(self, first_sequence: int, payloads: list[bytes]) -> None:
+        self._suspend_following()
+        self.log.install_segment(first_sequence, payloads)
+
+    def retain_segments(self, first_sequences: list[int]) -> None:
+        self._suspend_following()
+        self.log.retain_segments(first_sequences)
+
+    def start_following(self, retention_time: float) -> None:
+        """Apply the log, which has become that of a primary whose `RetentionClock` shows `retention_time`."""
+        self._clock = RetentionClock(retention_time)
+
+    def has_database(self) -> bool:
+        """Return False if this replica's SQLite file is missing or known to be corrupt."""
+        try:
+            if self._path is not None:
+                check_marked_database(str(self._path))
+                with closing(open_connection(str(self._path), apsw.SQLITE_OPEN_READWRITE)) as connection:
+                    return bool(connection.pragma("schema_version")) and not self._is_damaged
+        except (StorageError, apsw.Error):
+            return False
+        return True
+
+    def describe_snapshot(self) -> str | None:
+        path = self.snapshot_path
+        is_usable = self.has_database() and (self._follower or is_snapshot_usable(self.log, path))
+        return compute_schema_digest(path) if is_usable else None
+
+    def describe_schema(self) -> SchemaVersion | None:
+        """Return None unless the database is intact and the log continues it."""
+        with suppress(StorageError):
+            if self.describe_snapshot() is not None:
+                return read_schema_version(self.snapshot_path)
+        return None
+
+    def install_staged_snapshot(self) -> None:
+        """A file with another schema may have direct changes that no other replica has, so it is kept."""
+        sync_path(self.staging_path)
+        with self._database_lock:
+            self._close_database()
+            has_same_schema = not self.snapshot_path.exists()
+            with suppress(StorageError):
+                has_same_schema = read_schema_version(self.snapshot_path) == read_schema_version(
+                    self.staging_path
+                )
+            if has_same_schema or self._clock is not None:
+                install_snapshot(self.staging_path, self.snapshot_path)
+            else:
+                replace_database(self.snapshot_path, self.staging_path.replace)
+                cause = (
+                    f"it is corrupt or has another schema than the primary's; kept as {self._path}.replaced"
+                )
+                logger.warning("database_replaced", extra={"cause": cause})
+            self._is_damaged, self._is_scanned = False, True
+
+    def install_staged_tables(self, exempt_tables: tuple[str, ...]) -> None:
+        with self._database_lock:
+            import_tables(self.snapshot_path, exempt_tables, self.staging_path)
+            self.staging_path.unlink()
+
+    def stop_following(self) -> LogFollower | None:
+        """End the thread, and return its progress. The database stays open."""
+        self._stop_event.set()
+        self._thread.join()
+        if not self.has_database():
+            self._close_database()
+        return self._follower
+
+    def _suspend_following(self) -> None:
+        self._clock = None
+        with self._database_lock, self._append_lock:
+            self._follower, self.is_warm, self._has_synced_tail = None, False, False
+
+    def _close_database(self) -> None:
+        with self._append_lock:
+            self._follower, self.is_warm, self._has_synced_tail = None, False, False
+        self._database.close()
+
+    def _follow_log(self) -> None:
+        waiting.replace_waiter(_FailingWaiter(self._database))
+        interval_seconds = APPLY_INTERVAL_SECONDS
+        while not self._stop_event.wait(interval_seconds):
+            with self._database_lock:
+                try:
+                    if clock := self._clock:
+                        self._database.read_time = clock.read_time
+                        self._run_step(clock.read_time())
+                except Exception as error:
+                    self._clock, self._is_damaged = None, self._path is not None
+                    self.on_failure(error)
+                    self._close_database()
+            has_backlog = self._path and self._clock and not self.is_warm
+            interval_seconds = BACKLOG_INTERVAL_SECONDS if has_backlog else APPLY_INTERVAL_SECONDS
+
+    def _run_step(self, now: float) -> None:
+        is_check_due = time.monotonic() >= self._next_check_time
+        if is_check_due:
+            self._next_check_time = time.monotonic() + CHECK_INTERVAL_SECONDS
+        if self._path is None:
+            return self._follow_server() if is_check_due or not self._follower else None
+        self._compile_rules()
+        follower = self._follower or self._read_log(self._database.position)
+        frame_count = follower.count_durable_frames()
+        if frame_count:
+            follower.replay_frames(min(frame_count, MAX_STEP_FRAME_COUNT), self._database, now)
+        self.is_warm = frame_count <= MAX_STEP_FRAME_COUNT
+        if is_check_due:
+            self._database.sync_commits()
+            self._has_synced_tail = self.is_warm
+            self._check_database()
+            self._database.run_job(CheckServer())
+            if problem := self._database.adapter.get_problem():
+                raise StorageError(problem)
+
+    def _follow_server(self) -> None:
+        """Stay one interval behind the log, because a promotion has to apply what the primary had not."""
+        follower = self._follower or self._read_log(2**63)
+        follower.replay_frames(min(self._checked_frame_count, follower.count_durable_frames()))
+        self._checked_frame_count = follower.count_durable_frames()
+        self._has_synced_tail, database = True, self._database
+        if time.monotonic() >= self._next_compile_time:
+            self._next_compile_time = time.monotonic() + SERVER_CHECK_INTERVAL_SECONDS
+            if database.is_open and not database.has_current_schema():
+                self.is_warm = False
+                database.close()
+        self.is_warm = database.is_open
+
+    def _read_log(self, position: int) -> LogFollower:
+        """Begin at the last checkpoint that `position` has reached."""
+        with self._append_lock:
+            follower = self._follower = LogFollower()
+            self._has_synced_tail, self._checked_frame_count = False, 1
+            end_sequence = self.log.next_sequence
+        follower.payloads.extendleft(reversed(read_needed_frames(self.log, position, end_sequence)))
+        return follower
+
+    def _compile_rules(self) -> None:
+        """Compile this replica's files at the start, after their reload and after a migration."""
+        database, launch = self._database, self._get_launch()
+        if not database.is_open:
+            self._check_database()
+            database.open_handle()
+        if launch is not self._compiled[0] or database.adapter is not self._compiled[1]:
+            with suppress(ConfigurationError):  # The log decides which shares are in effect.
+                database.install_shares(launch.alliance, launch.peer)
+            self._compiled = launch, database.adapter
+            gc.unfreeze()
+            gc.collect()
+            gc.freeze()
+
+    def _check_database(self) -> None:
+        if not self.has_database():
+            raise StorageError(f"the database {self._path} is missing or corrupt")
+        if self._path and not self._is_scanned:
+            self._is_scanned = True
+            Thread(target=_mark_if_corrupt, args=(str(self._path),), daemon=True).start()
+
+
+def _mark_if_corrupt(filename: str) -> None:
+    with (
+        suppress(StorageError, apsw.Error),
+        closing(open_connection(filename, apsw.SQLITE_OPEN_READONLY)) as connection,
+    ):
+        check_structure(connection, filename)
