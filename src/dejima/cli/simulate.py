@@ -16,14 +16,16 @@ def run_simulation(
         typer.Option(min=2, help="Instead, measure an alliance of this many 20-peer regions. Repeatable."),
     ] = None,
     reconfigure: Annotated[bool, typer.Option(help="Instead, join, change, leave and evict.")] = False,
+    standbys: Annotated[bool, typer.Option(help="Give one or two peers standbys, which fail too.")] = False,
 ) -> None:
     """Check the protocol in a deterministic simulation with random topologies, traffic and faults."""
     if regions:
         _print_scaling(regions, seed)
         return
     from dejima.simulation import reconfiguration, run
+    from dejima.simulation.standbys import run as standby_run
 
-    run_seed = reconfiguration.run_seed if reconfigure else run.run_seed
+    run_seed = reconfiguration.run_seed if reconfigure else (standby_run if standbys else run).run_seed
     counts, failed_seeds = (
         _trace_seed(run_seed, seed) if count == 1 else _sweep_seeds(run_seed, seed, count, processes)
     )

@@ -9,6 +9,7 @@ from dejima.protocol.interface import ReplyCallback
 from dejima.protocol.peer import Peer
 from dejima.simulation.actions import Action
 from dejima.simulation.cluster import Cluster
+from dejima.simulation.process import PeerProcess
 from dejima.simulation.scheduler import ViolationError
 from dejima.simulation.tags import PRIVATE_SCOPE, format_tag
 from dejima.transactions import Outcome, StatementResult, Status, TransactionRequest
@@ -54,9 +55,10 @@ class Clients:
         self.reply_listeners: list[Callable[[Transaction], None]] = []
         self._cluster = cluster
         self._scheduler = cluster.scheduler
-        self._open_replies: dict[str, list[ReplyCallback]] = {name: [] for name in cluster.peers}
-        for name, peer in cluster.peers.items():
-            peer.crash_listeners.append(partial(self._close_connections, name))
+        self._open_replies: dict[PeerProcess, list[ReplyCallback]] = {}
+        for process in cluster.list_peer_processes():
+            self._open_replies[process] = []
+            process.crash_listeners.append(partial(self._close_connections, process))
 
     def create_transaction(self, origin: str, actions: Sequence[Action]) -> Transaction:
         number = len(self.transactions) + 1
@@ -73,7 +75,7 @@ class Clients:
         request = TransactionRequest(statements, transaction.idempotency_key, transaction.timeout_seconds)
         transaction.open_request_count += 1
         self._send_request(
-            transaction.origin,
+            self._cluster.select_server(transaction.origin),
             lambda peer, reply, now: peer.submit(request, reply, now),
             partial(self._record_reply, transaction),
         )
@@ -97,7 +99,7 @@ class Clients:
 
         `undone_action` runs last, and is rolled back to a savepoint before the commit.
         """
-        process = self._cluster.peers[transaction.origin]
+        process = self._cluster.select_server(transaction.origin)
         crash_count = process.crash_count
 
         def send_next_request(session: Generator[Request, Outcome, None], outcome: Outcome | None) -> None:
@@ -109,7 +111,7 @@ class Clients:
 
         def send_if_connected(session: Generator[Request, Outcome, None], request: Request) -> None:
             if process.crash_count == crash_count:
-                self._send_request(transaction.origin, request, partial(send_next_request, session))
+                self._send_request(process, request, partial(send_next_request, session))
 
         def begin_session(peer: Peer, now: float) -> None:
             self._scheduler.trace_event("client", "begins a session for", transaction, undone_action)
@@ -150,24 +152,23 @@ class Clients:
         self._record_reply(transaction, outcome)
         yield close_session
 
-    def _send_request(self, origin: str, request: Request, handle_outcome: ReplyCallback) -> None:
-        open_replies = self._open_replies[origin]
+    def _send_request(self, process: PeerProcess, request: Request, handle_outcome: ReplyCallback) -> None:
+        open_replies = self._open_replies[process]
 
         def reply(outcome: Outcome) -> None:
             if reply not in open_replies:
-                raise ViolationError(f"P5: {origin} answers one request twice, now with {outcome}")
+                raise ViolationError(f"P5: {process.name} answers one request twice, now with {outcome}")
             open_replies.remove(reply)
             handle_outcome(outcome)
 
         open_replies.append(reply)
-        process = self._cluster.peers[origin]
         if process.node is None:
-            self._close_connections(origin)
+            self._close_connections(process)
         else:
             process.call_node(lambda peer, now: request(peer, reply, now))
 
-    def _close_connections(self, origin: str) -> None:
-        for reply in self._open_replies[origin].copy():
+    def _close_connections(self, process: PeerProcess) -> None:
+        for reply in self._open_replies[process].copy():
             reply(Outcome(Status.PENDING))
 
     def _record_reply(self, transaction: Transaction, outcome: Outcome) -> None:

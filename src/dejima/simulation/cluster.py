@@ -1,6 +1,6 @@
 """All the simulated processes of one alliance."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from random import Random
 from typing import Any
 
@@ -29,7 +29,7 @@ class Cluster:
         self.network.observers.append(ProposalChecker().check_packet)
         self.refuses_connections = False
         """Whether a sender learns that the receiver is down (a killed process) or not (a power loss)."""
-        environment = Environment(alliance, self.scheduler, self.network, self.random)
+        self.environment = environment = Environment(alliance, self.scheduler, self.network, self.random)
         self.peers = {
             name: PeerProcess(name, environment, databases[name], state_query) for name in alliance.peers
         }
@@ -39,14 +39,33 @@ class Cluster:
             for name in members
         }
         self.processes: dict[str, NodeProcess[Any]] = {**self.witnesses, **self.peers}
+        self.replicas: dict[str, list[PeerProcess]] = {}
+        """All processes of each peer that has standbys."""
+        self.routers: dict[str, Callable[[Packet], None]] = {}
+        """These get the packets for such peers and their replicas."""
+
+    def list_processes(self) -> list[NodeProcess[Any]]:
+        return [
+            each for name, process in self.processes.items() for each in self.replicas.get(name, [process])
+        ]
+
+    def list_peer_processes(self) -> list[PeerProcess]:
+        return [process for process in self.list_processes() if isinstance(process, PeerProcess)]
+
+    def select_server(self, name: str) -> PeerProcess:
+        """Return the process that a client of peer `name` reaches. It may be a replaced primary."""
+        servers = [replica for replica in self.replicas.get(name, ()) if replica.node is not None]
+        return self.random.choice(servers) if servers else self.peers[name]
 
     def start_processes(self) -> None:
-        for process in self.processes.values():
+        for process in self.list_processes():
             process.start()
 
     def _deliver_packet(self, packet: Packet) -> None:
         receiver = self.processes.get(packet.receiver)
-        if receiver is not None and receiver.node is not None:
+        if packet.receiver in self.routers:
+            self.routers[packet.receiver](packet)
+        elif receiver is not None and receiver.node is not None:
             receiver.receive_packet(packet)
         elif self.refuses_connections and (sender := self.processes.get(packet.sender)) is not None:
             sender.call_node(lambda node, now: node.handle_unreachable(packet.receiver, now))

@@ -38,7 +38,8 @@ class DiskFaults:
         self._restored_witness.restore_log(self._draw_backup(self._witness_backups[name]))
 
     def restore_peer_database(self, name: str) -> None:
-        peer = self._select_peer(name)
+        if (peer := self._select_peer(name)).name in self._cluster.replicas:
+            return
         backup = self._draw_backup(self._peer_backups[peer.name])
         peer.restore_database(backup, fold_log=self._random.random() < 0.5)
 
@@ -46,7 +47,9 @@ class DiskFaults:
         """At most one peer in a run loses both its database and its log."""
         if self._rolled_back_peer is not None:
             return
-        self._rolled_back_peer = peer = self._select_peer(name)
+        if (peer := self._select_peer(name)).name in self._cluster.replicas:
+            return
+        self._rolled_back_peer = peer
         backup = self._draw_backup(self._peer_backups[peer.name])
         self._peer_backups[peer.name] = [backup]
         peer.restore_database_and_log(backup)

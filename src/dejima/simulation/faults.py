@@ -69,7 +69,7 @@ class FaultInjector:
         self._cluster.network.observers.remove(self._trigger_fault)
         for packet_filter in self._filters.copy():
             self._remove_filter(packet_filter)
-        for process in self._cluster.processes.values():
+        for process in self._cluster.list_processes():
             process.crash_point = None
             process.resume()
             process.start()
@@ -101,14 +101,14 @@ class FaultInjector:
         self._cluster.refuses_connections = random.random() < 0.5
         checkpoint_probability = random.choice([0.0, 0.01, 0.1])
         max_clock_offset = random.choice([0.0, 0.01, 5.0])
-        for process in self._cluster.processes.values():
+        for process in self._cluster.list_processes():
             process.keeps_unsynced_prefix = random.random() < 0.6
             process.checkpoint_probability = checkpoint_probability
             process.clock_offset = random.uniform(-max_clock_offset, max_clock_offset)
             process.max_poll_delay = random.choice([0.0, 0.0003, 0.002])
             process.max_sync_delay = random.choice([0.0003, 0.002, 0.002, 0.02])
             process.crash_listeners.append(partial(self._schedule_restart, process))
-        for peer in self._cluster.peers.values():
+        for peer in self._cluster.list_peer_processes():
             if (draw := random.random()) < 0.6:
                 peer.database.track_unsynced_commits()
             if 0.25 < draw < 0.85:
@@ -132,7 +132,7 @@ class FaultInjector:
         message_count = self._cluster.network.message_counts[type(packet.message).__name__]
         if self._random.random() * (message_count + 3) * len(self._trigger_types) < 4:
             self._triggered_fault_budget -= 1
-            name = self._random.choice([packet.sender, packet.sender, packet.receiver])
+            name = self._random.choice([packet.sender, packet.sender, packet.receiver]).partition("/")[0]
             self._scheduler.schedule(self._random.choice([0.0, 0.002]), self._inject_fault, name)
 
     def _inject_fault(self, name: str) -> None:

@@ -17,7 +17,7 @@ from dejima.database.interface import Database
 from dejima.database.jobs import Job, RunTrials
 from dejima.database.managed import ManagedDatabase
 from dejima.protocol.decision.witness import Witness
-from dejima.protocol.interface import Node, PeerStatus, ProtocolViolationError, ResultCallback
+from dejima.protocol.interface import Node, PeerStatus, ProtocolViolationError, ReplyCallback, ResultCallback
 from dejima.protocol.membership.plan import Files
 from dejima.protocol.membership.resynchronization import RESYNCHRONIZATION_ID, create_resynchronization_log
 from dejima.protocol.messages import Message
@@ -30,6 +30,7 @@ from dejima.simulation.network import Network, Packet
 from dejima.simulation.scans import SimulatedScanRunner
 from dejima.simulation.scheduler import Scheduler, ViolationError
 from dejima.storage.replay import replay_records
+from dejima.transactions import Outcome
 
 LOG_CRASH_POINTS = ("before_append", "before_sync", "after_sync")
 DATABASE_CRASH_POINTS = ("before_apply", "after_apply")
@@ -90,22 +91,26 @@ class NodeProcess(ABC, Generic[NodeType]):
     def now(self) -> float:
         return _START_TIME + self._scheduler.now + self.clock_offset
 
+    @property
+    def is_running(self) -> bool:
+        return self.node is not None
+
     def get_node(self) -> NodeType:
         assert self.node is not None, f"{self.name} is down"
         return self.node
 
     def start(self) -> None:
         """Recover from the log, unless the process is running."""
-        if self.node is None:
+        if not self.is_running:
             self._scheduler.trace_event(self.name, "starts")
             self._run_event(self.crash_count, self._recover_node)
 
     def crash(self) -> None:
-        if self.node is not None:
+        if self.is_running:
             self._handle_crash()
 
     def pause(self) -> None:
-        if self.node is not None and self._paused_events is None:
+        if self.is_running and self._paused_events is None:
             self._scheduler.trace_event(self.name, "pauses")
             self._paused_events = []
 
@@ -191,9 +196,9 @@ class NodeProcess(ABC, Generic[NodeType]):
         effects = node.poll(self.now)
         for receiver, messages in effects.messages.items():
             for message in messages:
-                self._network.send_message(self.name, receiver, message)
+                self._send_message(receiver, message)
         for reply, outcome in effects.replies:
-            reply(outcome)
+            self._send_reply(reply, outcome)
         for record in effects.records:
             self._reach_crash_point("before_append")
             self._scheduler.trace_event(self.name, "logs", record)
@@ -206,13 +211,22 @@ class NodeProcess(ABC, Generic[NodeType]):
         self._needs_sync |= effects.needs_sync
         if self._needs_sync and not self._is_syncing:
             self._needs_sync, self._is_syncing = False, True
-            delay = self._random.uniform(0.2, 1.0) * self.max_sync_delay
-            self._schedule_event(delay, self._finish_sync, len(self.log.buffered_writes), self._record_count)
+            self._start_sync()
         for job, callback in effects.jobs:
             self._start_job(job, callback)
 
     def _start_job(self, job: Job, callback: ResultCallback) -> None:
         raise ViolationError(f"{self.name} has no database for {job}")
+
+    def _send_message(self, receiver: str, message: Any) -> None:
+        self._network.send_message(self.name, receiver, message)
+
+    def _send_reply(self, reply: ReplyCallback, outcome: Outcome) -> None:
+        reply(outcome)
+
+    def _start_sync(self) -> None:
+        delay = self._random.uniform(0.2, 1.0) * self.max_sync_delay
+        self._schedule_event(delay, self._finish_sync, len(self.log.buffered_writes), self._record_count)
 
     def _finish_sync(self, write_count: int, record_count: int) -> None:
         self._reach_crash_point("before_sync")
@@ -303,6 +317,9 @@ class PeerProcess(NodeProcess[Peer]):
     def _poll_node(self, node: Peer) -> None:
         super()._poll_node(node)
         node.validate_state()
+        self._check_read(node)
+
+    def _check_read(self, node: Peer) -> None:
         if self.database.position < len(self.database.history) and node.is_ready():
             raise ViolationError(
                 f"P1: {self.name} serves reads at position {self.database.position}, "

@@ -178,6 +178,7 @@ class Workload:
         if (
             transaction.status is Status.UNAVAILABLE
             and transaction.actions == [IncrementCounter()]
+            and transaction.origin not in self._cluster.replicas
             and self._cluster.peers[transaction.origin].get_node().is_ready()
         ):
             raise ViolationError(f"P4: the purely local {transaction} is unavailable")

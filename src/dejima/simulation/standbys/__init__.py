@@ -1,0 +1,1 @@
+"""A peer with standbys, whose replicas run the production election and replication."""
