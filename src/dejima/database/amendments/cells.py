@@ -31,9 +31,10 @@ class CellIndex:
     def __init__(self) -> None:
         self._cells: dict[tuple[str, str], dict[object, dict[Row, AmendedCell]]] = {}
 
-    def add_cell(self, cell: AmendedCell) -> None:
-        for column in list_base_columns(cell.view, cell.column_index):
-            self._cells.setdefault(column, {}).setdefault(get_key_space(cell.view), {})[cell.key] = cell
+    def add_cells(self, cells: Iterable[AmendedCell]) -> None:
+        for cell in cells:
+            for column in list_base_columns(cell.view, cell.column_index):
+                self._cells.setdefault(column, {}).setdefault(get_key_space(cell.view), {})[cell.key] = cell
 
     def find_cell(
         self, view: SharedView, key: Row, columns: Iterable[tuple[str, str]], *, accepts_any_row: bool

@@ -50,8 +50,8 @@ class RoundRunner:
         self._executor = executor
         self._backend = executor.backend
         self._maintainer = maintainer
-        self._own_cells = CellIndex()
-        """Where this member's putbacks have stored another value than the requested one."""
+        self._cells = CellIndex()
+        """The amendments of the rounds so far, and the values that putbacks have stored instead."""
         self._withdrawn: set[RowChange] = set()
         self._predicted = {(view, change[1]): change for view, changes in predicted for change in changes}
         for (view, _), change in self._predicted.items():
@@ -97,6 +97,8 @@ class RoundRunner:
                 for each in row.received
                 if each.round_number == number and (number or (row.view, row.key) not in self._predicted)
             ]
+            for row, version in inputs:
+                self._cells.add_cells(cell for cell in _list_cells(row, version) if cell.author != self._peer)
             assignments = [_list_assignments(*each, separates_authors=separates_authors) for each in inputs]
             for author in sorted({author or "" for each in assignments for author in each}):
                 pairs = zip(inputs, assignments, strict=True)
@@ -141,18 +143,25 @@ class RoundRunner:
         return tuple(requested if index in assigned else current for index, (current, requested) in pairs)
 
     def _is_overruled(self, row: SharedRow, version: RowVersion, index: int) -> bool:
-        """Return whether an own amendment through another view explains a difference from `version`."""
+        """Return whether a column has an amendment that the sender of `version` did not know."""
         view = row.view
         if index == WHOLE_ROW:
-            return bool(self._own_cells.find_cell(view, row.key, view.filter_columns, accepts_any_row=False))
+            cell = self._cells.find_cell(view, row.key, view.filter_columns, accepts_any_row=False)
+            return (
+                cell is not None
+                and cell.view is not view
+                and cell.author == self._peer
+                and not version.round_number
+            )
         columns = list_base_columns(view, index)
-        cell = self._own_cells.find_cell(view, row.key, columns, accepts_any_row=row.has_changed(index))
+        cell = self._cells.find_cell(view, row.key, columns, accepts_any_row=row.has_changed(index))
+        if cell is None or list_base_columns(cell.view, cell.column_index) != columns:
+            return False
         author = version.authors.get(index)
-        return cell is not None and (author == self._peer or (author is None and cell.view is not view))
+        return author == cell.author == self._peer or (author is None and cell.view is not view)
 
     def _record_own_cells(self, row: SharedRow, requested: Row | None) -> None:
-        for cell in self._list_deviations(row, requested):
-            self._own_cells.add_cell(cell)
+        self._cells.add_cells(self._list_deviations(row, requested))
 
     def _list_deviations(self, row: SharedRow, requested: Row | None) -> Iterator[AmendedCell]:
         for index in row.view.putback.amended_columns:
@@ -215,9 +224,7 @@ class RoundRunner:
         versions = [(row, version) for row in self.rows.values() if (version := row.find_version())]
         for row, version in sorted(versions, key=lambda pair: pair[1].round_number):
             self._record_requested_values(row)
-            for index, author in version.authors.items():
-                if version.after and index != WHOLE_ROW:
-                    cells.add_cell(AmendedCell(row.view, row.key, index, version.after[index], author))
+            cells.add_cells(_list_cells(row, version))
         new_cells = [
             cell
             for row in self.rows.values()
@@ -228,26 +235,28 @@ class RoundRunner:
             if not self._is_agreed(cell, cells)
         ]
         if new_cells:
-            self._enter_granted_round(new_cells)
-        for cell in new_cells:
-            cells.add_cell(cell)
+            self._enter_granted_round([self.rows[cell.view, cell.key] for cell in new_cells])
+            cells.add_cells(new_cells)
         for row in self.rows.values() if self.round_number else ():
             for index in range(len(row.current or ())):
                 columns, is_changed = list_base_columns(row.view, index), row.has_changed(index)
                 if found := cells.find_cell(row.view, row.key, columns, accepts_any_row=is_changed):
                     row.authors[index] = found.author
 
-    def _enter_granted_round(self, new_cells: Sequence[AmendedCell]) -> None:
-        """A grant is spent once a later round has begun, or once the amended input is of its own round."""
-        granted_round = self._step.granted_round
-        inputs = (version for cell in new_cells for version in self.rows[cell.view, cell.key].received)
-        outputs = (version for row in self.rows.values() for version in row.sent)
+    def _enter_granted_round(self, rows: Sequence[SharedRow]) -> None:
+        """Begin a round in which this member supersedes the inputs of `rows`, or ask for one."""
+        is_host = self._step.prediction and not self._step.expected  # No other member has the step yet.
+        granted_round = self._step.granted_round or (EARLY_ROUND if is_host else 0)
+        inputs = (version for row in rows for version in row.received)
+        outputs = (
+            each for name, row in self.rows.items() if name not in self._predicted for each in row.sent
+        )
         if (
             granted_round < self.round_number
             or any(version.round_number >= granted_round for version in inputs)
             or (granted_round == EARLY_ROUND and not all(version.round_number for version in outputs))
         ):
-            message = f"{new_cells[0].view.label}: the amendments exceed max_round_count={MAX_ROUND_COUNT}"
+            message = f"{rows[0].view.label}: the amendments exceed max_round_count={MAX_ROUND_COUNT}"
             raise StepError(AMENDMENT_PENDING, message)
         self.round_number = granted_round
 
@@ -275,6 +284,14 @@ class RoundRunner:
 
         Once a group knows exactly these changes, its last version of each row is this member's row.
         """
+        if contradicted := [
+            row
+            for row in self.rows.values()
+            if any(
+                each.round_number == self.round_number and each.after != row.current for each in row.received
+            )
+        ]:
+            self._enter_granted_round(contradicted)
         deltas: dict[str, dict[RowChange, None]] = {}
         for row in self.rows.values():
             last_number = last.round_number if (last := row.find_version()) else -1
@@ -284,8 +301,6 @@ class RoundRunner:
                 if version.round_number == last_number and version.after != row.current
             ]
             if last_number == self.round_number:
-                if outdated and outdated[0] in row.received:
-                    raise build_mismatch_error(row.view, row.current, outdated[0].after)
                 self._withdrawn.update(map(encode_version, outdated))
             if outdated or (last is None and row.current != row.before):
                 version = RowVersion(*row.get_change(), self.round_number, row.authors)
@@ -296,6 +311,12 @@ class RoundRunner:
         for view, changes in self.changes.items():
             deltas.get(view.group, {}).update(dict.fromkeys(filter(is_key_update_marker, changes)))
         return {group: list(changes) for group, changes in deltas.items()}
+
+
+def _list_cells(row: SharedRow, version: RowVersion) -> Iterator[AmendedCell]:
+    for index, author in version.authors.items():
+        if version.after and index != WHOLE_ROW:
+            yield AmendedCell(row.view, row.key, index, version.after[index], author)
 
 
 def _list_assignments(
