@@ -29,7 +29,9 @@ def have_conflict(first, second):
 class Member:
     audits_deltas = False
 
-    def __init__(self, url, schema, *shares, exempt_tables=(), function_tables=(), **settings):
+    def __init__(
+        self, url, schema, *shares, managed_tables="all", exempt_tables=(), function_tables=(), **settings
+    ):
         groups = {}
         for share, table in shares:
             groups.setdefault(share.group, Group(("fleet", "other"), {})).tables[share.table] = table
@@ -43,6 +45,7 @@ class Member:
             "peer.toml",
             own_shares,
             schema,
+            managed_tables=managed_tables,
             exempt_tables=exempt_tables,
             function_tables=dict(function_tables),
         )

@@ -146,6 +146,10 @@ class PeerConfig(Struct, frozen=True):
     """The text of migration.sql."""
     database: str | None = None
     mirror: str | None = None
+    managed_tables: Literal["all", "shared"] | tuple[str, ...] = "all"
+    """With "shared", only those that shares can reach. A list adds to those."""
+    keeps_managed_tables: bool = False
+    """Also manage the tables that are guarded now, because `shares` may not be those in effect."""
     exempt_tables: tuple[str, ...] = ()
     function_tables: dict[str, tuple[str, ...]] = {}
     """The tables that a PostgreSQL function reads or writes, where its text does not show them."""

@@ -51,6 +51,8 @@ def load_peer(directory: Path, alliance: Alliance, name: str) -> PeerConfig:
     document = load_document(peer_directory / "peer.toml")
     schema_file, migration_file = peer_directory / "schema.sql", peer_directory / "migration.sql"
     implied = {
+        "managed_tables": "all",
+        "keeps_managed_tables": False,
         "name": name,
         "file": str(document.file),
         "schema_sql": read_text(schema_file) if schema_file.exists() else None,

@@ -142,7 +142,9 @@ def compile_shares(
             raise _build_rule_error(config.file, _get_view_key(share), error) from None
         _define_shared_table(backend, share, table, plan, config.file)
         compiled.append((share, table, plan))
-    executor = SqlExecutor(backend, [get_sql_name(share) for share in config.shares], config.exempt_tables)
+    executor = SqlExecutor(
+        backend, [get_sql_name(share) for share in config.shares], backend.catalog.unmanaged_tables
+    )
     views = {}
     for share, table, plan in compiled:
         putback = compile_putback(share, table, backend.catalog, config.file)

@@ -89,5 +89,9 @@ class Catalog(Struct, frozen=True):
     """SQLite's full-text and spatial indexes. Only triggers use them, in apply order and without locks."""
     partition_roots: dict[str, str] = {}
     """The partitioned table of each partition."""
+    management_reasons: dict[str, str] = {}
+    """Why the peer manages each of `tables`."""
+    unmanaged_tables: frozenset[str] = frozenset()
+    """The member's other ordinary tables."""
     warnings: tuple[str, ...] = ()
     """Each names an object that behaves differently under the peer, and the remedy."""

@@ -93,7 +93,7 @@ class StatementCache:
         if exempt_tables := tables & self._exempt_tables:
             raise StatementError(
                 "exempt_table",
-                f"table {min(exempt_tables)} is in exempt_tables: access it directly in the database",
+                f"table {min(exempt_tables)} is exempt or outside managed_tables: access it directly",
             )
         targets = [get_table_name(get_target(write), self._catalog) for write in list_writes(tree)]
         for write, name in zip(list_writes(tree), targets, strict=True):

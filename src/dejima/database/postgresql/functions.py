@@ -113,6 +113,16 @@ class AccessGraph:
             for kind, name in nodes
         )
 
+    def find_relations(self, sql: str) -> set[str]:
+        """Return the tables and views that `sql` or the functions that it calls may name."""
+        found = set(self._find_references(sql))
+        functions = {node for node in found if node[0] == "function"}
+        while functions:
+            nodes = self._edges[functions.pop()] - found
+            found |= nodes
+            functions |= {node for node in nodes if node[0] == "function"}
+        return {name for kind, name in found if kind != "function"}
+
     def _find_reachable_nodes(self, function_names: Iterable[str]) -> set[_Node]:
         found = {("function", name) for name in function_names}
         pending = list(found)

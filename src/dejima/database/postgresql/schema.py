@@ -16,6 +16,7 @@ from dejima.database.postgresql.connection import Session
 from dejima.database.postgresql.functions import AccessGraph
 from dejima.database.postgresql.origin import KEY_LENGTH, read_origin_readers
 from dejima.database.postgresql.tables import StoredTable
+from dejima.database.table_selection import TableGraph, remove_column_names, select_managed_tables
 from dejima.errors import ConfigurationError
 from dejima.sql.catalog import Catalog, Trigger
 from dejima.sql.plpgsql import list_assigned_columns, list_returned_values
@@ -33,19 +34,9 @@ class MemberSchema:
         self._config = config
         relations = _fetch_records(session, queries.RELATIONS)
         self._names = {relation.oid: relation.name for relation in relations if relation.oid == relation.root}
-        roots = {
-            relation.oid: relation
-            for relation in relations
-            if relation.oid == relation.root
-            and relation.relkind in "rp"
-            and relation.name not in config.exempt_tables
-        }
-        self._managed_names = {relation.name for relation in roots.values()}
         self._views = {each.name: each.view_sql.strip(" ;") for each in relations if each.view_sql}
         functions = _fetch_records(session, queries.FUNCTIONS)
         self._graph = AccessGraph(relations, functions, config.function_tables)
-        self.guarded_relations = [relation for relation in relations if relation.root in roots]
-        """The managed tables and their partitions."""
         self.may_defer_constraints = any("constraints" in function.body.lower() for function in functions)
         self.calls_notify = any("pg_notify" in function.body.lower() for function in functions)
         self.origin_readers = read_origin_readers(session, config)
@@ -56,6 +47,12 @@ class MemberSchema:
             for sql in (queries.COLUMNS, queries.INDEXES, queries.CONSTRAINTS, queries.TRIGGERS)
         )
         self._check_configured_names()
+        table_graph = self._build_table_graph(relations, columns, constraints, triggers)
+        reasons = select_managed_tables(config, table_graph)
+        self._managed_names = set(reasons)
+        roots = {each.oid: each for each in relations if each.oid == each.root and each.name in reasons}
+        self.guarded_relations = [relation for relation in relations if relation.root in roots]
+        """The managed tables and their partitions."""
         self._refuse_unstable_checks(session)
         self._check_tables(constraints, triggers)
         calls = {
@@ -96,6 +93,8 @@ class MemberSchema:
             partition_roots={
                 each.name: self._names[each.root] for each in relations if each.oid != each.root
             },
+            management_reasons=reasons,
+            unmanaged_tables=frozenset(table_graph.tables).difference(reasons),
             warnings=tuple(
                 f"{label} may send a notification that cannot be captured, which refuses HTTP writes and "
                 f"other members' changes: {queries.NOTIFY_REMEDY}"
@@ -104,6 +103,30 @@ class MemberSchema:
                 for label, function_names, _ in calls[oid]
                 if self._graph.may_notify_uncaptured(function_names)
             ),
+        )
+
+    def _build_table_graph(
+        self,
+        relations: list[Any],
+        columns: dict[int, list[Any]],
+        constraints: dict[int, list[Any]],
+        triggers: dict[int, list[Any]],
+    ) -> TableGraph:
+        names, code = self._names, {}
+        for oid, name in names.items() if self._config.managed_tables != "all" else ():
+            texts = [row.default_sql for row in columns[oid]] + [row.check_sql for row in constraints[oid]]
+            texts += [row.sql.partition(" FOR EACH ")[2] for row in triggers[oid]]
+            texts.append(remove_column_names(self._views.get(name, ""), "postgres"))
+            code[name] = "\n;".join(filter(None, texts))
+        tables = [each for each in relations if each.oid == each.root and each.relkind in "rp"]
+        keys = (key for oid in names for key in constraints[oid] if key.parent in names)
+        return TableGraph(
+            "postgres",
+            dict.fromkeys(table.name for table in tables),
+            [table.name for table in tables if table.is_guarded],
+            [(names[key.root], names[key.parent]) for key in keys],
+            code,
+            self._graph.find_relations,
         )
 
     def _refuse_unstable_checks(self, session: Session) -> None:

@@ -161,7 +161,9 @@ class Inspector:
         if table in self._virtual_tables and trigger in self._index_triggers:
             return apsw.SQLITE_OK
         if table in self._exempt_tables:
-            raise build_forbidden_error(f"table {table} is exempt or virtual, so no transaction can use it")
+            raise build_forbidden_error(
+                f"table {table} is exempt, unmanaged or virtual, so no transaction can use it"
+            )
         if action == apsw.SQLITE_READ:
             statement.read_tables.add(table)
         return apsw.SQLITE_OK

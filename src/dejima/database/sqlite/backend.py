@@ -34,9 +34,10 @@ from dejima.database.sqlite.guards import has_guards, install_guards
 from dejima.database.sqlite.reader import SqliteReader
 from dejima.database.sqlite.replay import ReplayError
 from dejima.database.sqlite.rowids import rewrite_inserts
-from dejima.database.sqlite.schema import PROTOCOL_TABLES, read_catalog
+from dejima.database.sqlite.schema import PROTOCOL_TABLES, list_table_names
 from dejima.database.sqlite.schema_changes import SchemaWatcher
 from dejima.database.sqlite.store import SqliteStore
+from dejima.sql.tokens import fold_name
 from dejima.transactions import SHORT_LIMIT_PARAMETER, StatementResult, Status
 
 _PROGRESS_INTERVAL_INSTRUCTIONS = 2000
@@ -57,10 +58,11 @@ class SqliteBackend:
         installation.create_schema(connection, config)
         self.connection = connection
         self.store = SqliteStore(connection)
-        unmanaged_tables = installation.list_unmanaged_tables(connection, config)
-        tables = {name: table for name, table in self.store.tables.items() if name not in unmanaged_tables}
+        self.catalog = installation.read_managed_catalog(connection, self.store.tables, config)
+        tables = {name: self.store.tables[name] for name in self.catalog.tables}
+        virtual_tables = map(fold_name, list_table_names(connection, "virtual", "shadow"))
+        unmanaged_tables = self.catalog.unmanaged_tables.union(virtual_tables)
         installation.check_tables(self.store.tables, tables, config.file)
-        self.catalog = read_catalog(connection, tables.values())
         self.layouts = {name: table.layout for name, table in tables.items()}
         self.origin_readers = installation.read_origin_readers(connection, config)
         self._tables = tables

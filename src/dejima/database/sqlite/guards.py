@@ -14,6 +14,8 @@ import apsw
 from dejima.database.sqlite.schema import GUARD_PREFIX
 from dejima.sql.text import quote_name, quote_text
 
+_INDEX_PREFIX = f"{GUARD_PREFIX}index_"
+
 
 def _list_guards(table: str, peer: str) -> Iterator[tuple[str, str, str]]:
     """Yield the type, name and SQL of each object, as `sqlite_schema` stores them."""
@@ -25,7 +27,7 @@ def _list_guards(table: str, peer: str) -> Iterator[tuple[str, str, str]]:
         name = f"{GUARD_PREFIX}{event}_{table}"
         header = f"CREATE TRIGGER {quote_name(name)} BEFORE {event.upper()} ON {quote_name(table)}"
         yield "trigger", name, f"{header} BEGIN SELECT RAISE(ROLLBACK, {message}); END"
-    name = f"{GUARD_PREFIX}index_{table}"
+    name = _INDEX_PREFIX + table
     yield "index", name, f"CREATE INDEX {quote_name(name)} ON {quote_name(table)} (0) WHERE 0"
 
 
@@ -36,6 +38,10 @@ def _read_guards(connection: apsw.Connection) -> set[tuple[str, ...]]:
 
 def has_guards(connection: apsw.Connection) -> bool:
     return bool(_read_guards(connection))
+
+
+def list_guarded_tables(connection: apsw.Connection) -> list[str]:
+    return [name.removeprefix(_INDEX_PREFIX) for kind, name, _ in _read_guards(connection) if kind == "index"]
 
 
 def install_guards(connection: apsw.Connection, tables: Iterable[str], peer: str) -> None:

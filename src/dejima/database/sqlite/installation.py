@@ -4,18 +4,21 @@ import re
 from collections import deque
 
 import apsw
+from msgspec.structs import replace
 
 from dejima.config.model import PeerConfig
 from dejima.database.origin import ORIGIN_FUNCTION, find_origin_readers
 from dejima.database.refusals import StepError
 from dejima.database.sqlite.access import Inspector
 from dejima.database.sqlite.connection import run_script
-from dejima.database.sqlite.schema import StoredTable, list_table_names
+from dejima.database.sqlite.guards import list_guarded_tables
+from dejima.database.sqlite.schema import StoredTable, list_table_names, read_catalog
 from dejima.database.sqlite.triggers import create_trigger_copies
+from dejima.database.table_selection import TableGraph, remove_column_names, select_managed_tables
 from dejima.errors import ConfigurationError
 from dejima.sql.catalog import Catalog
 from dejima.sql.text import quote_name
-from dejima.sql.tokens import fold_name, split_statements
+from dejima.sql.tokens import fold_name, split_statements, split_words
 
 _INTERNAL_TABLE_PATTERN = re.compile(r"CREATE TABLE sqlite_(sequence|stat\d)\s*\(")
 """The shell's `.schema` prints these statements, although only SQLite may run them."""
@@ -55,15 +58,39 @@ def read_origin_readers(connection: apsw.Connection, config: PeerConfig) -> froz
     return find_origin_readers(config, [(str(name), str(sql)) for name, sql in rows], "sqlite")
 
 
-def list_unmanaged_tables(connection: apsw.Connection, config: PeerConfig) -> list[str]:
-    """Return the exempt tables and the virtual tables, whose writes cannot be captured."""
-    virtual_tables = list_table_names(connection, "virtual", "shadow")
-    existing = [fold_name(name) for name in list_table_names(connection, "table") + virtual_tables]
+def read_managed_catalog(
+    connection: apsw.Connection, tables: dict[str, StoredTable], config: PeerConfig
+) -> Catalog:
+    """Return the catalog of those `tables` that the peer manages."""
+    existing = list(map(fold_name, list_table_names(connection, "table", "virtual", "shadow")))
     for name in config.exempt_tables:
         if fold_name(name) not in existing:
             cause = f"no such table: {name}"
             raise ConfigurationError(config.file, "exempt_tables", cause, "correct or remove the name")
-    return [fold_name(name) for name in (*config.exempt_tables, *virtual_tables)]
+    catalog = read_catalog(connection, tables.values())
+    reasons = select_managed_tables(config, _build_table_graph(catalog, list_guarded_tables(connection)))
+    return replace(
+        catalog,
+        tables={name: table for name, table in catalog.tables.items() if name in reasons},
+        management_reasons=reasons,
+        unmanaged_tables=frozenset(tables.keys() - reasons),
+    )
+
+
+def _build_table_graph(catalog: Catalog, guarded_tables: list[str]) -> TableGraph:
+    tables = catalog.tables
+    code = {name: "\n;".join(trigger.sql for trigger in table.triggers) for name, table in tables.items()}
+    for name, sql in catalog.views.items():
+        triggers = (trigger.sql for trigger in catalog.view_triggers.get(name, ()))
+        code[name] = "\n;".join([remove_column_names(sql, "sqlite"), *triggers])
+
+    def find_relations(sql: str) -> set[str]:
+        words = ["", "", *(word.strip("'") for word in split_words(sql, "sqlite"))]  # A string can be a name.
+        triples = zip(words, words[1:], words[2:], strict=False)
+        return code.keys() & {word for schema, dot, word in triples if dot != "." or schema == "main"}
+
+    keys = [(name, key.parent_table) for name, table in tables.items() for key in table.foreign_keys]
+    return TableGraph("sqlite", tables, guarded_tables, keys, code, find_relations)
 
 
 def check_tables(tables: dict[str, StoredTable], managed: dict[str, StoredTable], file: str) -> None:
