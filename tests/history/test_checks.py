@@ -9,6 +9,7 @@ from dejima.history.records import (
     FINAL_CLOCK,
     Commit,
     Evidence,
+    Fault,
     HistoryError,
     Increment,
     MarkerScan,
@@ -62,6 +63,7 @@ def test_correct_history_passes(evidence):
     add_write(evidence, "batch.1", [Increment(PEERS, "queue", 1, 1, 0)])
     add_write(evidence, "", [Increment(PEERS, "queue", 1, 1)], Status.UNAVAILABLE, "peer_unreachable")
     add_write(evidence, "", [Increment(("app",), "pay", 1, 5)], Status.UNAVAILABLE, "mirror_unavailable")
+    evidence.add_observation(Fault("empty-mirror", "app", *evidence.writes[-1].get_interval()))
     for peer in PEERS:
         add_commit(evidence, peer, "")
         add_commit(evidence, peer, "batch", ("queue", 1, 0, 2))
@@ -146,6 +148,25 @@ def test_refused_write_is_applied(evidence, status):
 def test_local_write_is_refused_because_of_another_node(evidence):
     add_write(evidence, "", [Increment(("app",), "pay", 1, 5)], Status.UNAVAILABLE, "witnesses_unreachable")
     assert get_violation(evidence).startswith("P4: the purely local")
+
+
+@pytest.mark.parametrize("error", ["storage_failure", "database_unavailable", "conflict"])
+def test_local_write_fails_without_a_fault_of_its_member(evidence, error):
+    status = Status.OVERLOADED if error == "conflict" else Status.UNAVAILABLE
+    add_write(evidence, "", [Increment(("app",), "pay", 1, 5)], status, error)
+    start_time, end_time = evidence.writes[-1].get_interval()
+    evidence.add_observation(Fault("kill-database", "fleet", start_time, end_time))
+    evidence.add_observation(Fault("partition", "app", start_time, end_time))
+    evidence.add_observation(Fault("kill-database", "app", end_time + 1, end_time + 2))
+    assert get_violation(evidence).startswith("P4: the purely local")
+    evidence.add_observation(Fault("kill-database", "app", start_time, end_time))
+    assert list(check_promises(evidence, PEERS)) == []
+
+
+def test_concurrent_write_of_the_same_row_warrants_a_conflict(evidence):
+    for key in (1, 1, 2):
+        add_write(evidence, "", [Increment(("app",), "pay", key, 5)], Status.OVERLOADED, "conflict")
+    assert "pay[2]" in get_violation(evidence)
 
 
 def test_commit_is_replayed(evidence):

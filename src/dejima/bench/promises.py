@@ -44,6 +44,7 @@ def check_histories(
     for observations in (*map(read_observations, history_directories), scan_nodes(directory)):
         for observation in observations:
             evidence.add_observation(observation)
+    evidence.has_unrecorded_faults = not evidence.faults
     record_final_state(directory, columns, evidence)
     evidence_counts = count_evidence(evidence)
     refusals = Counter(write.error.partition(":")[0] for write in evidence.writes if write.error)
@@ -145,6 +146,7 @@ def _list_writes(parameters: Parameters, history: History) -> Iterator[Write]:
     clocks = {
         entry.shard.index: format_clock_name(entry.start_time, entry.shard) for entry in history.summaries
     }
+    epochs = {each.shard.index: each.start_time + each.load.warmup_seconds for each in history.summaries}
     for sample in history.read_samples():
         if sample.latency_class is not LatencyClass.READ:
             yield Write(
@@ -158,4 +160,6 @@ def _list_writes(parameters: Parameters, history: History) -> Iterator[Write]:
                 sample.error,
                 list_increments(parameters, sample, history.get_route(sample)),
                 sample.uses_sql_port,
+                sample.conflict_count,
+                epochs[sample.shard_index],
             )

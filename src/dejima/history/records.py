@@ -62,6 +62,14 @@ class Write(Struct, gc=False):
     increments: list[Increment]
     is_interactive: bool = False
     """Its client learns no `transaction_id`, so its first increments must identify its commit."""
+    conflict_count: int = 0
+    """How often its client repeated it after SQLSTATE 40001."""
+    clock_epoch: float = 0.0
+    """The Unix time at which `clock` read 0."""
+
+    def get_interval(self) -> tuple[float, float]:
+        """Return `sent_time` and `finished_time` as Unix times."""
+        return self.clock_epoch + self.sent_time, self.clock_epoch + self.finished_time
 
     @property
     def commit_id(self) -> str:
@@ -110,7 +118,16 @@ class MarkerScan(Struct, array_like=True, tag=True):
     """Where a private marker was found, by the member that owns it."""
 
 
-Observation = Commit | Read | MarkerScan
+class Fault(Struct, array_like=True, tag=True):
+    """An injected fault that affected `member`, until the recovery. Times are Unix times."""
+
+    kind: str
+    member: str
+    start_time: float
+    end_time: float
+
+
+Observation = Commit | Read | MarkerScan | Fault
 
 
 @dataclass
@@ -120,12 +137,17 @@ class Evidence:
     """By peer, in any order. Several recorders may have seen one position."""
     reads: defaultdict[str, list[Read]] = field(default_factory=lambda: defaultdict(list))
     scans: list[MarkerScan] = field(default_factory=list)
+    faults: defaultdict[str, list[Fault]] = field(default_factory=lambda: defaultdict(list))
+    has_unrecorded_faults: bool = False
+    """Another program injected faults, so any member may have had one at any time."""
 
     def add_observation(self, observation: Observation) -> None:
         if isinstance(observation, Commit):
             self.commits[observation.peer].append(observation)
         elif isinstance(observation, Read):
             self.reads[observation.peer].append(observation)
+        elif isinstance(observation, Fault):
+            self.faults[observation.member].append(observation)
         else:
             self.scans.append(observation)
 

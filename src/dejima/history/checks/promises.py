@@ -3,22 +3,13 @@
 from collections import defaultdict
 from collections.abc import Collection, Iterator
 
+from dejima.history.checks.availability import check_local_writes
 from dejima.history.checks.effects import check_effects
 from dejima.history.checks.order import Predecessors, check_global_order, reduce_orders
 from dejima.history.checks.reads import check_reads
 from dejima.history.markers import find_marker_owners
 from dejima.history.records import Commit, Evidence, HistoryError, Violation, Write
 from dejima.transactions import Status
-
-LOCAL_UNAVAILABLE_CODES = (
-    "not_ready",
-    "draining",
-    "mirror_unavailable",
-    "storage_failure",
-    "database_busy: the connection to the database was lost",
-    "database_unavailable",
-)
-"""The causes of `unavailable` that lie within the origin's own member."""
 
 
 def check_promises(
@@ -28,10 +19,11 @@ def check_promises(
     _identify_interactive_commits(evidence)
     writes_by_peer: defaultdict[str, list[Write]] = defaultdict(list)
     for write in evidence.writes:
-        affected_peers = write.peers
-        for peer in affected_peers:
+        for peer in write.peers:
             writes_by_peer[peer].append(write)
-        yield from _check_outcome(write, affected_peers)
+        if write.status is Status.PENDING:
+            yield Violation("P2", f"{write} was still pending after every fault had ended")
+    yield from check_local_writes(evidence)
     committed_ids = {write.commit_id for write in evidence.writes if write.status is Status.COMMITTED}
     orders = {}
     for peer in peers:
@@ -102,17 +94,6 @@ def _list_commits(peer: str, by_position: dict[int, Commit]) -> list[Commit]:
             f"the history lacks position={error} of the change feed of {peer}; "
             "give the history of every load, recorded with --audit"
         ) from None
-
-
-def _check_outcome(write: Write, affected_peers: set[str]) -> Iterator[Violation]:
-    if write.status is Status.PENDING:
-        yield Violation("P2", f"{write} was still pending after every fault had ended")
-    elif (
-        write.status is Status.UNAVAILABLE
-        and affected_peers == {write.origin}
-        and not write.error.startswith(LOCAL_UNAVAILABLE_CODES)
-    ):
-        yield Violation("P4", f"the purely local {write} was refused with {write.error}")
 
 
 def _check_markers(evidence: Evidence, peers: Collection[str]) -> Iterator[Violation]:

@@ -15,7 +15,7 @@ from dejima.history.faults.kinds import (
 )
 from dejima.history.files import Recorder
 from dejima.history.markers import scan_nodes
-from dejima.history.records import HistoryError
+from dejima.history.records import Fault, HistoryError
 from dejima.tools.manifest import Manifest
 from dejima.tools.plan import MIRROR_SUFFIX
 from dejima.tools.readiness import wait_until_ready
@@ -82,10 +82,15 @@ def run_random_rounds(
         injector.save_disks(node)
     round_count, worker_peers = 0, cluster.list_worker_peers()
     while faults := draw_round(cluster.manifest, random, required_kind, worker_peers)[:fault_count]:
-        injector.save_disks(random.choice(cluster.linked_nodes))
+        start_time, copied_node = time.time(), random.choice(cluster.linked_nodes)
+        injector.save_disks(copied_node)
+        record(Fault(FaultKind.PAUSE, copied_node, start_time, time.time()))
         _run_round(injector, faults, random, log_step)
         wait_until_ready(cluster.directory, timeout_seconds=RECOVERY_TIMEOUT_SECONDS)
         yield faults
+        for kind, node in faults:
+            for name in list_targets(kind, cluster.manifest) if kind in MULTI_NODE_KINDS else [node]:
+                record(Fault(kind, name.partition(".")[0], start_time, time.time()))
         fault_count -= len(faults)
         round_count += 1
         if round_count % ROUNDS_PER_SCAN == 0:
