@@ -44,3 +44,34 @@ def test_output_awaits_no_group_whose_input_has_arrived(open_member):
         open_relay(open_member, FILTERED_VIEW).run_incoming(("notes", [INSERTION]), ("flags", [flag])).steps
     )
     assert (step.changes["out"], step.awaited_groups) == ([INSERTION], None)
+
+
+@pytest.mark.parametrize(
+    ("on_insert", "change", "expected_groups"),
+    [
+        ("reject", ("t", (1,), (1, "a"), (1, "b")), None),
+        ("reject", ("t", (2,), (2, "a"), (2, "b")), {"fleet1": ("fleet2",), "fleet2": ("fleet1",)}),
+        ("reject", ("t", (3,), None, (3, "b")), None),
+        (
+            "UPDATE ride SET owner = new.owner WHERE id = new.id",
+            ("t", (1,), (1, "a"), (1, "b")),
+            {"fleet1": ("fleet2", "fleet3")},
+        ),
+    ],
+)
+def test_output_awaits_the_other_receivers_that_can_reassign_it(
+    open_member, on_insert, change, expected_groups
+):
+    schema = """CREATE TABLE ride (id int PRIMARY KEY, note text, owner int DEFAULT 1, partner int DEFAULT 2);
+        INSERT INTO ride VALUES (1, 'a', 1, 1), (2, 'a', 1, 2);"""
+    shares = (
+        define_share(
+            f"fleet{number}.t",
+            "id, note:text, owner, partner",
+            f"SELECT * FROM ride WHERE owner = {number} OR partner = {number}",
+            on_insert=on_insert,
+        )
+        for number in (1, 2, 3)
+    )
+    member = open_member(schema, define_share("app.t", "id, note:text", "SELECT id, note FROM ride"), *shares)
+    assert member.run_incoming(("app", [change])).steps[0].awaited_groups == expected_groups

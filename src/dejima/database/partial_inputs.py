@@ -1,7 +1,9 @@
 """Finds the groups whose input, if it is still to come, could hide a row that a step would send."""
 
 from collections.abc import Collection, Sequence
-from functools import cache
+from functools import cache, partial
+
+from msgspec import structs
 
 from dejima.database.projections import ViewChanges
 from dejima.database.shares import SharedView
@@ -22,21 +24,39 @@ class PartialInputAnalysis:
             for cell in list_written_cells(view.putback, self._shown_cells[view], catalog):
                 self._writers.setdefault(cell, set()).add(view)
                 self._written_tables[view].add(cell[0])
-        self._get_hiding_groups = cache(self.find_hiding_groups)
+        self._get_writers = cache(self._find_writers)
+        self._get_claimed_cells = cache(partial(_list_claimed_cells, catalog=catalog))
 
     def find_hiding_groups(self, source: SharedView, target: SharedView) -> frozenset[str]:
         """Return the other groups that can hide from `target` what arrives through `source`."""
+        groups, siblings = self._find_writers(source, target)
+        return groups.union(each.group for each in siblings)
+
+    def _find_writers(self, source: SharedView, target: SharedView) -> tuple[frozenset[str], set[SharedView]]:
+        """Return the groups that can hide any row, and the views that can hide only rows that they show."""
         if source is target or target.base_tables.isdisjoint(self._written_tables[source]):
-            return frozenset()
-        cells = self._hiding_cells[target] - self._shown_cells[source]
-        writers = {writer for cell in cells for writer in self._writers.get(cell, ())}
-        return frozenset(each.group for each in writers if not self._are_siblings(each, target)) - {
-            source.group
-        }
+            return frozenset(), set()
+        groups, siblings = set(), set()
+        for cell in self._hiding_cells[target] - self._shown_cells[source]:
+            for writer in self._writers.get(cell, ()):
+                if self._are_siblings(writer, target) and writer.group == target.group:
+                    continue  # Its members are the ones that would hide the row.
+                if self._writes_only_shown_rows(writer, target, cell):
+                    siblings.add(writer)
+                else:
+                    groups.add(writer.group)
+        return frozenset(groups - {source.group}), {each for each in siblings if each.group != source.group}
 
     def _are_siblings(self, left: SharedView, right: SharedView) -> bool:
-        """Such views divide the same columns among groups. A row must not wait for its own receivers."""
+        """Such views divide the same columns among groups."""
         return all(cells[left] == cells[right] for cells in (self._shown_cells, self._hiding_cells))
+
+    def _writes_only_shown_rows(self, writer: SharedView, target: SharedView, cell: Cell) -> bool:
+        return (
+            self._are_siblings(writer, target)
+            and cell[0] in writer.plan.row_tables
+            and cell not in self._get_claimed_cells(writer)
+        )
 
     def find_awaited_groups(
         self, sources: Sequence[SharedView], changes: ViewChanges
@@ -45,8 +65,25 @@ class PartialInputAnalysis:
         awaited: dict[str, tuple[str, ...]] = {}
         for target in changes:
             for source in sources:
-                groups = self._get_hiding_groups(source, target)
+                groups, siblings = self._get_writers(source, target)
+                for view in changes if siblings else ():
+                    if view in siblings and self._shows_unsettled_row(view, sources, changes):
+                        groups |= {view.group}
                 if groups and any(change[3] for change in changes[target]):
                     groups = groups.union(awaited.get(target.group, ())) - {each.group for each in sources}
                     awaited.update({target.group: tuple(sorted(groups))} if groups else {})
         return awaited or None
+
+    def _shows_unsettled_row(
+        self, view: SharedView, sources: Sequence[SharedView], changes: ViewChanges
+    ) -> bool:
+        """Return whether `view` already showed a changed row whose hiding columns no input carries."""
+        inputs = (changes.get(each, ()) for each in sources if self._are_siblings(each, view))
+        settled_keys = {change[1] for each in inputs for change in each}
+        return any(before and key not in settled_keys for _, key, before, _ in changes[view])
+
+
+def _list_claimed_cells(view: SharedView, catalog: Catalog) -> set[Cell]:
+    """Return what an insertion through `view` can write in a row that the view does not show yet."""
+    insertion = structs.replace(view.putback, on_update=None, on_delete=None)
+    return set(list_written_cells(insertion, frozenset(), catalog))
