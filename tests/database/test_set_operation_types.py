@@ -106,6 +106,13 @@ def open_filtered_member(url, condition):
         "EXISTS (SELECT 1 FROM a s WHERE s.code IN (s.name, s.name) AND s.total = a.id)",
         "code || name = 'x'",
         "nullif(code, name) IS NULL",
+        "code IN (SELECT s.name FROM a s WHERE s.total = a.id)",
+        "code = (SELECT max(s.name) FROM a s WHERE s.total = a.id)",
+        "(id, code) < (total, name)",
+        "code = ANY (ARRAY[name])",
+        "CASE code WHEN name THEN true END",
+        "lower(code || name) IS NULL",
+        "greatest(code, name) IS NULL",
     ],
 )
 def test_comparison_of_conflicting_collations_is_refused(postgresql_url, condition):

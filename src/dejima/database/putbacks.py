@@ -39,7 +39,7 @@ def run_putbacks(requests: list[Request], executor: SqlExecutor, earlier: Sequen
     view, changes = requests[0] if len(requests) == 1 else (None, [])
     if view and len(changes) == 1:
         if changed_tables.isdisjoint(view.base_tables):
-            view.prepared_putback.apply_changes((changes[0][2:],), executor.execute_rule)
+            view.prepared_putback.apply_changes((view.format_change(changes[0][2:]),), executor.execute_rule)
         else:
             _run_putback(view, changes, executor, trusts_before=False)
         return
@@ -75,7 +75,7 @@ def _run_putback(
                 message = f"{view.label}: an updated row is missing, or is deleted together with another row"
                 raise _LostRowError(PUTBACK_MISMATCH, message, f"key={key!r:.200}")
         if current != after:
-            pairs.append((current, after))
+            pairs.append(view.format_change((current, after)))
     if not pairs:
         return True
     operation_count = len(executor.backend.operations)

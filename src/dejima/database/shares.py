@@ -5,17 +5,19 @@ from functools import cache, cached_property
 from msgspec import structs
 
 from dejima.changes import Row
-from dejima.config.model import Alliance, PeerConfig, Share, SharedTable
+from dejima.config.model import Alliance, ColumnType, PeerConfig, Share, SharedTable
 from dejima.database.backend import Backend
 from dejima.database.execution import SqlExecutor
 from dejima.database.refusals import StepError
 from dejima.database.row_rules import RejectCheck, compile_reject_checks, prepare_putback
+from dejima.database.timestamp_formats import format_native_timestamps, list_native_timestamps
 from dejima.errors import ConfigurationError
 from dejima.rules.putbacks.compile import compile_putback, get_view_sql
-from dejima.rules.putbacks.form import Putback
+from dejima.rules.putbacks.form import Change, Putback
 from dejima.rules.putbacks.tables import BaseTable
 from dejima.rules.putbacks.triggers import is_generated_on_write
 from dejima.rules.rows import build_getter
+from dejima.rules.views.collations import find_collation_conflict
 from dejima.rules.views.columns import ColumnSources, find_column_sources
 from dejima.rules.views.plan import ViewPlan, compile_view
 from dejima.rules.views.visibility import Cell, list_hiding_cells
@@ -42,6 +44,8 @@ class SharedView:
         """The `reject` rules with `timing = "before"`. `reject_checks` has the others."""
         self.origin_checks: frozenset[RejectCheck] = frozenset()
         """The rules of either timing whose result can depend on `dejima_origin()`."""
+        self.native_timestamps: tuple[int, ...] = ()
+        """The indexes of the columns that the putback receives in the format of SQLite's `datetime()`."""
         self.base_tables = frozenset(plan.list_tables())
         tables = [BaseTable(name, executor.backend.catalog) for name in self.base_tables]
         self.may_cascade = any(table.has_delete_actions() or table.definition.triggers for table in tables)
@@ -72,6 +76,12 @@ class SharedView:
             for index, sources in enumerate(self.column_sources.base_columns)
             if any(is_generated_on_write(*source, statements, self._catalog) for source in sources)
         )
+
+    def format_change(self, change: Change) -> Change:
+        """Return the canonical rows of `change` as the putback receives them."""
+        if not (indexes := self.native_timestamps):
+            return change
+        return format_native_timestamps(change[0], indexes), format_native_timestamps(change[1], indexes)
 
     def get_lookup_sql(self, columns: tuple[str, ...]) -> str:
         return self._get_lookup_sql(columns, ())
@@ -141,6 +151,11 @@ def compile_shares(
         except StepError as error:
             raise _build_rule_error(config.file, _get_view_key(share), error) from None
         _define_shared_table(backend, share, table, plan, config.file)
+        columns = (column for name in plan.list_tables() for column in member_catalog.tables[name].columns)
+        has_collations = member_catalog.dialect == "postgres" and any(each.collation for each in columns)
+        if has_collations and (function := find_collation_conflict(get_sql_name(share), run_query)):
+            cause = f"the view passes text of different collations to {function}, which fails on evaluation"
+            raise ConfigurationError(config.file, _get_view_key(share), cause, "add COLLATE to one operand")
         compiled.append((share, table, plan))
     executor = SqlExecutor(
         backend, [get_sql_name(share) for share in config.shares], backend.catalog.unmanaged_tables
@@ -149,6 +164,10 @@ def compile_shares(
     for share, table, plan in compiled:
         putback = compile_putback(share, table, backend.catalog, config.file)
         view = views[get_sql_name(share)] = SharedView(share, table, plan, putback, executor)
+        if backend.catalog.dialect == "sqlite" and ColumnType.TIMESTAMP in table.columns.values():
+            view.native_timestamps = list_native_timestamps(
+                view.column_sources, table, backend.catalog, run_query
+            )
         statements = [(statement.key, statement.sql) for statement in view.prepared_putback.list_statements()]
         for key, sql in [(_get_view_key(share), view.get_lookup_sql(table.key)), *statements]:
             try:

@@ -32,7 +32,6 @@ _NUMBER_TYPES = {*_FLOATS, "numeric"}
 """Their equal values differ only as text, as 1.0 and 1.00 do."""
 _COMPATIBLE_TYPES = ({*_INTEGERS, "numeric", "float8"}, {"text", "varchar"})
 _TEXT_FUNCTIONS = ("concat", "format", "json", "to_json")
-_COMPARING_FUNCTIONS = {"greatest", "least", "nullif", "replace", "split_part", "starts_with", "strpos"}
 
 
 def check_determinism(tree: exp.Expr, query: Query, catalog: Catalog, run_query: RunQuery) -> None:
@@ -47,13 +46,6 @@ def check_determinism(tree: exp.Expr, query: Query, catalog: Catalog, run_query:
             )
     if catalog.dialect == "sqlite":
         return
-    for node in filter(_is_comparison, tree.walk()):
-        if inspector.has_collation_conflict(node):
-            raise UnsupportedViewError(
-                f"the {_describe_node(node)} compares text of different collations, "
-                "which fails whenever the query plan evaluates it",
-                "add COLLATE to one operand",
-            )
     for call in filter(is_summation, tree.walk()):
         if inspector.get_type(argument := _get_argument(call)) in _FLOATS:
             raise UnsupportedViewError(
@@ -77,11 +69,6 @@ def is_summation(node: exp.Expr) -> bool:
 def _get_argument(call: exp.Expr) -> exp.Expr:
     argument: exp.Expr = call.expressions[0]
     return _get_argument(argument) if isinstance(argument, exp.Distinct) else argument
-
-
-def _is_comparison(node: exp.Expr) -> bool:
-    is_call = isinstance(node, exp.Anonymous)
-    return node.name.lower() in _COMPARING_FUNCTIONS if is_call else isinstance(node, exp.Predicate)
 
 
 def _is_row_value(node: exp.Expr) -> bool:
@@ -139,12 +126,6 @@ class _TypeInspector:
         self._sources = {source.alias: source for block in blocks for source in block.sources}
         self._catalog = catalog
         self._run_query = run_query
-        self._has_collations = any(
-            column.collation
-            for source in self._sources.values()
-            if isinstance(source.relation, str)
-            for column in catalog.tables[source.relation].columns
-        )
 
     def _build_empty_subquery(self, node: exp.Expr) -> str:
         sources = ", ".join(render_sql(source.node, "postgres") for source in self._sources.values())
@@ -157,21 +138,6 @@ class _TypeInspector:
             f"WHERE oid = pg_typeof(coalesce({self._build_empty_subquery(node)}, NULL))"
         )
         return str(name)
-
-    def has_collation_conflict(self, comparison: exp.Expr) -> bool:
-        """Whether PostgreSQL derives no collation for the text operands of `comparison`."""
-        if not self._has_collations or isinstance(comparison, exp.Is | exp.SubqueryPredicate):
-            return False
-        operands = [
-            exp.paren(node)
-            for node in filter(_is_row_value, comparison.iter_expressions())
-            if not node.find(exp.Query, exp.Tuple) and node.name.lower() not in ("any", "all")
-            if not isinstance(node, exp.SubqueryPredicate) and self.get_type(node) in _TEXTS
-        ]
-        if not operands:
-            return False
-        value = self._build_empty_subquery(exp.Anonymous(this="coalesce", expressions=operands))
-        return self._run_query(f"SELECT pg_collation_for({value})")[0][0] is None
 
     def find_ambiguity(self, node: exp.Expr, is_converted_to_text: bool) -> str | None:
         """Name the type or the collation under which different values of `node` are equal, if any."""
