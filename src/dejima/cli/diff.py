@@ -3,7 +3,7 @@
 import os
 from collections import Counter
 from collections.abc import Iterable
-from contextlib import closing
+from contextlib import ExitStack, closing
 from functools import partial
 from itertools import chain
 from pathlib import Path
@@ -16,6 +16,13 @@ from dejima.cli.arguments import AllianceDirectory, DataDirectory, NodeName
 
 if TYPE_CHECKING:
     from dejima.tools.differences import Difference
+
+_EFFECT_TEXTS = {
+    "insert": "would be inserted into {}",
+    "update": "would be updated in {}",
+    "delete": "would be deleted from {}",
+    "keep": "would stay in {} and reference an updated row",
+}
 
 
 def list_differences(
@@ -30,16 +37,20 @@ def list_differences(
     partner_files: Annotated[
         list[Path] | None, typer.Option("--partner-file", help="A file of a partner's --export.")
     ] = None,
+    replace_rows: Annotated[
+        bool, typer.Option("--replace-rows", help="Also list the base rows that replace_rows would affect.")
+    ] = False,
     data_directory: DataDirectory = None,
 ) -> None:
     """List every shared row that differs from a partner's, without writing. Exit 1 if any does."""
     from dejima.config.alliance import load_alliance
     from dejima.config.peer import get_peer_directory
     from dejima.tools.differences import CopyStore
-    from dejima.tools.member_rows import open_member_rows
+    from dejima.tools.member_rows import open_member_copy, open_member_rows
+    from dejima.tools.replacement import add_effects
 
     alliance = load_alliance(directory)
-    with closing(CopyStore(alliance, name)) as store:
+    with closing(CopyStore(alliance, name)) as store, ExitStack() as resources:
         with open_member_rows(directory, alliance, name, data_directory) as scan:
             store.add_member(name, scan)
         if export_directory is not None:
@@ -56,7 +67,11 @@ def list_differences(
             if (get_peer_directory(directory, partner) / "peer.toml").exists():
                 with open_member_rows(directory, alliance, partner, None) as scan:
                     store.add_member(partner, scan)
-        summary = _report_differences(name, store.list_differences(), json_file) + [
+        differences = store.list_differences()
+        if replace_rows:
+            copy = resources.enter_context(open_member_copy(directory, alliance, name, data_directory))
+            differences = add_effects(copy, differences)
+        summary = _report_differences(name, differences, json_file) + [
             f"{group} is not compared with {partner}: pass its export as --partner-file"
             for partner in alliance.peers
             for group in store.list_missing_groups(partner)
@@ -72,8 +87,11 @@ def _report_differences(name: str, differences: Iterable["Difference"], json_fil
     def encode_difference(item: "Difference") -> bytes:
         owner = name if item.rows else item.partner
         kind = "with other values" if item.rows and item.partner_rows else f"only at {owner}"
-        counts[f"{item.group}_{item.table} with {item.partner}", kind] += 1
-        return msgspec.json.encode(item._asdict())
+        subject = f"{item.group}_{item.table} with {item.partner}"
+        kinds = [kind, *(_EFFECT_TEXTS[effect.action].format(effect.table) for effect in item.effects)]
+        kinds += [f"would be refused: {item.refusal}"] if item.refusal else []
+        counts.update((subject, each) for each in kinds)
+        return msgspec.json.encode(item)
 
     lines = map(encode_difference, differences)
     if json_file is None:

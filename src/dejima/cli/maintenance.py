@@ -79,12 +79,16 @@ def switch_primary(directory: AllianceDirectory, name: NodeName) -> None:
 def uninstall_peer(
     directory: AllianceDirectory, name: NodeName, data_directory: DataDirectory = None
 ) -> None:
-    """Remove the guards and the tables of a stopped peer from its database. The member's rows stay."""
+    """Remove a stopped peer from its database, and erase its log and mirror. The member's rows stay."""
     from dejima.server import maintenance
     from dejima.tools.endpoints import find_latest_launch
 
     launch = find_latest_launch(directory, name, data_directory, must_be_stopped=True)
-    maintenance.uninstall_peer(launch)
+    cause = maintenance.uninstall_peer(launch)
     typer.echo(f"The database of {name} accepts direct writes again.")
-    if launch.replica_count > 1 and launch.database_url.startswith("sqlite:"):
-        typer.echo(f"It is {launch.database_url}. Delete the data directories of the other replicas.")
+    if cause:
+        typer.echo(f"The log and the mirror were kept: {cause}\nTo erase them, repeat this command.")
+    else:
+        typer.echo("The log and the mirror are erased.")
+    if launch.replica_count > 1:
+        typer.echo(f"Delete the data directory of each replica except {launch.data_directory}.")

@@ -56,7 +56,9 @@ class TableComparison:
             return
         lines = self._compare_samples(summaries) or [f"{self.report.table}: the digests differ"]
         if len(lines) > MAX_REPORTED_DIFFERENCE_COUNT:
-            lines[MAX_REPORTED_DIFFERENCE_COUNT:] = [f"{self.report.table}: more rows differ"]
+            lines[MAX_REPORTED_DIFFERENCE_COUNT:] = [
+                f"{self.report.table}: more rows differ; `dejima diff` lists all"
+            ]
         self.report.differences = lines
 
     def _compare_samples(self, summaries: Mapping[str, RangeSummary]) -> list[str]:

@@ -88,6 +88,9 @@ class RemoteMirror:
     def retain_segments(self, first_sequences: list[int]) -> None:
         self._execute(requests.RetainSegments(first_sequences))
 
+    def erase_files(self) -> None:
+        self._execute(requests.EraseFiles())
+
     def describe_snapshot(self) -> str | None:
         schema_digest: str | None = msgpack.decode(self._execute(requests.DescribeSnapshot()))
         return schema_digest

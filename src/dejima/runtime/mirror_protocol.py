@@ -95,6 +95,11 @@ class ReadArchivedChunk(_Request, tag=13):
         return _read_chunk(mirror.archive.get_segment_path(self.first_sequence), self.offset)
 
 
+class EraseFiles(_Request, tag=14):
+    def execute(self, mirror: DirectoryMirror) -> None:
+        mirror.erase_files()
+
+
 MirrorRequest = (
     WriteFrame
     | DescribeLog
@@ -106,6 +111,7 @@ MirrorRequest = (
     | StageSnapshotChunk
     | InstallStagedSnapshot
     | Ping
+    | EraseFiles
     | ListArchivedSegments
     | ReadArchivedChunk
 )

@@ -1,5 +1,6 @@
 """Operator commands on the storage of one peer."""
 
+import math
 import time
 from contextlib import ExitStack, closing
 from pathlib import Path
@@ -15,13 +16,16 @@ from dejima.database.sqlite.connection import open_writer
 from dejima.database.sqlite.guards import install_guards
 from dejima.database.sqlite.schema import PROTOCOL_TABLES
 from dejima.database.timelines import read_history, write_history
-from dejima.errors import DejimaError, LogGapError
+from dejima.errors import ConfigurationError, DejimaError, LogGapError
 from dejima.protocol.membership.resynchronization import create_resynchronization_log
+from dejima.runtime.mirror_client import RemoteMirror
 from dejima.runtime.tls import TlsIdentity
 from dejima.server.peer_storage import PeerStorage
 from dejima.server.process import get_directory_owner
+from dejima.server.sweeps import remove_database_copies
 from dejima.storage.backup import BackupManifest, create_backup, restore_backup
 from dejima.storage.directory import LogDirectory
+from dejima.storage.interface import MirrorUnavailableError
 from dejima.storage.segments import CorruptLogError
 
 MIN_POSITION_GAP = 10**10
@@ -84,18 +88,37 @@ def _open_surviving_database(launch: PeerLaunch, storage: PeerStorage, resources
     return recovery.database
 
 
-def uninstall_peer(launch: PeerLaunch) -> None:
-    """Remove the guards and the tables of a stopped peer from its database."""
+def uninstall_peer(launch: PeerLaunch) -> str:
+    """Remove a stopped peer from its database, and erase its log and mirror if that has all their commits.
+
+    Return why they were kept, or "". A log without records remains, so that a later start is refused.
+    """
+    with closing(PeerStorage(launch, TlsIdentity(launch))) as storage:
+        cause = ""
+        try:
+            if not storage.is_uninstalled():
+                storage.recover_database().database.close()
+            elif isinstance(storage.mirror, RemoteMirror):
+                storage.mirror.connect()
+        except (LogGapError, CorruptLogError, MirrorUnavailableError, ConfigurationError) as error:
+            cause = str(error)
+        _remove_objects(launch)
+        if not cause and (next_sequence := storage.local.describe_log().next_sequence):
+            if storage.mirror is not None:
+                storage.mirror.erase_files()
+            storage.local.erase_files()
+            storage.local.install_segment(next_sequence, [msgpack.encode([])])
+            remove_database_copies(launch, math.inf)
+        return cause
+
+
+def _remove_objects(launch: PeerLaunch) -> None:
     if (path := get_sqlite_path(launch.database_url)) is None:
         from dejima.database.postgresql.installation import uninstall_objects
 
         return uninstall_objects(launch.database_url)
     try:
-        with (
-            closing(_lock_log(launch)),
-            closing(open_writer(str(path), durable=True)) as connection,
-            connection,
-        ):
+        with closing(open_writer(str(path), durable=True)) as connection, connection:
             install_guards(connection, [], launch.name)
             for table in PROTOCOL_TABLES:
                 connection.execute(f"DROP TABLE IF EXISTS {table}")

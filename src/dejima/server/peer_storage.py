@@ -79,7 +79,7 @@ class PeerStorage:
     def check_installation(self) -> None:
         """Raise `LogGapError` if a replay could overwrite the direct writes that followed an uninstall."""
         copies = [self.local] if self.mirror is None else [self.local, self.mirror]
-        if any(copy.describe_log().next_sequence for copy in copies) and self._is_uninstalled():
+        if any(copy.describe_log().next_sequence for copy in copies) and self.is_uninstalled():
             raise LogGapError(
                 "the peer has a log, but its tables are not in the database: they were uninstalled, or the "
                 "database precedes the peer's first start; restore a newer backup, or keep this database "
@@ -185,7 +185,7 @@ class PeerStorage:
                 self._log.append_header()
         return database
 
-    def _is_uninstalled(self) -> bool:
+    def is_uninstalled(self) -> bool:
         """An empty SQLite database does not count, because its mirror can replace it without loss."""
         if self._database_path is not None:
             definitions = read_definitions(self._database_path)

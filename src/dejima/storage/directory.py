@@ -140,6 +140,12 @@ class LogDirectory:
         self._corruption = ""
         self._open_tail()
 
+    def erase_files(self) -> None:
+        self.retain_segments([])
+        self._next_spare = None
+        self._spares.delete_spares(includes_requested=True)
+        self._spares.wait_until_idle()
+
     def list_closed_segments(self) -> list[int]:
         with self._segments_lock:
             return sorted(self._segments)[:-1]

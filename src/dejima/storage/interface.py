@@ -60,6 +60,9 @@ class LogCopy(Protocol):
     def retain_segments(self, first_sequences: list[int]) -> None:
         """Delete all other segments, corrupt ones included. With none left, delete the archived ones too."""
 
+    def erase_files(self) -> None:
+        """Delete every file that may hold row values."""
+
     def close(self) -> None: ...
 
 

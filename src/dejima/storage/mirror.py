@@ -72,6 +72,12 @@ class DirectoryMirror(LogDirectory):
         if self._compaction is not None and self._compaction.done():
             self._compaction = None
 
+    def erase_files(self) -> None:
+        self.wait_for_compaction()
+        super().erase_files()
+        for suffix in ("", *SQLITE_SIDECAR_SUFFIXES):
+            Path(f"{self.snapshot_path}{suffix}").unlink(missing_ok=True)
+
     def fetch_snapshot(self, destination: Path) -> None:
         shutil.copyfile(self.snapshot_path, destination)
 

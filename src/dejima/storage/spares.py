@@ -30,9 +30,9 @@ class SparePool:
         """Remove `path` in the background. A failure fails all later requests."""
         self._executor.submit(self._recycle_file, path, is_reusable)
 
-    def delete_spares(self) -> None:
+    def delete_spares(self, *, includes_requested: bool = False) -> None:
         """Delete the idle files, which hold old frames, in the background."""
-        self._executor.submit(self._delete_spares)
+        self._executor.submit(self._delete_spares, includes_requested)
 
     def wait_until_idle(self) -> None:
         self._executor.submit(self._check_recycling).result()
@@ -53,7 +53,9 @@ class SparePool:
             _load_pages(descriptor, self._max_idle_bytes)
         return self._spares.pop()
 
-    def _delete_spares(self) -> None:
+    def _delete_spares(self, includes_requested: bool) -> None:
+        if includes_requested:
+            self._spares = list(self._directory.glob("*.spare"))
         while self._spares:
             self._recycle_file(self._spares.pop(), is_reusable=False)
 

@@ -13,12 +13,14 @@ from dejima.config.alliance import ALLIANCE_FILE_NAME, load_alliance
 from dejima.config.document import suggest_name
 from dejima.config.model import Alliance, PeerConfig, Share
 from dejima.config.peer import list_local_peers, load_peer
+from dejima.database.engine import Engine
 from dejima.database.shares import SharedView, get_sql_name
 from dejima.errors import ConfigurationError, DejimaError
 from dejima.proofs.obligations import list_obligations
 from dejima.proofs.plans.advice import IndexAdvisor
 from dejima.proofs.plans.contention import list_contention_warnings
 from dejima.proofs.verdicts import Outcome, Verdict
+from dejima.rules.putbacks.effects import list_cascaded_deletions
 from dejima.rules.putbacks.triggers import find_overwritten_columns
 from dejima.sql.catalog import Catalog
 from dejima.tools.initial_rows import Export, export_rows, list_differences
@@ -96,6 +98,11 @@ def _check_peer(space: ScratchSpace, max_bytes: int | None, peer: PeerConfig) ->
     """Install the rules of `peer` on a scratch database, and export its initial shared tables."""
     result = _PeerResult()
     try:
+        if peer.database and peer.database.startswith(("postgresql://", "postgres://")):
+            from dejima.database.postgresql.prerequisites import list_prerequisite_errors
+
+            if errors := list(map(str, list_prerequisite_errors(peer))):
+                return _PeerResult(errors)
         database, has_rows = space.open_copy(peer, max_bytes)
         with closing(database):
             result.warnings += [(warning, peer.name) for warning in database.list_schema_warnings()]
@@ -107,6 +114,7 @@ def _check_peer(space: ScratchSpace, max_bytes: int | None, peer: PeerConfig) ->
                 result.errors += _check_triggers(peer, view, database.executor.backend.catalog)
                 result.notes += [(note, label) for note in view.putback.notes]
                 warnings = advisor.list_warnings(view) + list_contention_warnings(view, database.executor)
+                warnings += _list_deletion_warnings(view, database)
                 result.warnings += [(warning, label) for warning in warnings]
             if not has_rows or database.get_applied_position():
                 is_large = not has_rows and database.executor.backend.catalog.dialect == "sqlite"
@@ -133,6 +141,15 @@ def _check_triggers(peer: PeerConfig, view: SharedView, catalog: Catalog) -> Ite
         )
         fix = "keep the column private, or let the application set it instead of the trigger"
         yield str(ConfigurationError(peer.file, f"shares[{view.label}].on_update", cause, fix))
+
+
+def _list_deletion_warnings(view: SharedView, database: Engine) -> Iterator[str]:
+    tables = list_cascaded_deletions(view.putback, database.executor.backend.catalog)
+    if names := ", ".join(sorted(tables.difference(view.base_tables))):
+        yield (
+            f"another member's DELETE also deletes rows of {names}, by a foreign key or a trigger. "
+            'To keep them, set on_delete to "reject" or to an UPDATE that hides the row.'
+        )
 
 
 def _add_messages(report: CheckReport, result: _PeerResult) -> None:

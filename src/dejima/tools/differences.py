@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 from itertools import groupby
 from operator import itemgetter
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import apsw
 import msgspec
@@ -30,7 +30,15 @@ class _ExportHeader(msgspec.Struct):
     row_count: int
 
 
-class Difference(NamedTuple):
+class RowEffect(msgspec.Struct):
+    action: str
+    """One of insert, update and delete, or keep for a row that references an updated one."""
+    table: str
+    row: dict[str, Any]
+    """The current values of a row of a base table, or those to insert."""
+
+
+class Difference(msgspec.Struct, omit_defaults=True):
     group: str
     table: str
     partner: str
@@ -38,6 +46,9 @@ class Difference(NamedTuple):
     rows: list[msgspec.Raw]
     """A member has several rows with one key only if its view violates the key."""
     partner_rows: list[msgspec.Raw]
+    effects: list[RowEffect] = []
+    refusal: str = ""
+    """This and `effects` are the result of a dry run of `replace_rows`."""
 
 
 class CopyStore:
@@ -94,7 +105,9 @@ class CopyStore:
                 for _, _, member, row in matches:
                     copies[member].append(msgspec.Raw(row))
                 if copies[self._name] != copies[partner]:
-                    yield Difference(group, table, partner, msgspec.Raw(key), *copies.values())
+                    yield Difference(
+                        group, table, partner, msgspec.Raw(key), copies[self._name], copies[partner]
+                    )
 
     def _add_copy(self, member: str, group: str, entries: Iterable[_Entry]) -> None:
         def encode_entry(entry: _Entry) -> tuple[str | bytes, ...]:

@@ -10,6 +10,7 @@ from dejima.changes import Row
 from dejima.config.model import Alliance, PeerConfig
 from dejima.config.peer import MANAGED_POSTGRESQL, load_peer
 from dejima.database.connect import get_sqlite_path
+from dejima.database.engine import Engine
 from dejima.database.read_snapshots import ReadSnapshot
 from dejima.tools.endpoints import find_latest_launch
 from dejima.tools.manifest import ClusterError
@@ -35,6 +36,22 @@ def open_member_rows(
             yield copy.scan_shared_table
         else:
             yield lambda group, table: snapshot.read_rows(*copy.describe_shared_table(group, table))
+
+
+@contextmanager
+def open_member_copy(
+    directory: Path, alliance: Alliance, name: str, data_directory: Path | None
+) -> Iterator[Engine]:
+    """Yield a disposable copy of the database of `name`, with all rows."""
+    peer = load_peer(directory, alliance, name)
+    peer = structs.replace(
+        peer, database=_find_database_url(directory, peer, data_directory) or peer.database
+    )
+    with (
+        create_scratch_space(alliance, [peer]) as space,
+        closing(space.open_copy(peer, None, copies_server_rows=True)[0]) as copy,
+    ):
+        yield copy
 
 
 def _find_database_url(directory: Path, peer: PeerConfig, data_directory: Path | None) -> str | None:

@@ -17,6 +17,11 @@ from dejima.storage.files import create_directory, replace_file
 from dejima.tools.files import write_private_file
 from dejima.tools.ports import allocate_ports, is_port_free
 
+_UNREADABLE_TABLES_SQL = """SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class
+WHERE oid >= 16384 AND relkind IN ('r', 'p') AND relpersistence <> 't'
+AND NOT (has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE'))
+AND NOT EXISTS (SELECT FROM pg_depend WHERE objid = pg_class.oid AND deptype = 'e')"""
+"""A peer's role needs no access to the tables that it does not manage, but pg_dump would lock them."""
 SUPERUSER = "dejima"
 SERVICE_ACCOUNT = "postgres"
 """The operating-system user and group of a server that root starts: PostgreSQL refuses to run as root."""
@@ -98,7 +103,10 @@ def copy_schema(source_url: str, directory: Path, name: str, *, copies_rows: boo
     """Create database `name` with the schema, and optionally the rows, of `source_url`. Return its URL."""
     options = ["--no-owner", "--no-privileges", "--no-tablespaces", "--no-subscriptions"]
     options += [] if copies_rows else ["--schema-only"]
+    unreadable_tables = run_script(source_url, _UNREADABLE_TABLES_SQL).splitlines()
+    options += [f"--exclude-table={table}" for table in unreadable_tables]
     schema_sql = _run_client_program("pg_dump", source_url, *options)
+    schema_sql += "".join(f"CREATE TABLE {table} ();" for table in unreadable_tables)
     # Row-security policies name roles.
     roles_sql = run_script(
         source_url,

@@ -171,7 +171,7 @@ def _decode_parameters(statement: Statement, dialect: str) -> None:
             continue
         if type(value) is dict or type(value) is list:
             try:
-                value = parameters[name] = _decode_container(value)
+                value = parameters[name] = decode_container(value)
             except (ValueError, RecursionError) as error:
                 raise InvalidRequestError("invalid_parameter", f"parameter {name}: {error}") from None
         if type(value) is int and not -(2**63) <= value < 2**63:
@@ -179,7 +179,7 @@ def _decode_parameters(statement: Statement, dialect: str) -> None:
             raise InvalidRequestError("invalid_parameter", message)
 
 
-def _decode_container(value: dict[str, Any] | list[Any]) -> Any:
+def decode_container(value: dict[str, Any] | list[Any]) -> Any:
     if isinstance(value, dict) and len(value) == 1:
         [(tag, text)] = value.items()
         if tag in TAG_DECODERS:

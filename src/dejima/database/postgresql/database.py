@@ -27,6 +27,7 @@ from dejima.database.postgresql.column_copies import CachedCopyRunner, has_repea
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.errors import ServerError, translate_error
 from dejima.database.postgresql.pool import RunnerPool
+from dejima.database.postgresql.prerequisites import list_server_errors
 from dejima.database.postgresql.scheduling import StepScheduler
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.sessions.database import SessionDatabase, build_ended_session_error
@@ -37,7 +38,6 @@ from dejima.database.shares import get_sql_name
 from dejima.errors import ConfigurationError, StorageError
 from dejima.sql.templates import LONG_SQL_LENGTH
 
-_MIN_SERVER_VERSION = 15_00_00
 _MAX_TRIAL_CONNECTION_COUNT = 4
 _MAX_PLANNING_SECONDS = 0.01
 
@@ -342,13 +342,8 @@ def open_postgresql_database(
     try:
         with ExitStack() as cleanup:
             connection = cleanup.enter_context(closing(Connection(url)))
-            if (version := connection.libpq.server_version) < _MIN_SERVER_VERSION:
-                cause = f"the server has version {version // 10_000}"
-                raise ConfigurationError(config.file, "database", cause, "use PostgreSQL 15 or later")
-            if connection.fetch_rows("SELECT current_setting('track_counts')") == [("off",)]:
-                raise ConfigurationError(
-                    config.file, "database", "the server has track_counts=off", "turn it on"
-                )
+            for server_error in list_server_errors(connection, config):
+                raise server_error
             _set_durability(connection, durable=durable, has_mirror=config.mirror != NO_MIRROR)
             database = PostgresqlDatabase(url, connection, alliance, config)
             cleanup.pop_all()

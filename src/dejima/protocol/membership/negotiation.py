@@ -46,8 +46,12 @@ class Negotiator:
         """When each recent proposal was switched to. Its late offers must not start another scan."""
 
     def restart_proposal(self, name: str) -> None:
-        """Drop the proposal for group `name`, and make a new one if the files ask for a change."""
-        self.proposals.pop(name, None)
+        """Drop the proposal for group `name`, and make a new one if the files ask for a change.
+
+        A first start with differing copies continues as a join, during which members can repair their rows.
+        """
+        if (proposal := self.proposals.pop(name, None)) and proposal.has_other_initial_rows():
+            self._begin_join(name)
         self._receivers.stop_copy(name)
         if not self._switches.is_switching(name):
             self._groups.expected.pop(name, None)
@@ -56,6 +60,10 @@ class Negotiator:
             self._groups.records[name], self._groups.targets[name]
         ):
             self._create_proposal(name, is_requested=True)
+
+    def _begin_join(self, name: str) -> None:
+        if self._groups.records[name].stage is Stage.INITIAL:
+            self._groups.set_stage(name, Stage.JOINING)
 
     def finish_proposal(self, name: str) -> None:
         if name in self.proposals:

@@ -42,6 +42,8 @@ def _describe_refusal(proposal: Proposal, receiver: CopyReceiver | None) -> str:
     if receiver is not None and receiver.writer.refused_keys:
         table, key = receiver.writer.refused_keys[-1]
         lines.append(f"{table} key {list(key)} cannot be copied: {receiver.writer.refusal_cause}")
+    if offer.stage is Stage.INITIAL:
+        lines.append("to repair rows through the running peers, run `dejima reconfigure` before and after")
     if offer.stage is Stage.JOINING and not offer.takes_rows:
         lines.append("to replace this member's rows with the group's, set replace_rows = true in its shares")
     return "\n  ".join(lines)

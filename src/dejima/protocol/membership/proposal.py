@@ -74,6 +74,11 @@ class Proposal:
             and (offer.fingerprint != own.fingerprint or offer.checksum not in (None, own.checksum))
         ]
 
+    def has_other_initial_rows(self) -> bool:
+        """Return whether a member would start the group with the same definition but other rows."""
+        fingerprints = (self.offers[party].fingerprint for party in self.list_initial_conflicts())
+        return self.offer.fingerprint in fingerprints
+
     def is_refused(self) -> bool:
         nonce = self.offer.nonce
         return any(offer.refused_nonce == nonce for offer in self.offers.values()) or bool(

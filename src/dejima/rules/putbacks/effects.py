@@ -2,12 +2,14 @@
 
 from collections.abc import Iterator
 from functools import lru_cache
+from itertools import takewhile
 
 from dejima.rules.putbacks.form import Putback
 from dejima.rules.views.visibility import DELETION, INSERTION, Cell
-from dejima.sql.catalog import Catalog
+from dejima.sql.catalog import Catalog, Table
 from dejima.sql.names import get_table_name
 from dejima.sql.parsing import parse_statement
+from dejima.sql.text import quote_name
 from dejima.sql.tokens import split_words
 from dejima.sql.tree import WRITE_TYPES, exp, get_target
 
@@ -45,6 +47,39 @@ def list_written_cells(putback: Putback, shown_cells: frozenset[Cell], catalog: 
         for other in _list_trigger_tables(table, catalog):
             columns = (column.name for column in catalog.tables[other].columns)
             yield from ((other, name) for name in (INSERTION, DELETION, *columns))
+
+
+def list_cascaded_deletions(putback: Putback, catalog: Catalog) -> set[str]:
+    """Return the tables from which `putback` may delete, also through foreign keys and triggers."""
+    texts, tables = [each.sql for each in putback.list_statements()], set[str]()
+    while True:
+        count = len(tables)
+        for words in (split_words(text, catalog.dialect) for text in texts):
+            for index in range(len(words) - 2):
+                if words[index : index + 2] == ["delete", "from"]:
+                    is_qualified = words[index + 3 : index + 4] == ["."]
+                    name = "".join(words[index + 2 : index + (5 if is_qualified else 3)])
+                    name = name.removeprefix("public.").removeprefix("main.")
+                    tables.add(catalog.qualified_names.get(name, name))
+        tables.update(
+            table.name
+            for table in catalog.tables.values()
+            if any(key.on_delete == "CASCADE" and key.parent_table in tables for key in table.foreign_keys)
+        )
+        tables.intersection_update(catalog.tables)
+        if len(tables) == count:
+            return tables
+        texts = [text for name in tables for text in _list_deletion_triggers(catalog.tables[name])]
+
+
+def _list_deletion_triggers(table: Table) -> Iterator[str]:
+    """Yield their SQL. A procedural trigger without known statements may delete from each of its tables."""
+    for trigger in table.triggers:
+        if trigger.tables is None:
+            if "delete" in takewhile("on".__ne__, split_words(trigger.sql, "sqlite")):
+                yield trigger.sql
+        elif "delete" in trigger.events:
+            yield from (*trigger.statements, *(f"DELETE FROM {quote_name(name)}" for name in trigger.tables))
 
 
 def _list_trigger_tables(table: str, catalog: Catalog) -> set[str]:
