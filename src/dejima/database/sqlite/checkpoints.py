@@ -16,6 +16,7 @@ import apsw
 
 from dejima.database import waiting
 from dejima.database.sqlite.connection import open_connection
+from dejima.database.sqlite.wal_growth import WalExtender
 from dejima.database.sqlite.wal_index import WalIndex
 
 MIN_PAGE_COUNT = 4000
@@ -35,6 +36,7 @@ class Checkpointer:
         self._filename = connection.filename
         self._synchronous = connection.pragma("synchronous")
         self._index = WalIndex(connection.filename)
+        self._extender = WalExtender(connection.filename_wal, connection.pragma("page_size"))
         self._executor = ThreadPoolExecutor(1, "checkpoint")
         """Starting a thread for each checkpoint would block the writer until that thread gets a core."""
         self._pass: tuple[Future[None], apsw.Connection] | None = None
@@ -57,6 +59,8 @@ class Checkpointer:
         if (self._pass is not None and not self._pass[0].done()) or not self._acquire_lock():
             return
         page_count, copied_count = self._connection.wal_checkpoint("main", apsw.SQLITE_CHECKPOINT_NOOP)
+        if self._synchronous:
+            self._extender.extend_file(page_count)
         if page_count < self._attempted_page_count:
             self._attempted_page_count = 0
         new_count = page_count - max(copied_count, self._attempted_page_count)
