@@ -1,6 +1,8 @@
 """Time and resident memory of two peers for the large updates whose chunks cannot run independently.
 
 Usage: python -m benchmarks.large_fallbacks ROW_COUNT [CASE ...]
+
+The `wide` cases write 1 MB to each row.
 """
 
 import sys
@@ -30,6 +32,7 @@ INSERT INTO item {rows};
 """
 UPDATE_SQL = "UPDATE item SET price = price * 11 / 10, version = version + 1"
 TRIGGER_SQL = "CREATE TRIGGER t AFTER UPDATE ON item {} BEGIN UPDATE counter SET value = value + 1; END;"
+WIDE_SQL = "UPDATE item SET version = 2, label = {}"
 ITEM_VIEW = "SELECT * FROM item"
 JOIN_VIEW = "SELECT i.id, price, value + 1 AS version, label FROM item i JOIN counter c ON c.id = i.version"
 COUNTER_VIEW = "SELECT id, value FROM counter"
@@ -60,6 +63,15 @@ CASES = {
     "second_input": Case(receiver_trigger=TRIGGER_SQL.format("WHEN new.id = 1"), shares_counter=True),
     "parent_row": Case(("UPDATE counter SET value = 1",), origin_view=JOIN_VIEW),
     "postgresql": Case(origin_database=DatabaseKind.POSTGRESQL),
+    "wide": Case((WIDE_SQL.format("hex(randomblob(500000))"),)),
+    "wide_postgresql": Case(
+        (
+            WIDE_SQL.format(
+                "(SELECT string_agg(md5(id || ' ' || n), '') FROM generate_series(1, 31250) AS n)"
+            ),
+        ),
+        origin_database=DatabaseKind.POSTGRESQL,
+    ),
 }
 
 

@@ -13,7 +13,7 @@ from tempfile import TemporaryDirectory
 
 from benchmarks.members import apply_trial, open_member, select_numbers
 from dejima.database.interface import Step
-from dejima.server.main import GC_THRESHOLDS
+from dejima.runtime.memory import GC_THRESHOLDS
 from dejima.transactions import Statement
 
 

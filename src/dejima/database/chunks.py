@@ -1,13 +1,14 @@
 """The compressed form in which a large transaction's operations and changes are kept, logged and sent."""
 
+import sys
 import zlib
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import chain, islice
 from typing import Any
 
-from msgspec import msgpack
+from msgspec import Raw, msgpack
 
 from dejima.changes import RowChange, is_key_update_marker
 from dejima.config.model import Settings
@@ -19,45 +20,69 @@ from dejima.transactions import Status
 
 MAX_PACKED_BYTES = 64 << 20
 """Of one transaction's operations at one peer, of one delta, and of one chunk before compression."""
+MAX_INLINE_BYTES = 4 << 20
+"""A step whose encoded rows exceed this is large, however few they are."""
+MAX_CHUNK_BYTES = 512 << 10
+"""Before compression, unless the chunk has a single row."""
 MAX_UNPACKED_COUNT = 4000
 """Of the operations in an `OperationLog`."""
 
 _decode_operations = msgpack.Decoder(list[Operation]).decode
+_split_rows = msgpack.Decoder(list[Raw]).decode
 _decode_changes = msgpack.Decoder(list[RowChange]).decode
 
 
 class ChunkList:
     """Its methods raise `StepError` past `MAX_PACKED_BYTES`."""
 
-    def __init__(self, rows_per_chunk: int) -> None:
+    def __init__(
+        self,
+        rows_per_chunk: int,
+        known_chunks: dict[bytes, bytes] | None = None,
+        max_chunk_bytes: int = MAX_CHUNK_BYTES,
+    ) -> None:
+        """Lists with the same `known_chunks` keep one copy of each chunk that they have in common."""
         self.chunks: list[bytes] = []
-        self.row_count = 0
+        self.row_count = self.encoded_byte_count = 0
         self.rows_per_chunk = rows_per_chunk
+        self.on_chunk: Callable[[], None] = lambda: None
+        self._known_chunks = {} if known_chunks is None else known_chunks
+        self._max_chunk_bytes = max_chunk_bytes
         self._byte_count = 0
 
     def add_rows(self, rows: Sequence[Any]) -> None:
-        for start in range(0, len(rows), self.rows_per_chunk):
-            self.add_chunk(rows[start : start + self.rows_per_chunk])
+        self._add_parts(rows, self.rows_per_chunk, has_markers=False)
 
     def add_changes(self, changes: Sequence[RowChange]) -> None:
         """Like `add_rows`, but keep a key update's marker with the two changes before it."""
-        start = 0
-        while start < len(changes):
-            end = start + self.rows_per_chunk
-            end += next(
-                (n for n, each in enumerate(changes[end : end + 2], 1) if is_key_update_marker(each)), 0
-            )
-            self.add_chunk(changes[start:end])
-            start = end
+        self._add_parts(changes, self.rows_per_chunk, has_markers=True)
 
-    def add_chunk(self, rows: Sequence[Any]) -> None:
-        encoded = msgpack.encode(rows)
-        self.chunks.append(zlib.compress(encoded, zlib.Z_BEST_SPEED))
-        self._byte_count += len(self.chunks[-1])
+    def _add_parts(self, rows: Sequence[Any], rows_per_part: int, *, has_markers: bool) -> None:
+        end = 0
+        while (start := end) < len(rows):
+            end = start + rows_per_part
+            if has_markers:
+                end += next(
+                    (n for n, each in enumerate(rows[end : end + 2], 1) if is_key_update_marker(each)), 0
+                )
+            encoded = msgpack.encode(part := rows[start:end])
+            if (byte_count := len(encoded)) <= self._max_chunk_bytes or rows_per_part == 1:
+                self._add_chunk(encoded, len(part))
+                continue
+            del encoded
+            row_count = min(rows_per_part, len(part)) * self._max_chunk_bytes // byte_count
+            self._add_parts(part, max(1, row_count), has_markers=has_markers)
+
+    def _add_chunk(self, encoded: bytes, row_count: int) -> None:
+        chunk = zlib.compress(encoded, zlib.Z_BEST_SPEED)
+        self.chunks.append(self._known_chunks.setdefault(chunk, chunk))
+        self._byte_count += len(chunk)
         if max(self._byte_count, len(encoded)) > MAX_PACKED_BYTES:
             message = f"the changed rows exceed the limit of {MAX_PACKED_BYTES} compressed bytes"
             raise StepError(TRANSACTION_TOO_LARGE, message, status=Status.INVALID)
-        self.row_count += len(rows)
+        self.row_count += row_count
+        self.encoded_byte_count += len(encoded)
+        self.on_chunk()
 
     def move_full_chunks(self, rows: list[Any]) -> None:
         """Take whole chunks from the start of `rows`. The last row stays, because it may be incomplete."""
@@ -70,7 +95,8 @@ class OperationLog(Sequence[Operation]):
     """A growing sequence of operations, which it compresses once there are many."""
 
     def __init__(self) -> None:
-        self._packed = ChunkList(MAX_UNPACKED_COUNT // 8)
+        self._packed = ChunkList(MAX_UNPACKED_COUNT // 8, max_chunk_bytes=sys.maxsize)
+        """Indexing needs chunks of equal length."""
         self._tail: Operations = []
 
     def extend(self, operations: Iterable[Operation]) -> None:
@@ -115,8 +141,10 @@ class PackedEffects:
 
     def __init__(self, settings: Settings) -> None:
         self._settings = settings
-        self.operations = ChunkList(settings.chunk_rows)
-        self.changes: defaultdict[str, ChunkList] = defaultdict(partial(ChunkList, settings.chunk_rows))
+        self.known_chunks: dict[bytes, bytes] = {}
+        create_list = partial(ChunkList, settings.chunk_rows, self.known_chunks)
+        self.operations = create_list()
+        self.changes: defaultdict[str, ChunkList] = defaultdict(create_list)
 
     def add_step(
         self, step: Step, operations: Operations, group_changes: Mapping[str, list[RowChange]]
@@ -139,6 +167,11 @@ class PackedEffects:
 
 def unpack_operations(chunk: bytes) -> Operations:
     return _decode_operations(zlib.decompress(chunk))
+
+
+def split_rows(chunk: bytes) -> list[Raw]:
+    """Return the encoding of each row of `chunk`."""
+    return _split_rows(zlib.decompress(chunk))
 
 
 def unpack_changes(chunk: bytes) -> list[RowChange]:

@@ -9,12 +9,14 @@ from dejima.database import audit
 from dejima.database.backend import Backend, SupportsSerialChunks, SupportsSpilling
 from dejima.database.chunks import ChunkList, PackedEffects
 from dejima.database.claims import current_request
+from dejima.database.final_changes import FinalChangeAnalysis
 from dejima.database.interface import Accepted, Commit, Operations, Reader, Refused, Step, Trial, TrialRequest
 from dejima.database.prediction import Predictor
 from dejima.database.refusals import StepError
 from dejima.database.serial_chunks import SerialChunkRunner
 from dejima.database.shares import compile_shares
 from dejima.database.steps import StepRunner
+from dejima.database.waiting import yield_if_due
 from dejima.errors import ConfigurationError
 from dejima.sql.catalog import Table
 from dejima.sql.text import quote_names
@@ -103,9 +105,21 @@ class Engine:
                 trial, spilled_count = self.run_trial(steps), 0
         self._executor.lock_chunks(statements, operations.chunks, trial.locks)
         if isinstance(result := trial.steps[0], Accepted):
+            operations.on_chunk = yield_if_due
             operations.add_rows(result.operations[spilled_count:])
             trial.steps = [Accepted([], {}, result.results, chunks=tuple(operations.chunks))]
         return trial
+
+    def list_final_tables(self, group: str | None, chunks: Sequence[bytes]) -> list[tuple[str, str]]:
+        analysis = FinalChangeAnalysis(self.views.values(), self._runner.maintainer, self._executor)
+        return analysis.list_final_tables(group, chunks)
+
+    def stage_chunks(self, stage_id: int, chunks: Sequence[bytes], chunk_count: int) -> bool:
+        """A database with a single writer cannot."""
+        return False
+
+    def discard_stage(self, stage_id: int) -> None:
+        """No stage exists."""
 
     def _names_shared_table(self, statements: Sequence[Statement]) -> bool:
         """Only a write of a shared table runs putbacks, which may be undone."""

@@ -4,12 +4,12 @@ import math
 import re
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime, timedelta
-from itertools import chain, islice
+from itertools import islice
 from typing import Any
 
 from msgspec import msgpack
 
-from dejima.database.chunks import iterate_operations
+from dejima.database.chunks import split_rows
 from dejima.database.interface import Commit, CommittedChanges, Operations
 from dejima.database.refusals import StepError
 from dejima.sql.catalog import Table
@@ -31,14 +31,15 @@ _ATTEMPT_ID_PATTERN = re.compile(r"(?P<coordinator>.+)-\d+-(local-)?\d+(\.(?P<in
 
 def encode_batch(commits: Sequence[Commit]) -> tuple[bytes, int]:
     """Return the feed entry of `commits`, and the size of its row in bytes."""
-    entries = []
+    entries: list[Any] = []
     for commit in commits:
-        operations = commit.operations
-        if commit.chunks:
-            operations = list(islice(chain.from_iterable(iterate_operations(commit)), MAX_FEED_ROW_COUNT + 1))
-        entries.append((_split_operations(commit, operations), commit.timestamp, commit.delegated_origins))
-        if len(operations) > MAX_FEED_ROW_COUNT:
+        operations = _collect_packed_operations(commit) if commit.chunks else commit.operations
+        if operations is None or len(operations) > MAX_FEED_ROW_COUNT:
             entries.clear()
+        else:
+            entries.append(
+                (_split_operations(commit, operations), commit.timestamp, commit.delegated_origins)
+            )
     feed = msgpack.encode(entries)
     byte_count = len(feed) + _ROW_OVERHEAD_BYTES if commits else 0
     return feed if len(feed) <= MAX_ENTRY_BYTES else EXPIRED_ENTRY, byte_count
@@ -98,6 +99,17 @@ def list_schemas(
     """Return the end position and the column names by table of each stored schema, and then of `tables`."""
     columns = {table.name: [column.name for column in table.columns] for table in tables}
     return [*(msgpack.decode(encoded_schemas) if encoded_schemas else ()), [end_position, columns]]
+
+
+def _collect_packed_operations(commit: Commit) -> Operations | None:
+    """Return the operations of a large commit undecoded, or None if the feed cannot retain them."""
+    operations, byte_count = commit.operations.copy(), 0
+    for rows in map(split_rows, commit.chunks):
+        operations += rows
+        byte_count += sum(map(len, rows))
+        if len(operations) > MAX_FEED_ROW_COUNT or byte_count > MAX_ENTRY_BYTES:
+            return None
+    return operations
 
 
 def _split_operations(commit: Commit, operations: Operations) -> dict[str, Operations]:

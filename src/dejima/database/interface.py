@@ -292,6 +292,22 @@ class Database(CommitStore, Protocol):
         The result has only the refusal and the locks. It is None if the step must run undivided.
         """
 
+    def list_final_tables(self, group: str | None, chunks: Sequence[bytes]) -> list[tuple[str, str]]:
+        """Return each (group, shared table) whose change by one chunk no other chunk can replace or hide.
+
+        The chunks are any changes of `group` or, if that is None, the operations `chunks`.
+        """
+
+    def stage_chunks(self, stage_id: int, chunks: Sequence[bytes], chunk_count: int) -> bool:
+        """Write the next of `chunk_count` chunks of operations without committing them, and return True.
+
+        Applying a commit of exactly these chunks is then quick. False means that the stage does not exist.
+        Calls of this method and of `discard_stage` may overlap all others, but not each other.
+        """
+
+    def discard_stage(self, stage_id: int) -> None:
+        """Roll back a stage, unless an apply has used it."""
+
     def estimate_locks(self, statements: Sequence[Statement]) -> LockSet:
         """Guess the EXCLUSIVE locks of the rows that `statements` write by a unique key, without running SQL.
 

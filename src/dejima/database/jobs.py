@@ -32,6 +32,27 @@ class RunLargeStep(Struct, gc=False):
     connection_id: int | None
 
 
+class ListFinalTables(Struct, gc=False):
+    """Result: that of `Database.list_final_tables`."""
+
+    group: str | None
+    chunks: Sequence[bytes]
+
+
+class StageChunks(Struct, gc=False):
+    """Result: that of `Database.stage_chunks`."""
+
+    stage_id: int
+    chunks: Sequence[bytes]
+    chunk_count: int
+
+
+class DiscardStage(Struct, gc=False):
+    """See `Database.discard_stage`."""
+
+    stage_id: int
+
+
 class LookUpResults(Struct, gc=False):
     """Result: for each key, its stored result or None."""
 
@@ -80,10 +101,15 @@ class InstallShares(Struct, gc=False):
     config: PeerConfig
 
 
-TrialJob = RunTrials | CaptureStep | RunLargeStep | LookUpResults | PredictUpdates | ReadSharedRows
+TrialJob = (
+    RunTrials | CaptureStep | RunLargeStep | ListFinalTables | LookUpResults | PredictUpdates | ReadSharedRows
+)
 """These change nothing, and may overlap each other and an `Apply`."""
 
-Job = TrialJob | Apply | Sync | CheckServer | ReserveKeys | InstallShares
+StagingJob = StageChunks | DiscardStage
+"""These run in order, and may overlap all others."""
+
+Job = TrialJob | StagingJob | Apply | Sync | CheckServer | ReserveKeys | InstallShares
 
 Result = TypeVar("Result")
 Procedure = Generator[Job, Any, Result]

@@ -103,6 +103,12 @@ class ManagedDatabase:
                     self.expire_rows(self.read_time(), self._retention)
             case jobs.CaptureStep() | jobs.RunLargeStep():
                 return self._run_large_job(job)
+            case jobs.ListFinalTables():
+                return self.adapter.list_final_tables(job.group, job.chunks)
+            case jobs.StageChunks():
+                return self.adapter.stage_chunks(job.stage_id, job.chunks, job.chunk_count)
+            case jobs.DiscardStage():
+                return self.adapter.discard_stage(job.stage_id)
             case jobs.ReadSharedRows():
                 try:
                     return self.adapter.read_shared_rows(job.group, job.keys)

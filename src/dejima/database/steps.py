@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from msgspec import structs
+from msgspec import msgpack, structs
 
 from dejima.changes import Row, RowChange, RowUpdate, is_key_update_marker, merge_locks
 from dejima.config.model import Settings
@@ -10,6 +10,7 @@ from dejima.database import refusals
 from dejima.database.amendments.steps import AmendedStepRunner
 from dejima.database.amendments.versions import has_amendment
 from dejima.database.backend import Operation
+from dejima.database.chunks import MAX_INLINE_BYTES
 from dejima.database.deltas import ViewMaintainer
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import MISPREDICTED, Accepted, Refused, Step, StepResult
@@ -149,7 +150,7 @@ class StepRunner:
         backend.check_deferred_constraints(operations)
         changes = rounds.changes if rounds else self.maintainer.compute_changes(operations)
         is_amended = rounds is not None and rounds.round_number > 0
-        if step.max_row_count and any(len(each) > row_limit for each in changes.values()):
+        if step.max_row_count and _is_large(operations, changes, row_limit):
             raise build_row_limit_error(self._max_changed_rows)  # As a large step, it sends them in chunks.
         if step.expected and not step.incoming:
             _check_prediction(step.expected, expected_changes, changes)
@@ -301,6 +302,16 @@ class StepRunner:
                 base_changes.setdefault(table, []).append((old and old[:width], new and new[:width]))
         if base_changes:
             view.putback.check_constraints(base_changes, self._executor.execute_rule)
+
+
+def _is_large(operations: list[Operation], changes: ViewChanges, row_limit: int) -> bool:
+    """Only a view with more changes than there are `operations` is likely to need more bytes than those."""
+    for view_changes in changes.values():
+        if len(view_changes) > len(operations) and (
+            len(view_changes) > row_limit or len(msgpack.encode(view_changes)) > MAX_INLINE_BYTES
+        ):
+            return True
+    return len(msgpack.encode(operations)) > MAX_INLINE_BYTES
 
 
 def _decode_operation(table: str, old: Sequence[object] | None, new: Sequence[object] | None) -> Operation:

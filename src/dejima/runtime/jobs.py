@@ -4,7 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from dejima.database.jobs import Job, Sync, TrialJob
+from dejima.database.jobs import Job, StagingJob, Sync, TrialJob
 from dejima.database.managed import ManagedDatabase
 from dejima.runtime.lanes import LanePool
 
@@ -13,7 +13,7 @@ class JobRunner:
     def __init__(self, database: ManagedDatabase, on_failure: Callable[[Exception], None]) -> None:
         self._database = database
         self._on_failure = on_failure
-        self._apply_lane = LanePool(1)
+        self._apply_lane, self._staging_lane = LanePool(1), LanePool(1)
         if connection_count := database.adapter.trial_connection_count:
             self._trial_lanes, self._sync_lane = LanePool(connection_count), self._apply_lane
         else:
@@ -23,6 +23,8 @@ class JobRunner:
         """`on_result` runs in the lane, and within this call if the job does not have to wait."""
         if isinstance(job, TrialJob):
             lanes = self._trial_lanes
+        elif isinstance(job, StagingJob):
+            lanes = self._staging_lane
         else:
             lanes = self._sync_lane if isinstance(job, Sync) else self._apply_lane
         lanes.submit_call(partial(self._run_call, partial(self._database.run_job, job), on_result))
@@ -32,7 +34,7 @@ class JobRunner:
         self._trial_lanes.submit_call(partial(self._run_call, call, on_result))
 
     def close(self) -> None:
-        for lanes in {self._trial_lanes, self._apply_lane, self._sync_lane}:
+        for lanes in {self._trial_lanes, self._apply_lane, self._sync_lane, self._staging_lane}:
             lanes.close()
 
     def _run_call(self, call: Callable[[], object], on_result: Callable[[Any], None]) -> None:

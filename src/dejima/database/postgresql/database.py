@@ -32,6 +32,7 @@ from dejima.database.postgresql.scheduling import StepScheduler
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.sessions.database import SessionDatabase, build_ended_session_error
 from dejima.database.postgresql.sessions.host import SessionHost
+from dejima.database.postgresql.staging import StagedWrites
 from dejima.database.postgresql.store import RETRY_INTERVAL_SECONDS, AttachedStore, PostgresqlStore
 from dejima.database.refusals import StepError
 from dejima.database.shares import get_sql_name
@@ -83,6 +84,7 @@ class PostgresqlDatabase(Engine):
             self.store.connection.backend_pid, seconds
         )
         self._bases = BaseDetacher(self._runner.views, self._executor)
+        self._staged_writes = StagedWrites(url, self.store)
         self._scheduler = StepScheduler(self.backend, self._runner, self._executor)
         self._copies = CachedCopyRunner(
             self._runner, self._executor, self._predictor, schema.tables, self._scheduler
@@ -276,10 +278,20 @@ class PostgresqlDatabase(Engine):
     def get_problem(self) -> str:
         return self.store.problem or self.pool.monitor.problem
 
+    def stage_chunks(self, stage_id: int, chunks: Sequence[bytes], chunk_count: int) -> bool:
+        return self._staged_writes.stage_chunks(stage_id, chunks, chunk_count)
+
+    def discard_stage(self, stage_id: int) -> None:
+        self._staged_writes.discard_stage(stage_id)
+
     def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
+        commit_open_transaction = None
         if commits and isinstance(commit := commits[0], OpenCommit):
-            commit_in_session = partial(self.session_host.commit_in_session, commit)
-            self.store.apply_commits(commits, position, now, commit_in_session)
+            commit_open_transaction = partial(self.session_host.commit_in_session, commit)
+        elif len(commits) == 1 and commits[0].chunks and not commits[0].operations:
+            commit_open_transaction = partial(self._staged_writes.commit_stage, commits[0].chunks)
+        if commit_open_transaction is not None:
+            self.store.apply_commits(commits, position, now, commit_open_transaction)
             for totals in self._totals:
                 totals.forget_groups()
         else:
@@ -306,6 +318,7 @@ class PostgresqlDatabase(Engine):
         self.sessions.close()
         for runner in self.pool.runners:
             runner.connection.close()
+        self._staged_writes.close()
         self.blockers.close()
         super().close()
 

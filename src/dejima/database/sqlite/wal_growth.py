@@ -1,4 +1,4 @@
-"""Extends the write-ahead log with zeros ahead of SQLite, which ignores all that follows the last valid frame.
+"""Extends the write-ahead log with zeros ahead of SQLite, which ignores all after the last valid frame.
 
 Syncing an append also commits the file's new size and blocks, and takes three times as long as syncing an
 overwrite (journal/sqlite-checkpoints.md).

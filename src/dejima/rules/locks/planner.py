@@ -32,6 +32,7 @@ class LockPlanner:
     def __init__(self, catalog: Catalog, rows: RowSource, image_columns: Mapping[str, Sequence[str]]) -> None:
         """`image_columns` has each table's image layout, with "rowid" unless a column aliases it."""
         self._schema = Schema(catalog, image_columns)
+        self.find_side_effect_tables = self._schema.find_side_effect_tables
         self._rows = rows
         self._row_plans = {name: RowPlan(table, self._schema) for name, table in self._schema.tables.items()}
         self._get_row_function = cache(self._compile_row_function)
