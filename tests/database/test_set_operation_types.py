@@ -107,7 +107,7 @@ def open_filtered_member(url, condition):
         "code || name = 'x'",
         "nullif(code, name) IS NULL",
         "code IN (SELECT s.name FROM a s WHERE s.total = a.id)",
-        "code = (SELECT max(s.name) FROM a s WHERE s.total = a.id)",
+        "name = (SELECT max(s.code) FROM a s WHERE s.total = a.id)",
         "(id, code) < (total, name)",
         "code = ANY (ARRAY[name])",
         "CASE code WHEN name THEN true END",
