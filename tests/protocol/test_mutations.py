@@ -179,7 +179,7 @@ SCRIPTED_CASES = {
         test_asynchronous_trials.test_hazard_41_trial_that_picks_another_row_each_time_does_not_starve,
     ),
     "proposal_exceeds_predecessors": (
-        return_constant(AttemptTable, "_get_min_proposal", 0),
+        return_constant(AttemptTable, "get_min_proposal", 0),
         test_stragglers.test_hazard_62_successor_commits_after_its_decided_but_unreleased_predecessor,
     ),
     "peers_adopt_the_fastest_clock": (

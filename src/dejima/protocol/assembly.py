@@ -272,6 +272,7 @@ class PeerAssembly:
     def _create_witness_handlers(self) -> _Handlers:
         return {
             witness_messages.BallotReply: self._consensus.handle_reply,
+            witness_messages.WatchReply: self._coordinator.handle_watch_reply,
             witness_messages.Voided: self._consensus.handle_voided,
             witness_messages.Forgotten: self._consensus.handle_forgotten,
             witness_messages.IncarnationVector: self._view.handle_stamp,

@@ -55,6 +55,8 @@ class Header(_Message):
     """When the attempt began."""
     round_trip_ms: int = 0
     """Of the coordinator's links, if it or a peer that forwarded this header has found them slow."""
+    may_follow_younger: bool = False
+    """Whether the attempt may pipeline on a younger one. If that causes a deadlock, both abort."""
 
 
 class Delta(_Message, tag=1):
@@ -107,7 +109,7 @@ class VoteType(IntEnum):
     RETRACTED = 3
     """A late input invalidated a delta that was already sent."""
     BLOCKED = 4
-    """Waiting for a lock, or for the decision of a pipelined predecessor."""
+    """Waiting for a lock, or with a refusal, for the decision of a pipelined predecessor."""
     ABORTED = 5
     """This attempt cannot commit, whatever else arrives."""
 
@@ -133,6 +135,10 @@ class Vote(_Message, tag=2):
     """Of an aborted batch, the steps that are known to need an unavailable group."""
     awaited_peers: tuple[str, ...] = ()
     """The neighbors whose input could hide what the sender withholds."""
+    conditions: tuple[int, ...] = ()
+    """A yes vote counts only once these revisions of the sender's undecided predecessors have committed."""
+    is_overdue: bool = False
+    """The sender has waited so long for `conditions` that it may be in a deadlock."""
 
 
 class Decision(_Message, tag=3):

@@ -174,7 +174,13 @@ class Peer(PeerAssembly):
                 self._runner.advance_runnable()
             if voters:
                 self._send_votes()
-            if not (loopback or locks.woken or locks.blocked or len(transactions.runnable) > queued_count):
+            if not (
+                loopback
+                or voters
+                or locks.woken
+                or locks.blocked
+                or len(transactions.runnable) > queued_count
+            ):
                 return
 
     def _send_votes(self) -> None:

@@ -71,6 +71,24 @@ class Forgotten(_Message, tag=45):
     position: bytes
 
 
+PeerRevisions = frozenset[tuple[str, int]]
+
+
+class Watch(_Message, tag=55):
+    """Reply after accepting, at ballot 0, commit records that name all `revisions`."""
+
+    number: int
+    revisions: PeerRevisions
+
+
+class WatchReply(_Message, tag=56):
+    number: int
+    revisions: PeerRevisions
+    stamp: IncarnationVector
+    timestamp: int
+    """The highest of those records."""
+
+
 class Trim(_Message, tag=46):
     """Nobody needs the sender's attempts below `watermark`, except those in `retained`."""
 
@@ -204,6 +222,8 @@ WitnessMessage = (
     | BallotReply
     | Voided
     | Forgotten
+    | Watch
+    | WatchReply
     | Trim
     | Trimmed
     | Register

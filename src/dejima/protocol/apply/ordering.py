@@ -103,10 +103,14 @@ class TimestampOrder:
         heapq.heappush(self._decided, (timestamp, attempt_id))
         self._has_new_blockers = True
 
+    def raise_bound(self, attempt_id: AttemptId, timestamp: int) -> None:
+        """The attempt commits, if at all, at `timestamp` or later."""
+        if timestamp > self._lower_bounds.get(attempt_id, math.inf):
+            self._lower_bounds[attempt_id] = timestamp
+
     def handle_floor(self, sender: str, floor: Floor) -> None:
         attempt_id = (sender, floor.number)
-        if floor.timestamp > self._lower_bounds.get(attempt_id, math.inf):
-            self._lower_bounds[attempt_id] = floor.timestamp
+        self.raise_bound(attempt_id, floor.timestamp)
         if attempt_id in self._floor_requests and floor.timestamp >= self._floor_requests[attempt_id][1]:
             del self._floor_requests[attempt_id]
             self._has_new_blockers = True

@@ -26,6 +26,7 @@ from dejima.protocol.clock import TICK_SECONDS, Clock, get_size_allowance
 from dejima.protocol.decision.consensus import Consensus
 from dejima.protocol.decision.delivery import Delivery
 from dejima.protocol.decision.fencing import Fencing
+from dejima.protocol.decision.watches import WatchQuorum
 from dejima.protocol.decision.witness_view import WitnessView
 from dejima.protocol.identifiers import BOOT_SHIFT, PRIVATE_BIT, AttemptId
 from dejima.protocol.interface import ProtocolViolationError
@@ -60,9 +61,11 @@ from dejima.protocol.refusals import (
 )
 from dejima.protocol.transactions.hot_keys import HotKeys
 from dejima.protocol.transactions.transaction import Transaction
-from dejima.protocol.witness_messages import CommitRecord
+from dejima.protocol.witness_messages import CommitRecord, PeerRevisions, Watch, WatchReply
 
 _MAX_HINT_REPETITIONS = 3
+_MAX_UNORDERED_ABORT_COUNT = 2
+"""After this many aborts, a write follows only older attempts, so that it cannot starve."""
 _PROBE_TICKS = 4
 _LATE_VOTE_SECONDS = 0.04
 _MAX_STRAGGLER_RATIO = 0.15
@@ -118,6 +121,9 @@ class Coordinator:
             self._view.incarnations[self._view.home_set],
             transactions[0].hints if transactions and batch is None else (),
             batch,
+        )
+        header.may_follow_younger = not (batch and batch.host) and all(
+            [entry.abort_count < _MAX_UNORDERED_ABORT_COUNT for entry in transactions]  # noqa: C419
         )
         participation = self._participant.join_attempt(header, dict(enumerate(transactions)))
         for transaction in transactions:
@@ -181,6 +187,14 @@ class Coordinator:
         else:
             self._record_vote(attempt, sender, vote)
             self._evaluate(attempt)
+
+    def handle_watch_reply(self, sender: str, reply: WatchReply) -> None:
+        attempt = self.collecting.get(reply.number)
+        if attempt is not None and attempt.watch is not None:
+            attempt.watch.add_reply(sender, reply, self._view)
+            if attempt.watch.timestamp:
+                attempt.floor = max(attempt.floor, attempt.watch.timestamp + 1)
+                self._evaluate(attempt)
 
     def handle_progress(self, sender: str, progress: Progress) -> None:
         if (attempt := self.collecting.get(progress.number)) is not None:
@@ -285,16 +299,25 @@ class Coordinator:
     def _evaluate(self, attempt: CoordinatorState) -> None:
         if self._detector.unreachable and self._abort_if_unreachable(attempt):
             return
-        if attempt.non_yes_votes and VoteType.BLOCKED in attempt.non_yes_votes.values():
-            # A wounded attempt that waits for nothing is about to finish, so it cannot be in a deadlock.
-            if attempt.is_wounded:
-                self._outbox.counters["wounded_attempts"] += 1
-                self.abort_attempt(attempt, Conflict())
-        elif not attempt.unbalanced_groups and self._roster.name in attempt.votes:
-            if attempt.non_yes_votes:
+        if attempt.is_wounded and attempt.is_blocked():
+            self._outbox.counters["wounded_attempts"] += 1
+            self.abort_attempt(attempt, Conflict())
+        elif attempt.unbalanced_groups or self._roster.name not in attempt.votes:
+            return
+        elif attempt.non_yes_votes:
+            if VoteType.BLOCKED not in attempt.non_yes_votes.values() and not attempt.list_open_conditions():
                 self._resolve_dissent(attempt)
-            else:
-                self._propose_commit(attempt)
+        elif attempt.has_conditions and (revisions := attempt.list_open_conditions()):
+            self._watch_revisions(attempt, revisions)
+        else:
+            self._propose_commit(attempt)
+
+    def _watch_revisions(self, attempt: CoordinatorState, revisions: PeerRevisions) -> None:
+        """Learn of their commits from the witnesses, which is two hops sooner than from the voters."""
+        if attempt.watch is None or not revisions <= attempt.watch.revisions:
+            attempt.watch = WatchQuorum(revisions)
+            for witness in self._view.home_witnesses:
+                self._outbox.send(witness, Watch(attempt.participation.header.number, revisions))
 
     def _resolve_dissent(self, attempt: CoordinatorState) -> None:
         """Act on a quiescent attempt in which not every vote is yes."""

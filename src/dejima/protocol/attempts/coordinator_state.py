@@ -8,9 +8,11 @@ from msgspec import Struct
 
 from dejima.database.interface import Trial
 from dejima.protocol.attempts.participant_state import ParticipantState
+from dejima.protocol.decision.watches import WatchQuorum
 from dejima.protocol.interface import InvalidStateError, check_invariants
 from dejima.protocol.membership.labels import GroupsByLabel
 from dejima.protocol.messages import Hint, Vote, VoteType
+from dejima.protocol.witness_messages import PeerRevisions
 from dejima.transactions import Refusal
 
 
@@ -109,6 +111,9 @@ class CoordinatorState:
     """Peers whose latest vote is not yes."""
     unbalanced_groups: dict[str, None] = field(default_factory=dict)
     """Groups whose members have not all reported the same checksum."""
+    has_conditions: bool = False
+    """Whether some vote has been conditional."""
+    watch: WatchQuorum | None = None
     floor: int = 0
     progress_tick: int = 0
     """When a participant last reported that it is still working."""
@@ -131,6 +136,8 @@ class CoordinatorState:
     def record_vote(self, sender: str, vote: Vote, groups: GroupsByLabel) -> None:
         votes = self.votes
         votes[sender] = vote
+        if vote.conditions:
+            self.has_conditions = True
         if vote.vote_type is not VoteType.YES:
             self.non_yes_votes[sender] = vote.vote_type
         elif self.non_yes_votes:
@@ -142,6 +149,20 @@ class CoordinatorState:
                     break
             else:
                 self.unbalanced_groups.pop(group, None)
+
+    def list_open_conditions(self) -> PeerRevisions:
+        """Return the revisions that the votes depend on, unless all are known to have committed."""
+        revisions = frozenset(
+            [(peer, revision) for peer, vote in self.votes.items() for revision in vote.conditions]
+        )
+        is_committed = self.watch is not None and self.watch.timestamp and revisions <= self.watch.revisions
+        return frozenset() if is_committed else revisions
+
+    def is_blocked(self) -> bool:
+        """Return whether the attempt may be in a deadlock. Any other is about to finish."""
+        if VoteType.BLOCKED in self.non_yes_votes.values():
+            return True
+        return any(self.votes[peer].is_overdue for peer, _ in self.list_open_conditions())
 
     def collect_refusals(self) -> dict[int, Refusal]:
         """Return one refusal per refused step, preferring the peer with the lowest name."""
@@ -172,5 +193,6 @@ class CoordinatorState:
             is_open=self.phase is not CoordinatorPhase.ENDED,
             private_attempt_has_no_delta=not (is_private and participation.cascade.checksums),
             non_yes_votes_match_votes=self.non_yes_votes == vote_types,
+            proposal_is_unconditional=not (is_proposed and self.list_open_conditions()),
             proposal_is_unanimous=not (is_proposed and (vote_types or self.unbalanced_groups)),
         )

@@ -27,6 +27,7 @@ from dejima.protocol.messages import (
     Stalled,
     Vote,
     VoteType,
+    Wound,
 )
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.refusals import create_unreachable_refusal, remove_detail
@@ -145,6 +146,7 @@ class Participant:
         if vote.refusals and coordinator != self._roster.name:
             vote.refusals = {index: remove_detail(refusal) for index, refusal in vote.refusals.items()}
         if vote_type is VoteType.YES:
+            vote.is_overdue = is_overdue
             self._send_yes_vote(participation, vote)
         else:
             self._outbox.send(coordinator, vote)
@@ -159,6 +161,9 @@ class Participant:
         assert participation.revision is not None and participation.execution is not None
         record, outcomes, _ = participation.revision
         vote.revision, vote.proposal, vote.has_clients = record.revision, record.proposal, bool(outcomes)
+        if participation.predecessors:
+            vote.conditions = participation.list_conditions()
+            vote.proposal = self._attempts.get_min_proposal(participation)
         vote.clock = self._order.read_clock()
         if header.batch is not None and not header.batch.host:
             vote.step_mask = sum([1 << index for index in participation.execution.results])
@@ -210,6 +215,9 @@ class Participant:
         allowance = get_size_allowance(participation.cascade.get_row_count())
         if participation.is_speculative():
             self.send_vote(participation, is_overdue=True)
+            for other in participation.predecessors:
+                if not other.is_decided and other.rank > participation.rank:
+                    self._outbox.send(other.header.coordinator, Wound(other.header.number))
         elif self._clock.tick % _PROGRESS_INTERVAL_TICKS == 0 and self._is_working(participation):
             self._outbox.send(coordinator, Progress(number))
         is_awaited = participation.waiters or participation.successors

@@ -209,9 +209,21 @@ class ParticipantState(LockOwner):
     def get_vote_type(self) -> VoteType:
         if self.is_decided or self.phase is Phase.FAILED:
             return VoteType.ABORTED
-        if self.execution is None or (self.predecessors and self.is_speculative()):
+        if self.execution is None:
             return VoteType.BLOCKED
-        return self.execution.vote_type
+        vote_type = self.execution.vote_type
+        if self.predecessors and self.is_speculative():
+            is_conditional = vote_type is VoteType.YES and all(other.revision for other in self.predecessors)
+            return vote_type if is_conditional else VoteType.BLOCKED
+        return vote_type
+
+    def list_conditions(self) -> tuple[int, ...]:
+        """Return `Vote.conditions`. The commit of a revision implies those of its own predecessors."""
+        undecided = [other for other in self.predecessors if not other.is_decided]
+        implied = {earlier for other in undecided for earlier in other.predecessors}
+        return tuple(
+            other.revision.record.revision for other in undecided if other.revision and other not in implied
+        )
 
     def is_speculative(self) -> bool:
         """Return whether the vote depends on an attempt that is still undecided."""
@@ -231,9 +243,8 @@ class ParticipantState(LockOwner):
             predecessors_are_valid=self.is_decided
             or phase is Phase.FAILED
             or all(other.execution is not None for other in self.predecessors),
-            predecessors_cannot_deadlock=all(
-                other.is_decided or other.rank < self.rank for other in self.predecessors
-            ),
+            predecessors_are_older=self.header.may_follow_younger
+            or all(other.is_decided or other.rank < self.rank for other in self.predecessors),
         )
 
     def _enter_phase(self, phase: Phase) -> None:

@@ -1,7 +1,7 @@
 """Pipelining: an attempt executes and propagates on the unapplied results of the attempts that it follows.
 
-The dependency never leaves the participant. It withholds its vote until every predecessor has committed
-exactly the execution that was read, and proposes a later timestamp, so the commit protocol is unchanged.
+Its vote names the revisions that it has read. The coordinator proposes only after those have committed, and
+with a later timestamp, so no commit record depends on another.
 """
 
 from collections.abc import Iterable
@@ -13,7 +13,7 @@ from dejima.protocol.messages import VoteType
 
 Predecessors = tuple[ParticipantState, ...]
 
-_MAX_PREDECESSOR_COUNT = 8
+_MAX_PREDECESSOR_COUNT = 16
 """Each trial replays all of them, and the abort of one aborts all after it."""
 
 
@@ -33,9 +33,12 @@ def extend_predecessors(participation: ParticipantState, owners: Iterable[LockOw
     """Return the predecessors with which `participation` follows all `owners`, or None if it cannot."""
     selected = dict.fromkeys(list_unapplied(participation.predecessors))
     for owner in owners:
-        if not isinstance(owner, ParticipantState) or not _may_follow(participation, owner):
+        if not isinstance(owner, ParticipantState):
             return None
-        selected.update(dict.fromkeys((*list_unapplied(owner.predecessors), owner)))
+        for other in (*list_unapplied(owner.predecessors), owner):
+            if other not in selected and not _may_follow(participation, other):
+                return None
+            selected[other] = None
     return tuple(selected) if len(selected) <= _MAX_PREDECESSOR_COUNT else None
 
 
@@ -48,12 +51,11 @@ def link_attempts(participation: ParticipantState, predecessors: Predecessors) -
 
 
 def _may_follow(participation: ParticipantState, other: ParticipantState) -> bool:
-    """An undecided predecessor must be older, so that waiting for its decision cannot deadlock."""
     execution = other.execution
     return (
         execution is not None
         and execution.vote_type is VoteType.YES
-        and (other.is_decided or other.rank < participation.rank)
+        and (other.is_decided or other.rank < participation.rank or participation.header.may_follow_younger)
         and bool(other.cascade.checksums)  # A local commit is not final before it is durable.
         and not (execution.chunks or execution.configuration)
         and other.connection_id is None

@@ -111,7 +111,7 @@ class AttemptTable:
         commit, outcomes = _build_commit(participation, execution, attempt_id)
         proposal = self._order.create_proposal(header.timestamp, lead_seconds)
         if participation.revisions or participation.predecessors:
-            proposal = max(proposal, self._get_min_proposal(participation))
+            proposal = max(proposal, self.get_min_proposal(participation))
         revision_id = self._fencing.create_identifier()
         record = Prepared(
             attempt_id, revision_id, proposal, header.incarnations, participation.held_locks, commit
@@ -122,11 +122,16 @@ class AttemptTable:
         participation.add_revision(Revision(record, outcomes, execution.view_changes))
         self._order.add_proposal(attempt_id, proposal, has_lead=lead_seconds > 0)
         self._outbox.log(record)
+        for successor in participation.successors:
+            self.pending_voters[successor] = None
 
-    def _get_min_proposal(self, participation: ParticipantState) -> int:
-        """Commits below an earlier revision's proposal may have been released."""
+    def get_min_proposal(self, participation: ParticipantState) -> int:
+        """Return a timestamp after all predecessors, and not below an earlier revision's proposal."""
         proposals = [revision.record.proposal for revision in participation.revisions.values()]
-        return max(proposals + [other.timestamp + 1 for other in participation.predecessors])
+        for other in participation.predecessors:
+            assert other.revision is not None
+            proposals.append(max(other.timestamp, other.revision.record.proposal) + 1)
+        return max(proposals)
 
     def commit_locally(self, participation: ParticipantState, execution: Execution) -> None:
         """Finish an attempt that changes no shared table, without any other node."""
@@ -160,7 +165,7 @@ class AttemptTable:
             self._fail_successors(participation)
         else:
             for successor in participation.successors:
-                self.pending_voters[successor] = None
+                self._advance_successor(successor, timestamp)
             self._offer_pipelining(participation)
         self._order.add_decision(participation.attempt_id, timestamp)
         for transaction in participation.transactions.values():
@@ -240,10 +245,18 @@ class AttemptTable:
             if isinstance(waiter, ParticipantState) and waiter.may_follow:
                 self._runner.resume_evaluation(waiter)
 
+    def _advance_successor(self, successor: ParticipantState, timestamp: int) -> None:
+        """A predecessor has committed, at `timestamp`, the execution that `successor` has read."""
+        if successor.phase is Phase.PREPARED and len(successor.revisions) == 1:
+            self._order.raise_bound(successor.attempt_id, timestamp + 1)
+        if not successor.is_speculative():
+            self.pending_voters[successor] = None
+
     def _fail_successors(self, participation: ParticipantState) -> None:
         successors, participation.successors = participation.successors, ()
         for successor in successors:
             self.fail_attempt(successor, Failure())
+            successor.execution = None  # If its decision came first, nothing more may follow it.
 
     def _unbind_transaction(self, participation: ParticipantState, transaction: Transaction) -> None:
         """Let a write that this attempt does not commit run again. `RetryTable` decides how."""

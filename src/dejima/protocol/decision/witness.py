@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from dejima.config.model import Alliance
 from dejima.protocol import messages, witness_messages
 from dejima.protocol.clock import Clock
+from dejima.protocol.decision.watches import OpenWatch, WatchTable
 from dejima.protocol.decision.witness_store import WitnessStore, is_forgotten
 from dejima.protocol.identifiers import BOOT_SHIFT
 from dejima.protocol.interface import Effects, ProtocolViolationError, ResultCallback
@@ -43,6 +44,7 @@ class Witness:
         self._index = self._members.index(name)
         self._majority = len(self._members) // 2 + 1
         self.store = WitnessStore()
+        self._watches = WatchTable()
         self._stamp = IncarnationVector((0,) * len(self._members), is_recovering=True)
         for record in upgrade_witness_records(records):
             if isinstance(record, IncarnationsSeen):
@@ -59,6 +61,7 @@ class Witness:
         self._peer_handlers: dict[type, Callable[[str, Any], None]] = {
             witness_messages.Accept: self._handle_accept,
             witness_messages.Promise: self._handle_promise,
+            witness_messages.Watch: self._handle_watch,
             witness_messages.Trim: self._handle_trim,
             witness_messages.Register: self._handle_register,
             witness_messages.Enlist: self._handle_enlist,
@@ -168,6 +171,10 @@ class Witness:
         ):
             entry = self.store.cast_ballot(cast)
             self._outbox.log(cast)
+            # A value that is accepted during a recovery may break a promise that the disk lost.
+            if cast.ballot == 0 and cast.record is not None and not self._stamp.is_recovering:
+                for watch in self._watches.add_record(cast.record):
+                    self._answer_watch(watch)
         record = entry.record if cast.record is None else None
         self._send_when_durable(
             sender,
@@ -175,6 +182,15 @@ class Witness:
                 coordinator, number, self._stamp, entry.promised, entry.accepted, entry.is_copied, record
             ),
         )
+
+    def _handle_watch(self, sender: str, request: witness_messages.Watch) -> None:
+        for watch in self._watches.add_watch(sender, request):
+            self._answer_watch(watch)
+
+    def _answer_watch(self, watch: OpenWatch) -> None:
+        request = watch.request
+        reply = witness_messages.WatchReply(request.number, request.revisions, self._stamp, watch.timestamp)
+        self._send_when_durable(watch.watcher, reply)
 
     def _handle_trim(self, sender: str, trim: witness_messages.Trim) -> None:
         self._store_record(LogTrimmed(sender, trim))
