@@ -134,6 +134,10 @@ class LockTable:
                 self.wounded.append(blocker)
         return False
 
+    def is_exclusive(self, owner: LockOwner) -> bool:
+        """Return whether `owner` holds or awaits `PEER_LOCK`."""
+        return owner in self._exclusive_owners
+
     def list_peer_lock_holders(self) -> list[LockOwner]:
         return [owner for owner in self._exclusive_owners if owner.held_locks]
 

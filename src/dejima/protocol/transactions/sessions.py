@@ -13,7 +13,7 @@ from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.clock import TICK_SECONDS, Clock, get_size_allowance
 from dejima.protocol.interface import Captured, ReplyCallback
 from dejima.protocol.job_queue import JobQueue
-from dejima.protocol.locks import LockOwner, LockTable, Rank
+from dejima.protocol.locks import PEER_LOCK, LockOwner, LockTable, Rank
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.refusals import create_conflict_refusal
@@ -24,6 +24,8 @@ from dejima.transactions import Outcome, Refusal, Statement, Status
 
 _MAX_BLOCKING_TICKS = 10
 """A session that keeps an attempt waiting this long loses the conflict, whatever its age."""
+_MAX_DDL_BLOCKING_TICKS = 500
+"""The same for a session that holds or awaits `PEER_LOCK` in order to change the schema."""
 _LOCK_TIMEOUT_SECONDS = 5.0
 _COMMIT_TIMEOUT_SECONDS = 30.0
 
@@ -173,7 +175,7 @@ class Sessions:
         assert request is not None and request.locks is not None
         if session.is_aborted:
             self._finish_request(session, self._conflict)
-        elif not self._locks.acquire(session, request.locks.copy()):
+        elif not self._acquire_locks(session, request.locks):
             self._check_lock_wait(session)
         elif request.snapshot_position is not None and self._history.is_stale(
             request.locks, request.snapshot_position, {}
@@ -183,6 +185,12 @@ class Sessions:
             session.request = None
             return True
         return False
+
+    def _acquire_locks(self, session: Session, locks: LockSet) -> bool:
+        """A request for `PEER_LOCK` has no other key."""
+        if PEER_LOCK in locks:
+            return self._locks.acquire_peer_lock(session)
+        return self._locks.acquire(session, locks.copy())
 
     def _run_statement(self, session: Session, statement: Statement) -> Evaluation[None]:
         runner, step = self._runner, Step(statements=[statement], is_partial=True)
@@ -223,7 +231,8 @@ class Sessions:
     def _handle_tick(self) -> None:
         for session in self.open_sessions.values():
             session.blocking_ticks = session.blocking_ticks + 1 if _blocks_attempt(session, set()) else 0
-            if session.blocking_ticks > _MAX_BLOCKING_TICKS:
+            runs_ddl = self._locks.is_exclusive(session)
+            if session.blocking_ticks > (_MAX_DDL_BLOCKING_TICKS if runs_ddl else _MAX_BLOCKING_TICKS):
                 self._abort_session(session)
             self._check_lock_wait(session)
 
