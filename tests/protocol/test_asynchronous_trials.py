@@ -61,6 +61,18 @@ def test_hazard_40_refusal_on_a_stale_row_is_not_final():
     assert get_value(scenario) == 5
 
 
+def test_deletion_of_a_parent_row_sees_a_child_row_whose_commit_overtakes_its_trial():
+    schema = SCHEMA + "CREATE TABLE note (id INTEGER PRIMARY KEY, item_id INTEGER REFERENCES item);"
+    scenario = create_rule_scenario(a=(schema, MEMBER[1]), b=MEMBER)
+    results = scenario.hold_results("a", RunTrials, count=1)
+    deletion = scenario.submit_transaction("a", SqlAction("DELETE FROM item WHERE id = 1"))
+    scenario.wait_until(lambda: results)
+    insertion = scenario.submit_transaction("a", SqlAction("INSERT INTO note VALUES (1, 1)"))
+    assert scenario.wait_for_status(insertion) is Status.COMMITTED
+    results.pop()()
+    assert scenario.wait_for_status(deletion) is Status.REJECTED
+
+
 def test_hazard_41_trial_that_picks_another_row_each_time_does_not_starve():
     scenario = create_scenario()
     picks = []

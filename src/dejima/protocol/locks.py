@@ -24,7 +24,7 @@ class LockOwner:
         self.waiters: list[LockOwner] = []
 
 
-def _select_missing(locks: LockSet, held: LockSet) -> LockSet:
+def select_missing(locks: LockSet, held: LockSet) -> LockSet:
     missing = {key: added for key, mode in locks.items() if (added := mode & ~held.get(key, 0))}
     return missing | {HAS_SPANS: 0} if HAS_SPANS in locks else missing
 
@@ -114,7 +114,7 @@ class LockTable:
         if owner.awaited_locks is not None:
             self._stop_waiting(owner)
         if held := owner.held_locks:
-            locks = _select_missing(locks, held)
+            locks = select_missing(locks, held)
         blockers = owner.blockers
         for holder in self._holders.find_conflicts(locks, owner):
             if holder is not owner and holder not in inherited_from:
@@ -149,14 +149,14 @@ class LockTable:
     def has_conflict(self, locks: LockSet, owner: LockOwner | None = None) -> bool:
         """Return whether anyone but `owner` holds a conflicting lock, or awaits one that `owner` lacks."""
         if owner is not None and owner.held_locks:
-            locks = _select_missing(locks, owner.held_locks)
+            locks = select_missing(locks, owner.held_locks)
         conflicts = self._holders.find_conflicts(locks, owner) + self._waiters.find_conflicts(locks, owner)
         return any(other is not owner for other in conflicts)
 
     def grant(self, owner: LockOwner, locks: LockSet) -> None:
         """Add `locks` to what `owner` holds, without checking for conflicts. The table may keep `locks`."""
         if held := owner.held_locks:
-            locks = _select_missing(locks, held)
+            locks = select_missing(locks, held)
             for key, mode in locks.items():
                 held[key] = mode | held.get(key, 0)
         else:

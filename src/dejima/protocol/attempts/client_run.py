@@ -9,9 +9,9 @@ from dataclasses import dataclass
 
 from dejima.changes import LockSet, merge_locks
 from dejima.database.interface import Accepted
-from dejima.protocol.apply.history import is_overwritten
 from dejima.protocol.attempts.cascade import Results
 from dejima.protocol.transactions.transaction import Transaction
+from dejima.spans import have_conflict
 
 
 @dataclass(slots=True)
@@ -35,9 +35,9 @@ class ClientRun:
                 return False
             if isinstance(first, Accepted) and isinstance(result, Accepted):
                 lock_sets = first.locks or self._locks, transactions[index].session_locks or {}
-                if any(is_overwritten(locks, [written], {}) for locks in lock_sets):
+                if any(have_conflict(locks, written) for locks in lock_sets):
                     return False
                 if index < len(results) - 1:
                     merge_locks(written, result.putback_locks or {})
         table_locks = {key: mode for key, mode in self._locks.items() if key[1:] in ((), (None,))}
-        return not is_overwritten(table_locks, [written], {})
+        return not have_conflict(table_locks, written)
