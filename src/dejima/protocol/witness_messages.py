@@ -71,7 +71,7 @@ class Forgotten(_Message, tag=45):
     position: bytes
 
 
-PeerRevisions = frozenset[tuple[str, int]]
+PeerRevisions = list[tuple[str, int]]
 
 
 class Watch(_Message, tag=55):

@@ -314,7 +314,7 @@ class Coordinator:
 
     def _watch_revisions(self, attempt: CoordinatorState, revisions: PeerRevisions) -> None:
         """Learn of their commits from the witnesses, which is two hops sooner than from the voters."""
-        if attempt.watch is None or not revisions <= attempt.watch.revisions:
+        if attempt.watch is None or not attempt.watch.covers_revisions(revisions):
             attempt.watch = WatchQuorum(revisions)
             for witness in self._view.home_witnesses:
                 self._outbox.send(witness, Watch(attempt.participation.header.number, revisions))

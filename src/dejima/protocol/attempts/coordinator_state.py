@@ -152,11 +152,11 @@ class CoordinatorState:
 
     def list_open_conditions(self) -> PeerRevisions:
         """Return the revisions that the votes depend on, unless all are known to have committed."""
-        revisions = frozenset(
-            [(peer, revision) for peer, vote in self.votes.items() for revision in vote.conditions]
+        revisions = [(peer, revision) for peer, vote in self.votes.items() for revision in vote.conditions]
+        is_committed = (
+            self.watch is not None and self.watch.timestamp and self.watch.covers_revisions(revisions)
         )
-        is_committed = self.watch is not None and self.watch.timestamp and revisions <= self.watch.revisions
-        return frozenset() if is_committed else revisions
+        return [] if is_committed else revisions
 
     def is_blocked(self) -> bool:
         """Return whether the attempt may be in a deadlock. Any other is about to finish."""

@@ -70,6 +70,9 @@ class WatchQuorum:
     """Once all `revisions` are known to have committed, the highest timestamp of their attempts."""
     _replies: dict[str, WatchReply] = field(default_factory=dict)
 
+    def covers_revisions(self, revisions: PeerRevisions) -> bool:
+        return set(revisions).issubset(self.revisions)
+
     def add_reply(self, sender: str, reply: WatchReply, view: WitnessView) -> None:
         view.handle_stamp(sender, reply.stamp)
         if reply.revisions != self.revisions or sender not in view.home_witnesses:
