@@ -36,7 +36,7 @@ from dejima.transactions import Refusal
 
 _MAX_PIPELINED_TRIAL_SECONDS = 0.1
 """A trial delays the apply of its predecessors, so a slower one waits for their locks instead."""
-_MAX_PIPELINED_CONFLICT_COUNT = 8
+_MAX_PIPELINED_CONFLICT_COUNT = 6
 """Each set of predecessors can make a trial need the locks of another set, without end."""
 
 
