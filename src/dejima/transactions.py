@@ -49,6 +49,8 @@ class Refusal(Struct, frozen=True, omit_defaults=True, gc=False):
     peer: str
     detail: str = ""
     """Database error text. Only clients of `peer` see it: the protocol removes it from messages."""
+    statement_index: int | None = None
+    """Of the client's statement that failed, if the transaction has several."""
 
 
 class RefusalError(DejimaError):

@@ -47,7 +47,7 @@ class StubReader:
     def describe_statement(self, sql):
         return StatementResult([], [], 0)
 
-    def read_changes(self, after_position, limit):
+    def read_changes(self, after_position, limit, tables):
         if after_position < self.peer.expired_position:
             raise RefusalError(Refusal(Status.INVALID, "cursor_expired", "expired", "fleet"))
         return self.peer.commits[after_position : after_position + limit]

@@ -51,8 +51,10 @@ class AsyncClient:
     async def get_outcome(self, idempotency_key: str) -> TransactionResult | None:
         return await self._run_operation(operations.OutcomeOperation(idempotency_key, self._timeout_seconds))
 
-    async def stream_changes(self, cursor: int | str | None = None) -> AsyncGenerator[Commit, None]:
-        subscription = operations.Subscription(cursor, self._timeout_seconds)
+    async def stream_changes(
+        self, cursor: int | str | None = None, *, tables: Sequence[str] = ()
+    ) -> AsyncGenerator[Commit, None]:
+        subscription = operations.Subscription(cursor, tables, self._timeout_seconds)
         while True:
             http = self._pools.get_client()
             try:

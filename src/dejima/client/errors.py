@@ -4,15 +4,18 @@ from dejima.errors import DejimaError
 
 
 class ClientError(DejimaError):
-    def __init__(self, code: str, message: str, peer: str = "") -> None:
-        super().__init__(code, message, peer)
+    def __init__(self, code: str, message: str, peer: str = "", statement_index: int | None = None) -> None:
+        super().__init__(code, message, peer, statement_index)
         self.code = code
         self.message = message
         self.peer = peer
         """The peer that refused, or "" if none answered."""
+        self.statement_index = statement_index
+        """Of the statement that failed, if the transaction has several."""
 
     def __str__(self) -> str:
-        return f"{self.message} (code={self.code}, peer={self.peer})" if self.peer else self.message
+        index = "" if self.statement_index is None else f", statement_index={self.statement_index}"
+        return f"{self.message} (code={self.code}, peer={self.peer}{index})" if self.peer else self.message
 
 
 class PendingError(ClientError):

@@ -232,7 +232,8 @@ class OutcomeOperation(Operation[TransactionResult | None]):
 class Subscription:
     """The cursor of a change feed across reconnections. Each outage may last `timeout_seconds`."""
 
-    def __init__(self, cursor: int | str | None, timeout_seconds: float) -> None:
+    def __init__(self, cursor: int | str | None, tables: Sequence[str], timeout_seconds: float) -> None:
+        self._tables = tables
         self._cursor = cursor
         self._timeout_seconds = timeout_seconds
         self._retry_policy: RetryPolicy | None = None
@@ -240,7 +241,9 @@ class Subscription:
 
     def build_request(self, http: HttpClient) -> httpx.Request:
         self._buffer.clear()
-        query = {} if self._cursor is None else {"cursor": self._cursor}
+        query = httpx.QueryParams(table=self._tables)
+        if self._cursor is not None:
+            query = query.set("cursor", self._cursor)
         timeout = httpx.Timeout(self._timeout_seconds, read=FEED_READ_TIMEOUT_SECONDS)
         return http.build_request("GET", "/v1/changes", params=query, timeout=timeout)
 
@@ -293,7 +296,7 @@ def _decode_error(content: bytes) -> Exception:
         body = msgspec.json.decode(content)
         error = body["error"]
         error_type = ERROR_TYPES_BY_CODE.get(error["code"]) or ERROR_TYPES_BY_STATUS[body["status"]]
-        return error_type(error["code"], error["message"], error["peer"])
+        return error_type(error["code"], error["message"], error["peer"], error.get("statement_index"))
     except (ValueError, msgspec.DecodeError, KeyError, TypeError):
         # A gateway's error page, for example. It does not tell whether the peer got the request.
         return httpx.RemoteProtocolError(f"the response is not from a peer: {content[:200]!r}")

@@ -59,12 +59,15 @@ class Client:
         """Return the committed result for `idempotency_key`, or None if the peer stores no outcome."""
         return self._run_operation(operations.OutcomeOperation(idempotency_key, self._timeout_seconds))
 
-    def stream_changes(self, cursor: int | str | None = None) -> Generator[Commit, None, None]:
+    def stream_changes(
+        self, cursor: int | str | None = None, *, tables: Sequence[str] = ()
+    ) -> Generator[Commit, None, None]:
         """Yield each commit after `cursor` once and in order, reconnecting as needed.
 
-        Without `cursor`, the feed starts at the peer's position when iteration begins.
+        Without `cursor`, the feed starts at the peer's position when iteration begins. With `tables`, it
+        has only the changes of those base tables.
         """
-        subscription = operations.Subscription(cursor, self._timeout_seconds)
+        subscription = operations.Subscription(cursor, tables, self._timeout_seconds)
         while True:
             http = self._pools.get_client()
             try:

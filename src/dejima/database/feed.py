@@ -2,12 +2,13 @@
 
 import math
 import re
+from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime, timedelta
-from itertools import islice
+from itertools import chain, groupby, islice
 from typing import Any
 
-from msgspec import msgpack
+from msgspec import Raw, Struct, msgpack
 
 from dejima.database.chunks import split_rows
 from dejima.database.interface import Commit, CommittedChanges, Operations
@@ -20,7 +21,7 @@ EXPIRED_ENTRY = msgpack.encode([])
 MIN_EXPIRY_ROW_COUNT = 4096
 """The feed entries, and the results, that one step of expiry may delete."""
 MAX_FEED_ROW_COUNT = 100_000
-"""A reader expands a whole commit in memory, so the feed does not retain a larger one."""
+"""A reader expands a whole commit in memory, so the feed omits the largest tables of a larger one."""
 MAX_PAGE_BYTES = 2**20
 """A page ends with the batch that reaches this size."""
 _MAX_SCHEMA_COUNT = 64
@@ -29,20 +30,52 @@ _EPOCH = datetime.fromtimestamp(0, UTC)
 _ATTEMPT_ID_PATTERN = re.compile(r"(?P<coordinator>.+)-\d+-(local-)?\d+(\.(?P<index>\d+))?")
 
 
+class _OperationHead(Struct, array_like=True, gc=False):
+    table: str
+
+
+_decode_head = msgpack.Decoder(_OperationHead).decode
+
+
 def encode_batch(commits: Sequence[Commit]) -> tuple[bytes, int]:
     """Return the feed entry of `commits`, and the size of its row in bytes."""
-    entries: list[Any] = []
-    for commit in commits:
-        operations = _collect_packed_operations(commit) if commit.chunks else commit.operations
-        if operations is None or len(operations) > MAX_FEED_ROW_COUNT:
-            entries.clear()
-        else:
-            entries.append(
-                (_split_operations(commit, operations), commit.timestamp, commit.delegated_origins)
-            )
-    feed = msgpack.encode(entries)
-    byte_count = len(feed) + _ROW_OVERHEAD_BYTES if commits else 0
-    return feed if len(feed) <= MAX_ENTRY_BYTES else EXPIRED_ENTRY, byte_count
+    feed = msgpack.encode([_create_entry(commit) for commit in commits])
+    if len(feed) > MAX_ENTRY_BYTES:
+        max_bytes = MAX_ENTRY_BYTES // len(commits)
+        feed = msgpack.encode([_create_bounded_entry(commit, max_bytes) for commit in commits])
+    return feed, len(feed) + _ROW_OVERHEAD_BYTES if commits else 0
+
+
+def _create_entry(commit: Commit) -> tuple[Any, ...]:
+    if commit.chunks or len(commit.operations) > MAX_FEED_ROW_COUNT:
+        return _create_bounded_entry(commit, MAX_ENTRY_BYTES)
+    return _split_operations(commit, commit.operations), commit.timestamp, commit.delegated_origins
+
+
+def _create_bounded_entry(commit: Commit, max_bytes: int) -> tuple[Any, ...]:
+    """Omit the largest tables until the others are within the limits, and append their names."""
+    row_counts, byte_counts, omitted_tables = Counter[str](), Counter[str](), []
+    for table, rows in _iterate_encoded_operations(commit):
+        row_counts[table] += len(rows)
+        byte_counts[table] += sum(map(len, rows))
+    for counts, limit in ((row_counts, MAX_FEED_ROW_COUNT), (byte_counts, max_bytes)):
+        while counts.total() > limit:
+            [(table, _)] = counts.most_common(1)
+            omitted_tables.append(table)
+            del row_counts[table], byte_counts[table]
+    operations: list[Any] = []
+    for table, rows in _iterate_encoded_operations(commit) if row_counts else ():
+        operations += map(Raw.copy, rows) if table in row_counts else [None] * len(rows)
+    steps = {name: list(filter(None, each)) for name, each in _split_operations(commit, operations).items()}
+    return steps, commit.timestamp, commit.delegated_origins, omitted_tables
+
+
+def _iterate_encoded_operations(commit: Commit) -> Iterator[tuple[str, list[Raw]]]:
+    """Yield each run of operations on one table, without decoding their rows."""
+    unpacked = map(Raw, map(msgpack.encode, commit.operations))
+    for part in chain([unpacked], map(split_rows, commit.chunks)):
+        for head, rows in groupby(part, _decode_head):
+            yield head.table, list(rows)
 
 
 def add_feed_schema(encoded_schemas: bytes, position: int, tables: Iterable[Table]) -> bytes:
@@ -54,9 +87,17 @@ def add_feed_schema(encoded_schemas: bytes, position: int, tables: Iterable[Tabl
     return msgpack.encode(schemas)
 
 
-def decode_batches(batches: Iterable[Any], position: int, schemas: list[Any]) -> Iterator[CommittedChanges]:
-    """Yield one page of the commits after `position` from (last position, feed entry) pairs."""
-    byte_count = 0
+def decode_batches(
+    batches: Iterable[Any], position: int, schemas: list[Any], tables: frozenset[str]
+) -> Iterator[CommittedChanges]:
+    """Yield one page of the commits after `position` from (last position, feed entry) pairs.
+
+    Unless `tables` is empty, the commits have only the changes of those.
+    """
+    if unknown := tables.difference(*(names or () for _, names in schemas)):
+        message = f"table={min(unknown)!r} is not a managed base table"
+        raise StepError("unknown_table", message, status=Status.INVALID)
+    byte_count, first_position = 0, position
     for last_position, encoded in batches:
         columns = next(names for end, names in schemas if last_position < end)
         commits = msgpack.decode(encoded)
@@ -65,6 +106,12 @@ def decode_batches(batches: Iterable[Any], position: int, schemas: list[Any]) ->
             message = f"the changes after position={position} are no longer retained"
             raise StepError("cursor_expired", message, status=Status.INVALID)
         for entry in commits[skipped_count:]:
+            omitted_tables = entry[3] if isinstance(entry, list) and len(entry) > 3 else ()
+            if names := sorted(name for name in omitted_tables if name in tables or not tables):
+                if position > first_position:
+                    return
+                message = f"the commit at position={position + 1} changes too much of {', '.join(names)}"
+                raise StepError("cursor_expired", f"{message} for the feed", status=Status.INVALID)
             position += 1
             commit = _decode_entry(position, entry)
             transactions: dict[str, Any] = commit.transactions
@@ -72,7 +119,7 @@ def decode_batches(batches: Iterable[Any], position: int, schemas: list[Any]) ->
                 transactions[transaction_id] = [
                     (name, _name_values(columns[name], old), _name_values(columns[name], new))
                     for name, old, new in operations
-                    if name in columns
+                    if name in columns and (name in tables or not tables)
                 ]
             yield commit
         byte_count += len(encoded)
@@ -83,7 +130,7 @@ def decode_batches(batches: Iterable[Any], position: int, schemas: list[Any]) ->
 def _decode_entry(position: int, entry: Any) -> CommittedChanges:
     if isinstance(entry, dict):  # Format version 1.
         return CommittedChanges(position, entry)
-    transactions, timestamp, delegated_origins = entry
+    transactions, timestamp, delegated_origins = entry[:3]
     origins: dict[str, Any] = {
         match[0]: (delegated_origins or {}).get(int(match["index"] or 0), match["coordinator"])
         for match in map(_ATTEMPT_ID_PATTERN.fullmatch, transactions)
@@ -99,17 +146,6 @@ def list_schemas(
     """Return the end position and the column names by table of each stored schema, and then of `tables`."""
     columns = {table.name: [column.name for column in table.columns] for table in tables}
     return [*(msgpack.decode(encoded_schemas) if encoded_schemas else ()), [end_position, columns]]
-
-
-def _collect_packed_operations(commit: Commit) -> Operations | None:
-    """Return the operations of a large commit undecoded, or None if the feed cannot retain them."""
-    operations, byte_count = commit.operations.copy(), 0
-    for rows in map(split_rows, commit.chunks):
-        operations += rows
-        byte_count += sum(map(len, rows))
-        if len(operations) > MAX_FEED_ROW_COUNT or byte_count > MAX_ENTRY_BYTES:
-            return None
-    return operations
 
 
 def _split_operations(commit: Commit, operations: Operations) -> dict[str, Operations]:

@@ -183,8 +183,13 @@ class Reader(Protocol):
     def describe_statement(self, sql: str) -> StatementResult:
         """Return the result columns of a query or a write, without running it."""
 
-    def read_changes(self, after_position: int, limit: int) -> list[CommittedChanges]:
-        """Return the next commits. A position past retention has the refusal code "cursor_expired"."""
+    def read_changes(
+        self, after_position: int, limit: int, tables: frozenset[str] = frozenset()
+    ) -> list[CommittedChanges]:
+        """Return the next commits, with the changes of `tables`, by default all.
+
+        If the next one no longer has those changes, the refusal code is "cursor_expired".
+        """
 
     def interrupt(self) -> None:
         """From any thread, make the running query, if any, fail with the refusal code "query_canceled"."""

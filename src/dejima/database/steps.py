@@ -248,16 +248,18 @@ class StepRunner:
     def _execute_statements(self, step: Step, markers: Markers) -> list[StatementResult]:
         results, byte_count = [], 0
         try:
-            for statement in step.statements:
+            for index, statement in enumerate(step.statements):  # noqa: B007
                 results.append(result := self._execute_statement(statement, markers))
                 byte_count += sum(map(refusals.estimate_row_bytes, result.rows))
                 if byte_count > refusals.MAX_RESULT_BYTES:
                     raise refusals.build_result_limit_error()
                 yield_if_due()
             return results
-        except (StepError, RefusalError):
+        except (StepError, RefusalError) as error:
             if step.expected is None:
-                raise
+                refusal = error.build_refusal(self._peer) if isinstance(error, StepError) else error.refusal
+                statement_index = index if len(step.statements) > 1 else None
+                raise RefusalError(structs.replace(refusal, statement_index=statement_index)) from error
             # The refusal would reach the queue host. The origin runs a mispredicted write again by itself.
             raise _build_misprediction_error(step.expected) from None
 

@@ -17,8 +17,8 @@ class TimelineHistory(Struct, frozen=True, array_like=True):
     installation_id: bytes = b""
     timelines: tuple[tuple[int, int], ...] = ((0, 0),)
     """(first position, timeline id), oldest first. Timeline 0 has the commits that predate timelines."""
-    schema_position: int = 0
-    """The last position at which columns were changed while the peer was stopped."""
+    schema_positions: dict[str, int] = {}
+    """By table, the last position at which columns were changed while the peer was stopped."""
     clock_offset: float = 0.0
     """The system time minus the `RetentionClock` when the last timeline began."""
 

@@ -121,8 +121,10 @@ class PeerStorage:
         if not state.is_log_stale:
             self.history = read_history(database).begin_timeline(state.position)
             self.history = replace(self.history, clock_offset=time.time() - recovery.clock.read_time())
-            if state.header and list_altered_tables(state.header.table_versions, self._table_versions):
-                self.history = replace(self.history, schema_position=state.position)
+            if state.header is not None:
+                tables = list_altered_tables(state.header.table_versions, self._table_versions)
+                positions = self.history.schema_positions | dict.fromkeys(tables, state.position)
+                self.history = replace(self.history, schema_positions=positions)
             create_header = partial(self.create_header, recovery.clock.read_time)
         if replicator is None:
             self._log = Log(self.local, self.mirror, create_header)

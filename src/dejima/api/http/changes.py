@@ -7,7 +7,7 @@ never delays a commit.
 import asyncio
 import re
 from typing import NamedTuple
-from urllib.parse import parse_qsl
+from urllib.parse import parse_qs
 
 from dejima.api.context import ApiContext, InvalidRequestError
 from dejima.api.http.bodies import ChangeBody, CommitBody, encode_json, encode_row
@@ -49,13 +49,15 @@ class ChangeFeed:
         if not service.is_ready():
             return connection.send_refusal(self.context.queries.not_ready)
         position = service.get_status().position
-        cursor, timeline = _parse_cursor(request, position)
-        if cause := _find_expiry_cause(cursor, timeline, service.history):
+        query = parse_qs(request.target.partition(b"?")[2].decode("latin-1"), keep_blank_values=True)
+        tables = frozenset(query.pop("table", ()))
+        cursor, timeline = _parse_cursor(request, query, position)
+        if cause := _find_expiry_cause(cursor, timeline, service.history, tables):
             refusal = Refusal(Status.INVALID, "cursor_expired", cause, service.name)
             return connection.send_response(format_head(410), encode_refusal(refusal))
         if cursor > Cursor(position):
             raise InvalidRequestError("invalid_cursor", f"the cursor is past this peer's {position=}")
-        stream = ChangeStream(self, connection, request.token, cursor)
+        stream = ChangeStream(self, connection, request.token, cursor, tables)
         self.streams.add(stream)
         connection.start_stream(stream)
 
@@ -65,7 +67,10 @@ class ChangeFeed:
 
 
 class ChangeStream:
-    def __init__(self, feed: ChangeFeed, connection: Responder, token: bytes, cursor: Cursor) -> None:
+    def __init__(
+        self, feed: ChangeFeed, connection: Responder, token: bytes, cursor: Cursor, tables: frozenset[str]
+    ) -> None:
+        self._tables = tables
         self._feed = feed
         self._connection = connection
         self._token = token
@@ -94,7 +99,7 @@ class ChangeStream:
     def _read_page(self, reader: Reader) -> tuple[Cursor, bytes]:
         """Return the next cursor and the encoded events up to it."""
         cursor, events, history = self._cursor, [], self._feed.context.service.history
-        for commit in reader.read_changes(cursor.position, PAGE_COMMIT_COUNT):
+        for commit in reader.read_changes(cursor.position, PAGE_COMMIT_COUNT, self._tables):
             transactions = [entry for entry in commit.transactions.items() if entry[1]]
             sent_count, cursor = cursor.event_count, Cursor(commit.position)
             for count, (transaction_id, rows) in enumerate(transactions[sent_count:], sent_count + 1):
@@ -145,13 +150,14 @@ class ChangeStream:
         self._heartbeat_timer = loop.call_later(HEARTBEAT_INTERVAL_SECONDS, self._send_heartbeat)
 
 
-def _parse_cursor(request: Request, position: int) -> tuple[Cursor, int | None]:
+def _parse_cursor(request: Request, query: dict[str, list[str]], position: int) -> tuple[Cursor, int | None]:
     """Return the requested cursor, by default the current `position`, and its timeline if it names one."""
-    query = dict(parse_qsl(request.target.partition(b"?")[2].decode("latin-1"), keep_blank_values=True))
-    text = query.pop("cursor", str(position))
+    text = query.pop("cursor", [str(position)])[-1]
     text = request.headers.get(b"last-event-id", b"").decode("latin-1").strip() or text
     if query:
-        raise InvalidRequestError("invalid_cursor", f"unknown parameter {min(query)!r}; expected 'cursor'")
+        raise InvalidRequestError(
+            "invalid_cursor", f"unknown parameter {min(query)!r}; expected 'cursor' or 'table'"
+        )
     match = re.fullmatch(r"([0-9]{1,19})(?:-([0-9]{1,9}))?(?:\.([0-9a-f]{1,16}))?", text)
     if match is None:
         message = f"cursor={text!r} is neither an event id nor an integer from 0 to {position}"
@@ -159,9 +165,12 @@ def _parse_cursor(request: Request, position: int) -> tuple[Cursor, int | None]:
     return Cursor(int(match[1]), int(match[2] or 0)), int(match[3], 16) if match[3] else None
 
 
-def _find_expiry_cause(cursor: Cursor, timeline: int | None, history: TimelineHistory) -> str:
+def _find_expiry_cause(
+    cursor: Cursor, timeline: int | None, history: TimelineHistory, tables: frozenset[str]
+) -> str:
     if timeline is not None and timeline != cursor.find_timeline(history):
         return f"position={cursor.position} of timeline={timeline:x} is not in this peer's history"
-    if cursor.position < history.schema_position:
-        return f"the changes up to position={history.schema_position} have the columns of an earlier schema"
+    for table, position in history.schema_positions.items():
+        if cursor.position < position and (table in tables or not tables):
+            return f"the changes of {table} up to {position=} have the columns of an earlier schema"
     return ""

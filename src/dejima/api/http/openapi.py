@@ -92,6 +92,7 @@ def _describe_data_paths() -> Json:
             | {200: _describe_text("The data of each message is a CommitBody.", "text/event-stream")}
             | {410: _describe_body("The cursor has expired.", RefusalBody)},
             {"name": "cursor", "in": "query", "schema": cursor},
+            {"name": "table", "in": "query", "schema": {"type": "array", "items": {"type": "string"}}},
             {"name": "Last-Event-ID", "in": "header", "schema": cursor},
         ),
     }

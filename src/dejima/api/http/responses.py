@@ -29,10 +29,11 @@ AUTHENTICATE_HEADER = "WWW-Authenticate: Bearer"
 STATUS_HEADS = {status: format_head(status_code) for status, status_code in HTTP_STATUS_CODES.items()}
 
 
-class ErrorBody(msgspec.Struct, gc=False):
+class ErrorBody(msgspec.Struct, omit_defaults=True, gc=False):
     code: str
     message: str
     peer: str
+    statement_index: int | None = None
 
 
 class RefusalBody(msgspec.Struct, gc=False):
@@ -41,7 +42,7 @@ class RefusalBody(msgspec.Struct, gc=False):
 
 
 def describe_refusal(refusal: Refusal) -> ErrorBody:
-    return ErrorBody(refusal.code, format_refusal(refusal), refusal.peer)
+    return ErrorBody(refusal.code, format_refusal(refusal), refusal.peer, refusal.statement_index)
 
 
 def encode_refusal(refusal: Refusal) -> bytes:

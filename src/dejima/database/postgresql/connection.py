@@ -16,7 +16,14 @@ from psycopg.rows import namedtuple_row
 from dejima.changes import Row
 from dejima.database import waiting
 from dejima.database.postgresql.errors import INDETERMINATE_DATATYPE, ServerError
-from dejima.database.postgresql.values import TEXT_OID, Decoder, encode_parameters, get_decoder
+from dejima.database.postgresql.values import (
+    ARRAY_OIDS,
+    TEXT_OID,
+    Decoder,
+    convert_json_arrays,
+    encode_parameters,
+    get_decoder,
+)
 from dejima.database.refusals import StepError
 from dejima.errors import DatabaseUnavailableError
 from dejima.sql.text import quote_text
@@ -71,6 +78,8 @@ class Command(Struct, gc=False):
     type_oids: list[int] = []
     decoders: list[tuple[int, Decoder]] = []
     sql: bytes = b""
+    array_indexes: tuple[int, ...] = ()
+    """The parameters of a built-in array type, whose arguments may be JSON arrays."""
 
 
 Call = tuple[Command, Arguments]
@@ -268,6 +277,8 @@ class Connection:
         self.send_time = time.monotonic()
         try:
             for command, arguments in self.queue:
+                if command.array_indexes:
+                    arguments = convert_json_arrays(arguments or (), command.array_indexes)
                 if command.name:
                     libpq.send_query_prepared(command.name, arguments)
                 else:
@@ -373,4 +384,5 @@ def _check_result(result: pq.abc.PGresult) -> pq.abc.PGresult:
 def _describe_command(name: bytes, description: pq.abc.PGresult) -> Command:
     columns = [(description.fname(index) or b"").decode() for index in range(description.nfields)]
     type_oids = list(map(description.ftype, range(description.nfields)))
-    return Command(name, columns, type_oids, list(enumerate(map(get_decoder, type_oids))))
+    indexes = tuple(each for each in range(description.nparams) if description.param_type(each) in ARRAY_OIDS)
+    return Command(name, columns, type_oids, list(enumerate(map(get_decoder, type_oids))), b"", indexes)

@@ -156,7 +156,9 @@ class PostgresqlReader:
         with self.use_connection() as connection:
             return build_result(describe_query(connection, self.get_query(connection, sql, False)[0]), [], 0)
 
-    def read_changes(self, after_position: int, limit: int) -> list[CommittedChanges]:
+    def read_changes(
+        self, after_position: int, limit: int, tables: frozenset[str] = frozenset()
+    ) -> list[CommittedChanges]:
         with self.use_connection() as connection:
             if not self._feed_schemas:
                 rows = connection.fetch_rows(
@@ -166,7 +168,7 @@ class PostgresqlReader:
                     rows[0][0] if rows else b"", self._schema.catalog.tables.values()
                 )
             batches = takewhile(self._is_reported, _read_batches(connection, after_position))
-            return list(islice(decode_batches(batches, after_position, self._feed_schemas), limit))
+            return list(islice(decode_batches(batches, after_position, self._feed_schemas, tables), limit))
 
     def _is_reported(self, batch: Row) -> bool:
         """A cursor must not pass the peer's position, which advances only after the server's commit."""

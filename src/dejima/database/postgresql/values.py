@@ -1,8 +1,10 @@
 """Converts between PostgreSQL's text format and None, bool, int, float, str and bytes."""
 
+import json
 import math
 from binascii import a2b_hex, b2a_hex
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from datetime import UTC, datetime
 from decimal import Decimal
 from typing import Any
@@ -29,6 +31,7 @@ _TYPE_NAMES = {
     ColumnType.UUID: ("uuid",),
     ColumnType.JSON: ("json", "jsonb"),
 }
+ARRAY_OIDS = frozenset(info.array_oid for info in types)
 _NUMBER_TYPES = {ColumnType.INTEGER, ColumnType.FLOAT, ColumnType.DECIMAL}
 _WHOLE_SECOND_LENGTH = len("2000-01-01T00:00:00")
 _UTC_NAMES = ("UTC", "GMT", "Etc/UTC", "Etc/GMT")
@@ -121,6 +124,26 @@ def _encode_value(value: Any) -> tuple[int, bytes | None]:
     # A cast from float8 to numeric keeps only 15 digits, while numeric lacks only the negative zero.
     is_negative_zero = value == 0 and math.copysign(1, value) < 0
     return FLOAT8_OID if is_negative_zero else NUMERIC_OID, str(value).encode()
+
+
+def convert_json_arrays(arguments: Sequence[bytes | None], indexes: Sequence[int]) -> list[bytes | None]:
+    """Return `arguments` with each JSON array at one of `indexes` in PostgreSQL's array syntax."""
+    converted = list(arguments)
+    for index in indexes:
+        if (text := arguments[index]) and text.startswith(b"["):
+            with suppress(ValueError, RecursionError):  # It has explicit bounds, or the server refuses it.
+                literal = _format_element(json.loads(text)).encode()
+                converted[index] = text if b"\0" in literal else literal
+    return converted
+
+
+def _format_element(value: Any) -> str:
+    if type(value) is list:
+        return f"{{{','.join(map(_format_element, value))}}}"
+    if value is None:
+        return "NULL"
+    text = value if type(value) is str else json.dumps(value)
+    return '"' + text.replace("\\", "\\\\").replace('"', '\\"') + '"'
 
 
 def describe_parameter(key: object) -> str:

@@ -110,12 +110,14 @@ class SqliteReader:
             raise self._build_error(error) from None
         return StatementResult(inspected.columns, [], 0, inspected.column_types)
 
-    def read_changes(self, after_position: int, limit: int) -> list[CommittedChanges]:
+    def read_changes(
+        self, after_position: int, limit: int, tables: frozenset[str] = frozenset()
+    ) -> list[CommittedChanges]:
         sql = "SELECT position, commits FROM dejima_commits WHERE position > ? ORDER BY position"
         cursor = self._connection.cursor()
         try:
             batches = cursor.execute(sql, (after_position,))
-            return list(islice(decode_batches(batches, after_position, self._feed_schemas), limit))
+            return list(islice(decode_batches(batches, after_position, self._feed_schemas, tables), limit))
         except (StepError, *STATEMENT_ERRORS) as error:
             raise self._build_error(error) from None
         finally:

@@ -2,11 +2,14 @@
 
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from itertools import product
 from math import prod
 from types import MappingProxyType
 from typing import Any, NamedTuple, NoReturn
+
+import msgspec
 
 from dejima.changes import READ, WRITE, LockKey, LockSet
 from dejima.rules.locks.constraints import Access, Bound, Constant, Lookup, Parameter
@@ -191,9 +194,12 @@ def _list_constant_locks(access: Access) -> list[tuple[LockKey, int]]:
 
 
 def _list_elements(value: Any) -> list[Any]:
-    """Return the elements of a list, or of the text of a PostgreSQL array of simple words."""
+    """Return the elements of a list, of a JSON array, or of a PostgreSQL array of simple words."""
     if type(value) is list:
         return value
+    if type(value) is str and value.startswith("["):
+        with suppress(msgspec.DecodeError, UnicodeError):
+            return list(map(str, msgspec.json.decode(value, type=list[int | str])))
     if type(value) is not str or not _SIMPLE_ARRAY_PATTERN.fullmatch(value):
         raise UnboundedReadError
     elements = value[1:-1].split(",") if value != "{}" else []
