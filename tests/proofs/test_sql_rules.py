@@ -45,6 +45,17 @@ PROVED_CASES = {
         on_update=f"{UPDATE_ZONE} AND new.zone IS NOT NULL",
         reject=(RejectRule("new.zone IS NULL", "no zone"),),
     ),
+    "precondition_rejects": POOL.with_rules(
+        on_insert="INSERT OR IGNORE INTO cab (id, zone) VALUES (new.id, new.zone)",
+        reject=(RejectRule("EXISTS (SELECT 1 FROM cab WHERE id = new.id)", "taken", "before"),),
+    ),
+    "same_origin_in_putback_and_rule": POOL.with_rules(
+        on_update=f"{UPDATE_ZONE} AND dejima_origin() = 'app'",
+        reject=(RejectRule("dejima_origin() <> 'app'", "only the app"),),
+    ),
+    "amendment": POOL.with_rules(
+        on_insert="INSERT INTO cab (id, zone) VALUES (new.id, coalesce(new.zone, 1))", amends=("zone",)
+    ),
     "replace": POOL.with_rules(on_insert="REPLACE INTO cab VALUES (new.id, new.zone, NULL)"),
     "unrelated_trigger": POOL.with_rules(
         define_trigger("INSERT INTO audit VALUES (new.id)"), on_update=UPDATE_ZONE
@@ -163,3 +174,12 @@ def test_template_is_proved_only_if_every_instance_is_valid(written_numbers, is_
             obligations.append(obligation)
     [template] = build_templates(obligations)
     assert solve_obligation(template.obligation, template.parameter_names).is_proved == is_proved
+
+
+@pytest.mark.parametrize(
+    ("assignment", "expected_outcome"), [("zone = 7", "unknown"), ("pooled = 0", "refuted")]
+)
+def test_amending_trigger_may_change_only_the_listed_columns(assignment, expected_outcome):
+    trigger = define_trigger(f"UPDATE cab SET {assignment} WHERE id = new.id")
+    [verdict] = decide_case(POOL.with_rules(trigger, on_update=UPDATE_ZONE, amends=("zone",)))
+    assert verdict.outcome == expected_outcome

@@ -16,6 +16,9 @@ def explain_peer(
         list[str] | None, typer.Option(metavar="SQL", help="Show what this would change. Repeatable.")
     ] = None,
     parameters: Annotated[str, typer.Option(metavar="JSON", help="The statements' :name values.")] = "{}",
+    origin: Annotated[
+        str | None, typer.Option(metavar="MEMBER", help="Receive the statements' changes from this member.")
+    ] = None,
     data_directory: DataDirectory = None,
 ) -> None:
     """Print the SQL and the locks of a member's shares, or the effect of statements. Nothing is committed."""
@@ -28,10 +31,16 @@ def explain_peer(
         values = msgspec.json.decode(parameters, type=dict[str, Any])
     except msgspec.DecodeError as error:
         raise DejimaError(f"--parameters must be a JSON object: {error}") from None
+    if origin is not None:
+        explain.check_origin(directory, peer, origin)
     with explain.open_current_copy(directory, peer, data_directory, needs_rows=bool(statement)) as engine:
         if share or not statement:
             typer.echo("\n".join(explain.describe_shares(engine, share)))
         if statement:
             typer.echo(
-                "\n".join(explain.describe_transaction(engine, [Statement(sql, values) for sql in statement]))
+                "\n".join(
+                    explain.describe_transaction(
+                        engine, [Statement(sql, values) for sql in statement], origin
+                    )
+                )
             )

@@ -321,6 +321,17 @@ def write_shared_table(
 
     Its key updates are added to `markers`.
     """
+    changes, new_markers = convert_view_writes(view, writes)
+    markers.setdefault(view, []).extend(new_markers)
+    run_putbacks(combine_key_updates([(view, changes)], {view: new_markers}), executor, None)
+    for _, key, _, after in changes:
+        _check_row(view, key, after, view.putback.amended_columns)
+
+
+def convert_view_writes(
+    view: SharedView, writes: Sequence[ViewWrite]
+) -> tuple[list[RowChange], list[RowChange]]:
+    """Return the changes that one statement's `writes` request, and the markers of its key updates."""
     pairs = [[view.convert_row(row) if row else None for row in write] for write in writes]
     removed = dict(old for old, _ in pairs if old)
     added: dict[Row, Row] = {}
@@ -329,12 +340,8 @@ def write_shared_table(
             raise view.build_duplicate_error(key)
         added[key] = row
     changes = [(view.table, key, removed.get(key), added.get(key)) for key in removed | added]
-    new_markers = [
+    return changes, [
         create_key_update_marker(view.table, old[0], new[0])
         for old, new in pairs
         if old and new and old[0] != new[0]
     ]
-    markers.setdefault(view, []).extend(new_markers)
-    run_putbacks(combine_key_updates([(view, changes)], {view: new_markers}), executor, None)
-    for _, key, _, after in changes:
-        _check_row(view, key, after, view.putback.amended_columns)

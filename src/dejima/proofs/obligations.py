@@ -34,6 +34,9 @@ class SqlObligation(Obligation, frozen=True):
     agreement_queries: tuple[str, ...]
     is_derived: bool
     derives_rows: bool
+    precondition_queries: tuple[str, ...]
+    """Like `reject_queries`, for the state before `statements`."""
+    amended_columns: tuple[int, ...]
 
 
 class DatalogObligation(Obligation, frozen=True):
@@ -51,7 +54,10 @@ def list_obligations(view: SharedView, catalog: Catalog, derives_rows: bool) -> 
             DatalogObligation(law, catalog, table, program.program, program.view_columns)
             for law in (GET_PUT, PUT_GET)
         ]
-    reject_queries = tuple(rule.statement.sql for rule in putback.reject_rules if not rule.is_precondition)
+    reject_queries, precondition_queries = (
+        tuple(rule.statement.sql for rule in putback.reject_rules if rule.is_precondition == flag)
+        for flag in (False, True)
+    )
     agreement_queries = tuple(check.statement.sql for check in putback.agreement_checks)
     catalog = restrict_catalog(catalog, [view.plan.sql, *(item.sql for item in putback.list_statements())])
     return [
@@ -65,6 +71,8 @@ def list_obligations(view: SharedView, catalog: Catalog, derives_rows: bool) -> 
             agreement_queries,
             rule in putback.derived_operations,
             derives_rows,
+            precondition_queries,
+            putback.amended_columns,
         )
         for rule in ROW_NAMES
         if (statements := getattr(putback, rule)) is not None

@@ -127,7 +127,12 @@ class Replayer:
 
     def _compare_views(self, result: Counterexample, keys: Sequence[Row]) -> None:
         """Set the cause of `result`, unless the view is as requested or a run-time check may reject it."""
-        actual, expected = Counter(result.view_after), Counter(result.requested_view)
+        actual, expected = (
+            Counter(
+                self._clear_amended_columns(row) if self._view.get_key(row) in keys else row for row in rows
+            )
+            for rows in (result.view_after or (), result.requested_view)
+        )
         extra, missing = actual - expected, expected - actual
         wrong_keys = set(map(self._view.get_key, extra + missing))
         if any(_is_approximation(row, other) for row in extra for other in missing):
@@ -140,6 +145,10 @@ class Replayer:
             result.needs_witness = rule is not None
         elif wrong_keys and not (rule and rule.derives_rows):
             result.cause = "the putback also changes another shared row"
+
+    def _clear_amended_columns(self, row: Row) -> Row:
+        indexes = self._view.putback.amended_columns
+        return tuple(None if index in indexes else value for index, value in enumerate(row))
 
     def _find_spurious_write(self) -> str:
         for name in self._obligation.catalog.tables:

@@ -29,6 +29,8 @@ class Sandbox:
         """Insert, with triggers, those rows of `tables` that the constraints accept. Roll back on exit."""
         try:
             self._backend.begin_trial(())
+            if self._backend.origin_readers:
+                self._backend.set_origin("another_member")
             names = sorted(tables, key=lambda name: len(self._catalog.tables[name].foreign_keys))
             pending = [(name, row) for name in names for row in tables[name]]
             while len(orphans := [item for item in pending if self._insert_row(*item)]) < len(pending):

@@ -5,6 +5,8 @@ from dataclasses import replace
 
 import z3
 
+from dejima.config.model import ColumnType
+from dejima.database.origin import ORIGIN_FUNCTION
 from dejima.proofs.formulas import Formula
 from dejima.proofs.obligations import SqlObligation
 from dejima.proofs.symbolic.constraints import declare_state, iterate_constraints
@@ -43,6 +45,8 @@ class SqlLawEncoder:
             for row_name in ("old", "new")
             for index, column in enumerate(self._columns)
         }
+        origin = self._parameters[ORIGIN_FUNCTION] = self._semantics.declare_parameter(ColumnType.TEXT)
+        self._has_origin = negate(origin.is_null())
         for name in parameter_names:
             self._parameters[name] = self._semantics.type_integer(build_value(Kind.WHOLE, z3.Int(name)))
 
@@ -56,12 +60,13 @@ class SqlLawEncoder:
         assumptions = [
             *iterate_constraints(create_scope(before, self._parameters)),
             is_old_view_valid,
+            self._has_origin,
             self._shows_row(old_view, self._rows.get("old")),
             *self._iterate_request_conditions(),
         ]
         acceptance_conditions = list(self._iterate_acceptance_conditions(before, after))
         violations, witness = [], None
-        run_time_checks = [self._shows_row(new_view, new), is_new_view_valid]
+        run_time_checks = [self._shows_amended_row(new_view, new), is_new_view_valid]
         if obligation.is_derived:
             assumptions += run_time_checks
         else:
@@ -91,6 +96,16 @@ class SqlLawEncoder:
 
     def _shows_row(self, view: Relation, row: Values | None) -> Term:
         return view.contains_row(row) if row else negate(view.has_row(self._has_requested_key))
+
+    def _shows_amended_row(self, view: Relation, row: Values | None) -> Term:
+        """Like `_shows_row`, with any values in the columns of `amends`."""
+
+        def select_fixed(values: Values) -> Values:
+            return tuple(each for index, each in enumerate(values) if index not in amended_columns)
+
+        if row and (amended_columns := self._obligation.amended_columns):
+            return view.has_row(lambda other: are_identical(select_fixed(other), select_fixed(row)))
+        return self._shows_row(view, row)
 
     def _canonicalize_row(self, row: Values, names: Sequence[str] = ()) -> Values:
         pairs = zip(row, names or self._columns, strict=True)
@@ -152,8 +167,9 @@ class SqlLawEncoder:
         yield from iterate_constraints(create_scope(after, self._parameters), before)
         for sql in self._obligation.agreement_queries if "new" in self._rows else ():
             yield self._run_query(sql, before).holds_for_all(is_changed_key)
-        for sql in self._obligation.reject_queries:
+        rules = [(sql, before) for sql in self._obligation.precondition_queries]
+        for sql, state in rules + [(sql, after) for sql in self._obligation.reject_queries]:
             try:
-                yield negate(self._run_query(sql, after).has_row())
+                yield negate(self._run_query(sql, state).has_row())
             except NotModelledError as error:
                 self._semantics.approximations.append(str(error))

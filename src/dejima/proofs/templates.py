@@ -46,6 +46,7 @@ def _map_sql(obligation: SqlObligation, function: Callable[[str], str]) -> SqlOb
         view=function(obligation.view),
         statements=tuple(map(function, obligation.statements)),
         reject_queries=tuple(map(function, obligation.reject_queries)),
+        precondition_queries=tuple(map(function, obligation.precondition_queries)),
         agreement_queries=tuple(map(function, obligation.agreement_queries)),
     )
 

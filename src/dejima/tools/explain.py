@@ -8,13 +8,16 @@ from textwrap import indent
 
 from msgspec import structs
 
-from dejima.changes import EXCLUSIVE, READ, WRITE
+from dejima.changes import EXCLUSIVE, READ, WRITE, RowChange
 from dejima.config.alliance import load_alliance
 from dejima.config.document import suggest_name
 from dejima.config.peer import load_peer
+from dejima.database.amendments.versions import EARLY_ROUND, decode_version
 from dejima.database.connect import get_sqlite_path
 from dejima.database.engine import Engine
-from dejima.database.interface import Step, TrialRequest
+from dejima.database.interface import Refused, Step, TrialRequest
+from dejima.database.putbacks import convert_view_writes
+from dejima.database.refusals import StepError
 from dejima.database.shares import SharedView
 from dejima.errors import DejimaError
 from dejima.rules.locks.constraints import Access, Constant, Lookup, Parameter
@@ -51,6 +54,14 @@ def open_current_copy(
             yield engine
 
 
+def check_origin(directory: Path, name: str, origin: str) -> None:
+    """Raise `DejimaError` unless `origin` is another member than `name`."""
+    if origin not in (others := load_alliance(directory).peers.keys() - {name}):
+        raise DejimaError(
+            f"--origin {origin!r} is not another member; {suggest_name(origin, sorted(others))}"
+        )
+
+
 def describe_shares(engine: Engine, label: str | None) -> Iterator[str]:
     """Yield the lines that describe the share GROUP.TABLE `label`, or every share."""
     views = {view.label: view for view in engine.views.values()}
@@ -73,13 +84,24 @@ def _describe_share(engine: Engine, view: SharedView) -> Iterator[str]:
         for operation in ROW_NAMES:
             title = f"{operation} (derived)" if operation in putback.derived_operations else operation
             sections.append((title, [statement.sql for statement in getattr(putback, operation) or ()]))
-    sections += [(f"reject {rule.message!r}", [rule.statement.sql]) for rule in putback.reject_rules]
+    for rule in putback.reject_rules:
+        timing = "before" if rule.is_precondition else "after"
+        sections.append((f"reject {rule.message!r} ({timing} the putbacks)", [rule.statement.sql]))
     yield f"view:\n{indent(view.plan.sql, '  ')}"
     for title, statements in sections:
         yield f"{title}:" if statements else f"{title}: reject"
         for sql in statements:
             yield indent(sql.replace(f"({view.plan.sql})", "(view)"), "  ")
             yield from _describe_locks(engine.executor.compile_rule(sql).lock_plan)
+    if putback.amended_columns:
+        yield "amends:"
+    for index in putback.amended_columns:
+        action = (
+            "replaces the generated one" if index in view.generated_columns else "must be accepted as it is"
+        )
+        yield f"  {view.plan.columns[index]}; a value that another member has amended {action}"
+    for message in sorted(check.message for check in view.origin_checks):
+        yield f"note: reject {message!r} reads dejima_origin(), so it also runs for each amendment"
     yield from (f"note: {note}" for note in putback.notes)
 
 
@@ -110,11 +132,38 @@ def _describe_value(value: Parameter | Constant | Lookup) -> str:
     return f":{value.key}" if isinstance(value, Parameter) else repr(value.value)
 
 
-def describe_transaction(engine: Engine, statements: list[Statement]) -> Iterator[str]:
-    """Yield the lines that describe a trial of `statements`, or raise `DejimaError` with its refusal."""
-    [trial] = engine.run_trials([TrialRequest([Step(statements=statements)])])
+def _convert_statement(engine: Engine, statement: Statement) -> tuple[str, list[RowChange]]:
+    """Return the delta that another member would send for a write to a shared table."""
+    executor = engine.executor
+    executor.locks = {}
+    try:
+        executor.backend.begin_trial(())
+        _, target, writes = executor.execute_statement(statement)
+        if (view := engine.views.get(target)) is None:
+            raise DejimaError(f"with --origin, a statement must write one of {sorted(engine.views)}")
+        changes, markers = convert_view_writes(view, writes)
+    except StepError as error:
+        raise DejimaError(": ".join(filter(None, [error.code, error.message, error.detail]))) from None
+    finally:
+        executor.backend.end_trial()
+    return view.group, [change for change in changes if change[2] != change[3]] + markers
+
+
+def describe_transaction(
+    engine: Engine, statements: list[Statement], origin: str | None = None
+) -> Iterator[str]:
+    """Yield the lines that describe a trial of `statements`, or raise `DejimaError` with its refusal.
+
+    With `origin`, the trial receives their changes of shared tables from that member.
+    """
+    request = Step(statements=statements)
+    if origin is not None:
+        incoming = [_convert_statement(engine, statement) for statement in statements]
+        request = Step(incoming=incoming, origin=origin, granted_round=EARLY_ROUND)
+    [trial] = engine.run_trials([TrialRequest([request])])
     [step] = trial.steps
-    if refusal := step.refusal:
+    if isinstance(step, Refused):
+        refusal = step.refusal
         raise DejimaError(
             ": ".join(filter(None, [refusal.status, refusal.code, refusal.message, refusal.detail]))
         )
@@ -123,10 +172,15 @@ def describe_transaction(engine: Engine, statements: list[Statement]) -> Iterato
     columns = {(view.group, view.table): view.shared_table.columns for view in engine.views.values()}
     for group in dict.fromkeys(group for group, _ in columns):
         yield f"group {group}:" if group in step.changes else f"group {group}: unchanged"
-        for table, _, before, after in step.changes.get(group, ()):
+        for table, _, before, after in step.get_net_changes().get(group, ()):
             for sign, row in (("-", before), ("+", after)):
                 if row is not None:
                     yield f"  {sign} {table}({', '.join(map('{}={!r}'.format, columns[group, table], row))})"
+        for version in map(decode_version, step.changes.get(group, ())):
+            if names := [
+                name for index, name in enumerate(columns[group, version.table]) if index in version.authors
+            ]:
+                yield f"  amended in {version.table}({', '.join(map(repr, version.key))}): {', '.join(names)}"
     yield "locks:"
     for (name, *values), mode in trial.locks.items():
         if values == [None] and name in engine.executor.backend.catalog.tables:

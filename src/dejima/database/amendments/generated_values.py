@@ -3,21 +3,24 @@
 from collections.abc import Iterable
 
 from dejima.changes import Row
-from dejima.database.amendments.cells import AmendedCell
 from dejima.database.execution import SqlExecutor
+from dejima.database.shares import SharedView
 from dejima.rules.rows import build_getter
 from dejima.sql.text import quote_names
 
 
-def overwrite_cells(cells: Iterable[AmendedCell], executor: SqlExecutor, start: int) -> None:
+def overwrite_cells(cells: Iterable[tuple[SharedView, Row, int]], executor: SqlExecutor, start: int) -> None:
     """Store `cells` without triggers in the rows that the operations from index `start` have written.
 
-    The values are stored unconverted, so the caller must check that the views show them.
+    Each is a view, its expected row and a column index. No expression of the view is inverted, so the caller
+    must check the result.
     """
     backend = executor.backend
     images_by_table: dict[str, dict[Row, Row]] = {}
     operations = []
-    for view, key, column_index, value, _ in cells:
+    for view, expected_row, column_index in cells:
+        stored_row = view.format_change((None, expected_row))[1] or ()
+        key, value = view.get_key(expected_row), stored_row[column_index]
         parameters = {f"k{index}": part for index, part in enumerate(key)} | {"value": value}
         for table, clauses in view.column_sources.row_clauses:
             layout, sources = backend.layouts[table], view.column_sources.base_columns[column_index]

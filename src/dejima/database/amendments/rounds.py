@@ -189,7 +189,7 @@ class RoundRunner:
     def _restore_generated_values(self, round_number: int) -> None:
         """Undo the triggers that have generated a new value for a column which is already amended."""
         cells = [
-            AmendedCell(row.view, row.key, index, version.after[index], "")
+            (row.view, version.after, index)
             for row in self.rows.values()
             for index in row.view.generated_columns.intersection(row.view.putback.amended_columns)
             if row.current and (version := row.find_version(round_number)) and version.after

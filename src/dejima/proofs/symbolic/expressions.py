@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 from functools import partial
 
+from dejima.database.origin import ORIGIN_FUNCTION
 from dejima.proofs.symbolic.logic import FALSE, Term, build_exists, conjoin, disjoin, equate, negate
 from dejima.proofs.symbolic.relations import Multiplicity, Relation, Values
 from dejima.proofs.symbolic.scopes import Scope
@@ -224,6 +225,8 @@ def _translate_call(node: exp.Anonymous, scope: Scope) -> Value:
             is_equal = semantics.compare_values("=", *semantics.unify_results([value, other])).is_true
             if not value.collation and not other.collation:
                 return _select_first([is_equal, FALSE], [NULL, other, value], scope)
+        case name, [] if name == ORIGIN_FUNCTION and name in scope.parameters:
+            return scope.parameters[name]
         case name, arguments if name in _PURE_FUNCTIONS:
             semantics.approximations.append(f"the function {name}")
             return semantics.call_function(name, _translate_values(arguments, scope))
