@@ -170,9 +170,9 @@ def create_predicate(message_type, sender=None, receiver=None, **fields):
     return is_match
 
 
-def create_rule_scenario(settings=None, **peers):
-    """Each peer is (schema SQL, *shares). Each group has one table, `entry`, of integers (id, value)."""
-    table = SharedTable(("id",), {"id": ColumnType.INTEGER, "value": ColumnType.INTEGER})
+def create_rule_scenario(settings=None, columns=("id", "value"), **peers):
+    """Each peer is (schema SQL, *shares). Each group has one table, `entry`, of integer `columns`."""
+    table = SharedTable(("id",), dict.fromkeys(columns, ColumnType.INTEGER))
     members = {}
     for name, (_, *shares) in peers.items():
         for share in shares:

@@ -12,6 +12,7 @@ from dejima.protocol.apply.barrier import SnapshotBarrier
 from dejima.protocol.apply.history import CommitHistory
 from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.apply.queue import ApplyQueue
+from dejima.protocol.attempts.amendments import RoundGrants
 from dejima.protocol.attempts.coordinator import Coordinator
 from dejima.protocol.attempts.executor import Executor
 from dejima.protocol.attempts.large_trials import LargeTrials
@@ -116,7 +117,8 @@ class PeerAssembly:
         trials = AttemptTrials(locks, runner, tracker, steps)
         large_trials = LargeTrials(roster, outbox, estimator, locks, runner, tracker)
         self._transfer = transfer = DeltaTransfer(clock, outbox, detector, groups, attempts)
-        propagator = Propagator(roster, outbox, random, groups, steps, trials, transfer)
+        round_grants = RoundGrants(outbox)
+        propagator = Propagator(roster, outbox, random, groups, steps, trials, transfer, round_grants)
         executor = Executor(
             roster,
             clock,
@@ -166,6 +168,7 @@ class PeerAssembly:
             executor,
             participant,
             delivery,
+            round_grants,
         )
 
         retries = RetryTable(roster, clock, outbox, detector, locks, transactions)
@@ -239,6 +242,7 @@ class PeerAssembly:
             messages.ChunkRequest: self._transfer.handle_request,
             messages.ChunkReply: partial(self._transfer.handle_reply, self._participant.handle_delta),
             messages.Progress: self._coordinator.handle_progress,
+            messages.RoundGrant: self._participant.handle_round_grant,
             messages.Proceed: self._participant.handle_proceed,
             messages.Vote: self._coordinator.handle_vote,
             messages.QueueHost: self._coordinator.handle_queue_host,

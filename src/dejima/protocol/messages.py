@@ -70,6 +70,8 @@ class Delta(_Message, tag=1):
     steps: dict[int, list[RowChange]]
     key_digests: dict[int, bytes] | None = None
     """By step index, for the keyed writes of the sender's own clients."""
+    amendable_steps: tuple[int, ...] = ()
+    """The steps that no third peer has yet, whose `EARLY_ROUND` the coordinator grants to the receiver."""
 
 
 class DeltaOffer(_Message, tag=70):
@@ -139,6 +141,8 @@ class Vote(_Message, tag=2):
     """A yes vote counts only once these revisions of the sender's undecided predecessors have committed."""
     is_overdue: bool = False
     """The sender has waited so long for `conditions` that it may be in a deadlock."""
+    granted_round: int = 0
+    """Of the last `RoundGrant` that the sender has received."""
 
 
 class Decision(_Message, tag=3):
@@ -185,6 +189,14 @@ class Proceed(_Message, tag=8):
     """Stop withholding changes."""
 
     number: int
+
+
+class RoundGrant(_Message, tag=74):
+    """The receiver may send its amendments of `steps`."""
+
+    number: int
+    round_number: int
+    steps: tuple[int, ...]
 
 
 class FloorRequest(_Message, tag=9):
@@ -422,6 +434,7 @@ Message = (
     | Wound
     | Blocking
     | Proceed
+    | RoundGrant
     | FloorRequest
     | Floor
     | Ping

@@ -1,6 +1,7 @@
 """The topology and rules of a simulated alliance, as data for both the SQL and the reference model."""
 
-from dataclasses import dataclass, field
+from collections.abc import Container
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from random import Random
 
@@ -9,6 +10,8 @@ from dejima.simulation.tags import get_zone_scope
 
 ZONES = (0, 1, 2)
 PAIR_SIDES = ("left", "right")
+DISTRUSTED_MODULUS = 7
+_AMENDMENT_PROBABILITY = 0.3
 _PEER_NAMES = "abcdef"
 
 TOPOLOGIES = {
@@ -57,6 +60,10 @@ class PeerLayout:
     """A CHECK constraint refuses all values that equal 1 modulo this number."""
     rejects_blocked_zones: bool = False
     """A `reject` rule reads the private table `zone_policy`."""
+    stamp_increment: int = 0
+    """If not 0, a trigger adds this to the shared column `stamp` of each updated item, as an amendment."""
+    distrusts_amender: bool = False
+    """A `reject` rule refuses multiples of `DISTRUSTED_MODULUS` that `Layout.amender` has set."""
 
 
 @dataclass(frozen=True)
@@ -65,6 +72,8 @@ class Layout:
     peers: dict[str, PeerLayout]
     witness_set_sizes: tuple[int, ...] = (3,)
     settings: Settings = field(default_factory=Settings)
+    amender: str | None = None
+    """The peer whose putbacks store `amend_value` of each value. Without one, no peer amends anything."""
 
     @cached_property
     def groups_by_peer(self) -> dict[str, dict[str, GroupLayout]]:
@@ -74,12 +83,12 @@ class Layout:
                 index[member][group_name] = group
         return index
 
-    def find_reached_peers(self, origin: str, scope: str) -> list[str]:
+    def find_reached_peers(self, origin: str, scope: str, refusing_peers: Container[str] = ()) -> list[str]:
         """Return the other peers that a change in `scope` reaches from `origin`."""
         reached = [origin]
         for peer in reached:
             for group in self.groups_by_peer[peer].values():
-                if scope in group.scopes:
+                if scope in group.scopes and peer not in refusing_peers:
                     reached += [member for member in group.members if member not in reached]
         return reached[1:]
 
@@ -99,6 +108,11 @@ class Layout:
                     for member in group.members:
                         missing[member] -= known.intersection(group.pair_sides)
         return not any(missing.values())
+
+
+def amend_value(old_value: int | None, new_value: int) -> int:
+    """Return what `Layout.amender` stores for another member's `new_value`."""
+    return new_value + 2 if new_value % 3 == 0 and new_value + 2 != old_value else new_value
 
 
 def _generate_topology(random: Random) -> list[str]:
@@ -144,4 +158,12 @@ def generate_layout(random: Random) -> Layout:
         large_transaction_rows=random.choice([1, 2, *[4000] * 6]),
         chunk_rows=random.choice([1, 2]),
     )
-    return Layout(groups, peers, witness_set_sizes, settings)
+    if random.random() >= _AMENDMENT_PROBABILITY:
+        return Layout(groups, peers, witness_set_sizes, settings)
+    stamp_probability = random.choice([0.0, 0.4, 1.0])
+    for increment, (name, peer) in enumerate(list(peers.items()), 1):
+        stamp_increment = increment * (random.random() < stamp_probability)
+        peers[name] = replace(peer, stamp_increment=stamp_increment, distrusts_amender=random.random() < 0.25)
+    amender = random.choice(list(peers))
+    peers[amender] = replace(peers[amender], counts_putbacks=True)
+    return Layout(groups, peers, witness_set_sizes, settings, amender)

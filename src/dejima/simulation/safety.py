@@ -195,6 +195,8 @@ class _SafetyChecker:
             execution = self._execute_transaction(transaction)
         except RejectionError:
             return outcome.status is Status.REJECTED
+        if outcome.error and execution.may_be_rejected:
+            return outcome.error.code in _MODELLED_CODES
         expected = Execution({}, _get_result_rows(transaction, outcome))
         return outcome.status is Status.COMMITTED and execution == expected
 

@@ -2,12 +2,12 @@
 
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, RejectRule, Share, SharedTable
 from dejima.simulation.database import ReusableDatabase
-from dejima.simulation.layout import GroupLayout, Layout, PeerLayout
+from dejima.simulation.layout import DISTRUSTED_MODULUS, GroupLayout, Layout, PeerLayout
 from dejima.simulation.state import create_initial_state
 from dejima.simulation.tags import PRIVATE_SCOPE, format_tag
 
 STATE_QUERY = """
-    SELECT 'item', * FROM item;
+    SELECT 'item', id, zone, value, writer, is_listed, note, putback_count FROM item;
     SELECT 'pair', * FROM pair;
     SELECT 'zone_policy', * FROM zone_policy;
     SELECT 'counter', * FROM counter;
@@ -31,13 +31,18 @@ _TABLES_SQL = """
     CREATE TABLE audit (id INTEGER PRIMARY KEY, item_id INTEGER);
 """
 
+_STAMP_TRIGGER_SQL = """
+    CREATE TRIGGER set_stamp AFTER UPDATE OF value, writer ON item
+    BEGIN UPDATE item SET stamp = stamp + {increment} WHERE id = new.id; END"""
+
 _INSERT_PUTBACK = """
-    INSERT INTO item (id, zone, value, writer) VALUES (new.id, new.zone, new.value, new.writer)
-    ON CONFLICT (id) DO UPDATE SET value = new.value, writer = new.writer, is_listed = 1"""
-_COUNTING_PUTBACK = """
-    UPDATE item SET value = new.value, writer = new.writer, putback_count = putback_count + 1
-    WHERE id = old.id"""
-_AUDITING_PUTBACK = f"{_COUNTING_PUTBACK}; INSERT INTO audit (item_id) VALUES (new.id)"
+    INSERT INTO item (id, zone, {columns}) VALUES (new.id, new.zone, {values})
+    ON CONFLICT (id) DO UPDATE SET {assignments}, is_listed = 1"""
+_COUNTING_PUTBACK = "UPDATE item SET {assignments}, putback_count = putback_count + {count} WHERE id = old.id"
+_IS_CLIENT_WRITE = "(new.writer <> old.writer)"
+"""With amendments, putbacks count only the client's part of a write."""
+_AMENDED_VALUE = "new.value + 2 * (new.value % 3 = 0 AND dejima_origin() <> '{name}'{condition})"
+"""`amend_value`, except for the rows that a resynchronization copies."""
 _UNLISTING_PUTBACK = "UPDATE item SET is_listed = 0 WHERE id = old.id"
 _DELETING_PUTBACK = "DELETE FROM item WHERE id = old.id"
 _BLOCKED_ZONE_CONDITION = (
@@ -53,7 +58,7 @@ def build_alliance(layout: Layout) -> Alliance:
             f"set{set_index}": tuple(f"w{set_index * 10 + index + 1}" for index in range(size))
             for set_index, size in enumerate(layout.witness_set_sizes)
         },
-        groups={name: _build_group(group) for name, group in layout.groups.items()},
+        groups={name: _build_group(layout, group) for name, group in layout.groups.items()},
         settings=layout.settings,
     )
 
@@ -63,11 +68,14 @@ def open_databases(layout: Layout) -> dict[str, ReusableDatabase]:
     return {name: ReusableDatabase(alliance, _build_peer_config(layout, name)) for name in layout.peers}
 
 
-def _build_group(group: GroupLayout) -> Group:
+def _list_written_columns(layout: Layout) -> list[str]:
+    return ["value", "writer", "stamp"] if layout.amender else ["value", "writer"]
+
+
+def _build_group(layout: Layout, group: GroupLayout) -> Group:
     integer, text = ColumnType.INTEGER, ColumnType.TEXT
-    tables = {
-        "item": SharedTable(("id",), {"id": integer, "zone": integer, "value": integer, "writer": text})
-    }
+    item_columns = dict.fromkeys(["id", "zone", *_list_written_columns(layout)], integer) | {"writer": text}
+    tables = {"item": SharedTable(("id",), item_columns)}
     if group.pair_sides:
         columns = {f"{side}_writer": text for side in group.pair_sides}
         tables["pair"] = SharedTable(("id",), {"id": integer, **columns})
@@ -78,34 +86,60 @@ def _build_peer_config(layout: Layout, name: str) -> PeerConfig:
     peer = layout.peers[name]
     shares = []
     for group_name, group in layout.groups_by_peer[name].items():
-        shares.append(_build_item_share(group_name, group, peer))
+        shares.append(_build_item_share(layout, group_name, name))
         if group.pair_sides:
             columns = ", ".join(f"{side}_writer" for side in group.pair_sides)
             shares.append(Share(group_name, "pair", view=f"SELECT id, {columns} FROM pair"))
-    return PeerConfig(name, f"peers/{name}/peer.toml", tuple(shares), _build_schema_sql(peer))
+    return PeerConfig(name, f"peers/{name}/peer.toml", tuple(shares), _build_schema_sql(layout, peer))
 
 
-def _build_item_share(group_name: str, group: GroupLayout, peer: PeerLayout) -> Share:
-    reject_rules = []
+def _format_putback(template: str, layout: Layout, name: str, amendment_condition: str = "") -> str:
+    values = {column: f"new.{column}" for column in _list_written_columns(layout)}
+    if name == layout.amender:
+        values["value"] = _AMENDED_VALUE.format(name=name, condition=amendment_condition)
+    return template.format(
+        columns=", ".join(values),
+        values=", ".join(values.values()),
+        assignments=", ".join(f"{column} = {value}" for column, value in values.items()),
+        count=_IS_CLIENT_WRITE if layout.amender else 1,
+    )
+
+
+def _build_update_putback(layout: Layout, name: str) -> str | None:
+    peer = layout.peers[name]
+    if not peer.counts_putbacks:
+        return None
+    condition = f" AND new.value + 2 <> old.value AND {_IS_CLIENT_WRITE}"
+    sql = _format_putback(_COUNTING_PUTBACK, layout, name, condition)
+    source = f"SELECT new.id WHERE {_IS_CLIENT_WRITE}" if layout.amender else "VALUES (new.id)"
+    return f"{sql}; INSERT INTO audit (item_id) {source}" if peer.audits_putbacks else sql
+
+
+def _build_item_share(layout: Layout, group_name: str, name: str) -> Share:
+    peer, reject_rules = layout.peers[name], []
     if peer.reject_modulus:
         reject_rules.append(RejectRule(f"new.value % {peer.reject_modulus} = 1", "value is not allowed"))
     if peer.rejects_blocked_zones:
         reject_rules.append(RejectRule(_BLOCKED_ZONE_CONDITION, "zone is blocked"))
-    update_putback = _AUDITING_PUTBACK if peer.audits_putbacks else _COUNTING_PUTBACK
-    zones = ", ".join(map(str, group.zones))
+    if peer.distrusts_amender:
+        condition = f"new.value IS NOT old.value AND new.value % {DISTRUSTED_MODULUS} = 0"
+        reject_rules.append(RejectRule(f"dejima_origin() = '{layout.amender}' AND {condition}", "distrusted"))
+    zones = ", ".join(map(str, layout.groups[group_name].zones))
+    columns = ", ".join(_list_written_columns(layout))
     return Share(
         group_name,
         "item",
-        view=f"SELECT id, zone, value, writer FROM item WHERE is_listed = 1 AND zone IN ({zones})",
-        on_insert=_INSERT_PUTBACK,
-        on_update=update_putback if peer.counts_putbacks else None,
+        view=f"SELECT id, zone, {columns} FROM item WHERE is_listed = 1 AND zone IN ({zones})",
+        on_insert=_format_putback(_INSERT_PUTBACK, layout, name),
+        on_update=_build_update_putback(layout, name),
         on_delete=_UNLISTING_PUTBACK if peer.keeps_unlisted_rows else _DELETING_PUTBACK,
         reject=tuple(reject_rules),
         delegate=peer.delegates,
+        amends=("value",) * (name == layout.amender) + ("stamp",) * bool(peer.stamp_increment),
     )
 
 
-def _build_schema_sql(peer: PeerLayout) -> str:
+def _build_schema_sql(layout: Layout, peer: PeerLayout) -> str:
     value_constraint = ""
     if peer.check_modulus:
         # SQLite's error text quotes this name, so a leaked error text is detected like a leaked row.
@@ -116,4 +150,7 @@ def _build_schema_sql(peer: PeerLayout) -> str:
         for (table, key), row in create_initial_state().items()
         if table != "audit"
     )
-    return _TABLES_SQL.format(value_constraint=value_constraint) + "\n".join(insertions)
+    sql = _TABLES_SQL.format(value_constraint=value_constraint) + "\n".join(insertions)
+    if layout.amender:
+        sql += "ALTER TABLE item ADD stamp INTEGER NOT NULL DEFAULT 0;"
+    return sql + _STAMP_TRIGGER_SQL.format(increment=peer.stamp_increment) if peer.stamp_increment else sql

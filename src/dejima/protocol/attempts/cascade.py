@@ -8,11 +8,12 @@ from collections.abc import Container, Iterable, Iterator
 from typing import NamedTuple
 
 from dejima.changes import Row, RowChange
+from dejima.database.amendments.versions import EARLY_ROUND, has_amendment
 from dejima.database.chunks import expand_changes, get_chunks
 from dejima.database.interface import Step, StepResult
 from dejima.database.memory import MemoryBudget
 from dejima.database.refusals import StepError
-from dejima.protocol.messages import Delta
+from dejima.protocol.messages import Delta, RoundGrant
 
 StepChanges = dict[int, list[RowChange]]
 """One group's changes, by step index."""
@@ -56,6 +57,7 @@ class Cascade:
         "_propagated_changes",
         "_received",
         "checksums",
+        "granted_rounds",
         "is_packed",
         "key_digests",
         "may_stay_packed",
@@ -72,6 +74,8 @@ class Cascade:
         """By step index, the origin and the digest of its idempotency key."""
         self.pending_deltas: list[Delta] = []
         """They are in `checksums`, but become inputs only between two trials."""
+        self.granted_rounds: dict[int, int] = {}
+        """By step index, the last round in which this peer may amend it."""
         self.is_packed = False
         self.may_stay_packed = True
         self._inputs: list[_Input] = []
@@ -107,7 +111,14 @@ class Cascade:
         self._received.add(key)
         self.checksums[delta.group] = self.checksums.get(delta.group, 0) ^ delta.tag
         self.pending_deltas.append(delta)
+        for index in delta.amendable_steps:
+            self.granted_rounds[index] = EARLY_ROUND
         return True
+
+    def add_grant(self, grant: RoundGrant) -> None:
+        """The next `consume_deltas` expands packed changes, which cannot be amended."""
+        self.granted_rounds |= dict.fromkeys(grant.steps, grant.round_number)
+        self.may_stay_packed = False
 
     def consume_deltas(self, max_bytes: int) -> bool:
         """Turn pending deltas into inputs, and return whether there is a new one.
@@ -117,6 +128,12 @@ class Cascade:
         `max_bytes` set `size_error` instead.
         """
         input_count = len(self._inputs)
+        if self.is_packed and not self.may_stay_packed:
+            try:
+                self._expand_entries(MemoryBudget(max_bytes))
+            except StepError as error:
+                self.size_error = error
+                return True
         while self.pending_deltas and not (self.is_packed and len(self._inputs) > input_count):
             delta = self.pending_deltas.pop(0)
             steps = delta.steps
@@ -146,14 +163,15 @@ class Cascade:
         if self._propagated_changes.issuperset(entries):
             return delta.steps
         if self.is_packed:
-            candidates = self.list_candidates()
-            for changes, expanded in [(each, expand_changes(each, budget)) for _, each in candidates]:
-                changes[:] = expanded
-            self.is_packed = False
-            self._propagated_changes = {
-                (group, 0, change) for group, changes in candidates for change in changes
-            }
+            self._expand_entries(budget)
         return {index: expand_changes(changes, budget) for index, changes in delta.steps.items()}
+
+    def _expand_entries(self, budget: MemoryBudget) -> None:
+        candidates = self.list_candidates()
+        for changes, expanded in [(each, expand_changes(each, budget)) for _, each in candidates]:
+            changes[:] = expanded
+        self.is_packed = False
+        self._propagated_changes = {(group, 0, change) for group, changes in candidates for change in changes}
 
     def list_candidates(self) -> list[tuple[str, list[RowChange]]]:
         """Return (group, changes) for the inputs of an attempt with one step, and then for its outputs.
@@ -175,6 +193,11 @@ class Cascade:
                     steps[index].incoming = [*steps[index].incoming, (group, changes)]
                 else:
                     steps[index] = Step(incoming=[(group, changes)])
+        for index, step in steps.items() if self.outputs or self.granted_rounds else ():
+            step.granted_round = self.granted_rounds.get(index, 0)
+            if step.granted_round or has_amendment(step.incoming):
+                entries = (entry for output in self.outputs for entry in output.groups.items())
+                step.sent = [(group, sent[index]) for group, sent in entries if index in sent]
         return steps
 
     def is_step_shared(self, index: int) -> bool:

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from dejima.database.interface import Trial
 from dejima.protocol.apply.ordering import TimestampOrder
+from dejima.protocol.attempts.amendments import RoundGrants
 from dejima.protocol.attempts.coordinator_state import (
     AbortReason,
     BatchPolicy,
@@ -96,6 +97,7 @@ class Coordinator:
     _executor: Executor
     _participant: Participant
     _delivery: Delivery
+    _round_grants: RoundGrants
 
     def __post_init__(self) -> None:
         self._groups = GroupsByLabel()
@@ -302,7 +304,11 @@ class Coordinator:
         if attempt.is_wounded and attempt.is_blocked():
             self._outbox.counters["wounded_attempts"] += 1
             self.abort_attempt(attempt, Conflict())
-        elif attempt.unbalanced_groups or self._roster.name not in attempt.votes:
+        elif (
+            attempt.unbalanced_groups
+            or self._roster.name not in attempt.votes
+            or (attempt.granted_rounds and attempt.awaits_amendment())
+        ):
             return
         elif attempt.non_yes_votes:
             if VoteType.BLOCKED not in attempt.non_yes_votes.values() and not attempt.list_open_conditions():
@@ -327,6 +333,8 @@ class Coordinator:
         hints = [hint for peer, _ in non_yes_votes for hint in attempt.votes[peer].hints]
         if new_hints := tuple(hint for hint in hints if header.hints.count(hint) < limits.get(hint[0], 1)):
             self.abort_attempt(attempt, NeedsHints(new_hints))
+        elif self._round_grants.grant_next_round(header.number, attempt.votes, attempt.granted_rounds):
+            return
         elif waiting := [peer for peer, vote_type in non_yes_votes if vote_type is VoteType.WAITING]:
             if set(waiting).isdisjoint(attempt.proceeded):
                 peer = attempt.select_waiting_peer(waiting)

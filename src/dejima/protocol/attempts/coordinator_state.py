@@ -124,6 +124,11 @@ class CoordinatorState:
     is_rechecking: bool = False
     proceeded: tuple[str, ...] = ()
     """Peers that were told to stop withholding changes."""
+    granted_rounds: dict[str, int] = field(default_factory=dict)
+    """The last round of amendments that each peer was granted."""
+
+    def awaits_amendment(self) -> bool:
+        return any(self.votes[peer].granted_round < number for peer, number in self.granted_rounds.items())
 
     def enter_phase(self, phase: CoordinatorPhase) -> None:
         if phase not in _TRANSITIONS[self.phase]:

@@ -105,7 +105,7 @@ class Executor:
         host, client_run = batch.host if batch else "", participation.client_run
         may_follow, conflict_count = self._roster.alliance.settings.pipelining, 0
         while True:
-            if cascade.pending_deltas:
+            if cascade.pending_deltas or not cascade.may_stay_packed:
                 cascade.consume_deltas(self._roster.alliance.settings.max_transaction_bytes)
             if cascade.size_error:
                 self._attempts.fail_attempt(

@@ -24,6 +24,7 @@ from dejima.protocol.messages import (
     Progress,
     Query,
     Recheck,
+    RoundGrant,
     Stalled,
     Vote,
     VoteType,
@@ -112,6 +113,15 @@ class Participant:
             if participation.phase in (Phase.EXECUTED, Phase.PREPARED):
                 self._executor.start_evaluation(participation)
 
+    def handle_round_grant(self, sender: str, grant: RoundGrant) -> None:
+        """If a running trial misses the grant, its vote asks for another."""
+        participation = self._attempts.participations.get((sender, grant.number))
+        if participation is not None and grant.round_number > participation.granted_round:
+            participation.granted_round = grant.round_number
+            participation.cascade.add_grant(grant)
+            if participation.phase in (Phase.EXECUTED, Phase.PREPARED):
+                self._executor.start_evaluation(participation)
+
     def handle_recheck(self, sender: str, message: Recheck) -> None:
         attempt_id = (sender, message.number)
         if self._is_decided(attempt_id) or attempt_id in self._fencing.unresolved:
@@ -139,6 +149,7 @@ class Participant:
         participation.vote_count += 1
         vote = Vote(number, self._fencing.boot << BOOT_SHIFT | participation.vote_count, vote_type, checksums)
         vote.hints, vote.answers_recheck = participation.hints, participation.is_rechecked
+        vote.granted_round = participation.granted_round
         if execution is not None:
             vote.refusals, vote.awaited_peers = execution.refusals or None, execution.awaited_peers
         elif participation.failure is not None and participation.failure.refusal is not None:

@@ -104,6 +104,7 @@ class ParticipantState(LockOwner):
         "connection_id",
         "execution",
         "failure",
+        "granted_round",
         "has_waited",
         "header",
         "hints",
@@ -165,6 +166,7 @@ class ParticipantState(LockOwner):
         """It waits for locks, and would rather execute on top of their holders."""
         self.latch = ApplyLatch()
 
+        self.granted_round = 0
         self.may_withhold = True
         self.awaited_hints: tuple[Hint, ...] = ()
         self.hints: tuple[Hint, ...] = ()

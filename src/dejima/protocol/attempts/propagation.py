@@ -1,9 +1,11 @@
 """Sends the changes of an execution to their groups, and derives the type of its vote."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from random import Random
 
 from dejima.database.interface import PUTBACK_MISMATCH, Step
+from dejima.protocol.attempts.amendments import RoundGrants
 from dejima.protocol.attempts.cascade import Output, Results, list_withdrawn
 from dejima.protocol.attempts.hints import HintCodec
 from dejima.protocol.attempts.input_search import find_alternatives
@@ -32,6 +34,7 @@ class Propagator:
     _steps: StepBuilder
     _trials: AttemptTrials
     _transfer: DeltaTransfer
+    _round_grants: RoundGrants
 
     def __post_init__(self) -> None:
         self._hint_codec = HintCodec(self._roster, self._random)
@@ -127,6 +130,11 @@ class Propagator:
         if len(cascade.outputs) > output_count:
             yield from self._forward_alternatives(participation, execution)
 
+    def _is_sole_amender(self, participation: ParticipantState, receivers: Sequence[str]) -> bool:
+        """Return whether the attempt's first deltas have one receiver in a group, which amends."""
+        is_first = not participation.cascade.input_count and len(participation.cascade.outputs) == 1
+        return is_first and len(receivers) == 1 and receivers[0] in self._round_grants.amenders
+
     def _send_deltas(self, participation: ParticipantState, results: Results) -> None:
         cascade, tag = participation.cascade, self._random.getrandbits(63)
         if outgoing := cascade.add_output(results, tag):
@@ -140,6 +148,10 @@ class Propagator:
                         for index, transaction in participation.transactions.items()
                         if transaction.key_digest and index in steps
                     }
+                    if self._round_grants.amenders and self._is_sole_amender(participation, state.others):
+                        delta.amendable_steps = tuple(
+                            each for each in steps if len(results[each].changes) == 1
+                        )
                 message = self._transfer.create_offer(delta) if cascade.is_packed else delta
                 for member in state.others:
                     self._outbox.send(member, message)

@@ -23,7 +23,8 @@ def may_become_large(participation: ParticipantState) -> bool:
     return (
         len(participation.transactions) + cascade.input_count == 1
         and participation.header.batch is None
-        and not (cascade.outputs or participation.awaited_hints)
+        and cascade.may_stay_packed
+        and not cascade.outputs
     )
 
 

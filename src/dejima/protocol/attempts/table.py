@@ -339,7 +339,7 @@ def _build_commit(
         replayed = participation.client_run.get_replayed_result(index) if participation.client_run else None
         source = transaction.captured or replayed or result
         outcome = outcomes[transaction] = Outcome(
-            Status.COMMITTED, commit.format_step_id(index), source.results
+            Status.COMMITTED, commit.format_step_id(index), source.results, amendments=result.amended_rows
         )
         if transaction.key is not None:
             stored = StoredResult(transaction.fingerprint, shared_attempt_id, outcome)

@@ -13,6 +13,7 @@
 
 from dataclasses import dataclass
 
+from dejima.database.amendments.versions import AMENDMENT_PENDING
 from dejima.database.interface import MISPREDICTED, PUTBACK_MISMATCH
 from dejima.protocol.attempts.coordinator_state import (
     AbortReason,
@@ -36,6 +37,8 @@ from dejima.protocol.transactions.table import TransactionTable
 from dejima.protocol.transactions.transaction import Transaction
 from dejima.transactions import Refusal
 
+_BATCH_DEPENDENT_CODES = (AMENDMENT_PENDING, "copies_differ", MISPREDICTED, NON_CONVERGENT, PUTBACK_MISMATCH)
+"""A batch cannot carry hints, and an amendment of one step outdates the before images of later ones."""
 _MAX_SESSION_ABORT_COUNT = 3
 """An interactive transaction keeps its locks between attempts, so it gets few of them."""
 
@@ -71,9 +74,9 @@ class RetryTable:
 
     def refuse_step(self, transaction: Transaction, refusal: Refusal) -> None:
         """Report the refusal of a step of a batch, unless the write may succeed by itself."""
-        if refusal.code in (MISPREDICTED, NON_CONVERGENT, PUTBACK_MISMATCH):
+        if refusal.code in _BATCH_DEPENDENT_CODES:
             self._outbox.counters["mispredictions"] += refusal.code == MISPREDICTED
-            self._transactions.schedule_unbatched(transaction)  # A batch cannot carry hints.
+            self._transactions.schedule_unbatched(transaction)
         else:
             self._transactions.refuse_transaction(transaction, refusal)
 
