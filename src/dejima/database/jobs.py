@@ -72,6 +72,19 @@ class ReadSharedRows(Struct, gc=False):
     keys: Sequence[tuple[str, Row]]
 
 
+class PrepareSession(Struct, gc=False):
+    """Make the session's transaction durable as `commit`, but not visible. Result: None or a `Refusal`."""
+
+    connection_id: int
+    commit: Commit
+
+
+class DiscardPrepared(Struct, gc=False):
+    """Roll back the transaction of a `PrepareSession`, if it exists."""
+
+    transaction_id: str
+
+
 class Apply(Struct, gc=False):
     """Make `commits`, the last of which has `position`, visible. Result: whether they still need a `Sync`."""
 
@@ -102,7 +115,15 @@ class InstallShares(Struct, gc=False):
 
 
 TrialJob = (
-    RunTrials | CaptureStep | RunLargeStep | ListFinalTables | LookUpResults | PredictUpdates | ReadSharedRows
+    RunTrials
+    | CaptureStep
+    | RunLargeStep
+    | ListFinalTables
+    | LookUpResults
+    | PredictUpdates
+    | ReadSharedRows
+    | PrepareSession
+    | DiscardPrepared
 )
 """These change nothing, and may overlap each other and an `Apply`."""
 

@@ -17,6 +17,7 @@ from dejima.protocol.attempts.coordinator import Coordinator
 from dejima.protocol.attempts.executor import Executor
 from dejima.protocol.attempts.large_trials import LargeTrials
 from dejima.protocol.attempts.participant import Participant
+from dejima.protocol.attempts.prepared_sessions import SessionPreparer
 from dejima.protocol.attempts.propagation import Propagator
 from dejima.protocol.attempts.steps import StepBuilder
 from dejima.protocol.attempts.table import AttemptTable
@@ -102,7 +103,17 @@ class PeerAssembly:
             roster, clock, outbox, locks, lookup, apply_queue, recovered.unacknowledged
         )
         self._attempts = attempts = AttemptTable(
-            clock, outbox, fencing, locks, runner, order, apply_queue, transactions, self._digest_store
+            roster,
+            clock,
+            outbox,
+            fencing,
+            locks,
+            runner,
+            order,
+            apply_queue,
+            transactions,
+            self._digest_store,
+            SessionPreparer(jobs),
         )
         for revisions in recovered.prepared.values():
             attempts.restore_attempt(revisions)

@@ -58,6 +58,8 @@ class Captured(Struct, gc=False):
     """If set, trials and the commit run in this open transaction of the database."""
     snapshot_position: int | None = None
     """If set, that transaction sees no later commit."""
+    needs_prepare: bool = False
+    """That transaction has effects that a replay would lose, so `PrepareSession` precedes its commit."""
 
 
 class Node(Protocol):

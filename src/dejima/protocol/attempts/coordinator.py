@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import partial
 
 from dejima.database.interface import Trial
 from dejima.protocol.apply.ordering import TimestampOrder
@@ -63,6 +64,7 @@ from dejima.protocol.refusals import (
 from dejima.protocol.transactions.hot_keys import HotKeys
 from dejima.protocol.transactions.transaction import Transaction
 from dejima.protocol.witness_messages import CommitRecord, PeerRevisions, Watch, WatchReply
+from dejima.transactions import Refusal
 
 _MAX_HINT_REPETITIONS = 3
 _MAX_UNORDERED_ABORT_COUNT = 2
@@ -315,8 +317,18 @@ class Coordinator:
                 self._resolve_dissent(attempt)
         elif attempt.has_conditions and (revisions := attempt.list_open_conditions()):
             self._watch_revisions(attempt, revisions)
-        else:
+        elif not (participation := attempt.participation).needs_prepare:
             self._propose_commit(attempt)
+        elif participation.execution is not None:
+            self._attempts.prepare_session(
+                participation, participation.execution, partial(self._handle_prepared, attempt)
+            )
+
+    def _handle_prepared(self, attempt: CoordinatorState, refusal: Refusal | None) -> None:
+        if refusal is None:
+            self._evaluate(attempt)
+        else:
+            self.abort_attempt(attempt, Failed(refusal))
 
     def _watch_revisions(self, attempt: CoordinatorState, revisions: PeerRevisions) -> None:
         """Learn of their commits from the witnesses, which is two hops sooner than from the voters."""

@@ -81,6 +81,8 @@ class Executor:
             if (origin := participation.origin) is not None:
                 participation.origin = None
                 if not _has_changes(run.results):
+                    if participation.needs_prepare and not execution.refusals:
+                        yield from self._prepare_session(participation, execution)
                     attempts.commit_locally(participation, execution)
                     return origin.withdraw_attempt(participation)
                 origin.publish_attempt(participation)
@@ -98,6 +100,17 @@ class Executor:
                 and cascade.consume_deltas(self._roster.alliance.settings.max_transaction_bytes)
             ):
                 return attempts.record_execution(participation, execution)
+
+    def _prepare_session(self, participation: ParticipantState, execution: Execution) -> Evaluation[None]:
+        def handle_result(refusal: Refusal | None) -> None:
+            if refusal is None:
+                self._runner.resume_evaluation(participation)
+            else:
+                self._attempts.fail_attempt(participation, Failure(refusal))
+
+        self._attempts.prepare_session(participation, execution, handle_result)
+        while participation.needs_prepare:
+            yield Wait.RESUME
 
     def _run_inputs(self, participation: ParticipantState) -> Evaluation[TrialRun | None]:
         """Return a valid and locked trial of all inputs so far, or None if the attempt has ended."""

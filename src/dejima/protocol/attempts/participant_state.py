@@ -112,8 +112,10 @@ class ParticipantState(LockOwner):
         "is_decided",
         "is_rechecked",
         "latch",
+        "may_be_prepared",
         "may_follow",
         "may_withhold",
+        "needs_prepare",
         "origin",
         "phase",
         "predecessors",
@@ -143,6 +145,8 @@ class ParticipantState(LockOwner):
         self.origin: Origin | None = None
         self.connection_id: int | None = None
         """See `Captured.connection_id`."""
+        self.needs_prepare = self.may_be_prepared = False
+        """Of that connection's transaction. `SessionPreparer` changes them."""
         self.start_tick = clock.tick
         self.start_time = clock.now
         self.cascade = Cascade()

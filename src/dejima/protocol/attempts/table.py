@@ -10,10 +10,12 @@ from dejima.database.interface import MISPREDICTED, Accepted, Commit, Refused
 from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
 from dejima.protocol.attempts.participant_state import Execution, Failure, ParticipantState, Phase, Revision
+from dejima.protocol.attempts.prepared_sessions import PrepareCallback, SessionPreparer
 from dejima.protocol.clock import Clock
 from dejima.protocol.decision.fencing import Fencing
 from dejima.protocol.identifiers import AttemptId, format_attempt_id
 from dejima.protocol.locks import LockTable
+from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Confirm, Decision, Finished, Header
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.recent import RecentMap
@@ -28,6 +30,7 @@ from dejima.transactions import Outcome, Status
 
 @dataclass(eq=False)
 class AttemptTable:
+    _roster: Roster
     _clock: Clock
     _outbox: Outbox
     _fencing: Fencing
@@ -37,6 +40,7 @@ class AttemptTable:
     _apply_queue: ApplyQueue
     _transactions: TransactionTable
     _digest_store: KeyDigestStore
+    _preparer: SessionPreparer
 
     def __post_init__(self) -> None:
         self.participations: dict[AttemptId, ParticipantState] = {}
@@ -57,6 +61,7 @@ class AttemptTable:
         first = next(iter(records.values()))
         header = Header(*first.attempt_id, 0, first.incarnations)
         self.add_attempt(participation := ParticipantState(header, {}, self._clock, Phase.RECOVERED))
+        participation.may_be_prepared = header.coordinator == self._roster.name
         for record in records.values():
             outcomes = {}
             for key, encoded in record.commit.results:
@@ -133,6 +138,15 @@ class AttemptTable:
             proposals.append(max(other.timestamp, other.revision.record.proposal) + 1)
         return max(proposals)
 
+    def prepare_session(
+        self, participation: ParticipantState, execution: Execution, on_result: PrepareCallback
+    ) -> None:
+        """See `SessionPreparer`."""
+        attempt_id = participation.attempt_id if participation.cascade.checksums else None
+        self._preparer.prepare_session(
+            participation, _build_commit(participation, execution, attempt_id)[0], on_result
+        )
+
     def commit_locally(self, participation: ParticipantState, execution: Execution) -> None:
         """Finish an attempt that changes no shared table, without any other node."""
         participation.finish_evaluation(execution)
@@ -184,6 +198,8 @@ class AttemptTable:
         if participation.revisions:
             self._order.remove_proposal(participation.attempt_id)
             self._outbox.log(Discarded(participation.attempt_id))
+        if participation.may_be_prepared:
+            self._preparer.discard_session(participation)
         for transaction in participation.transactions.values():
             self._unbind_transaction(participation, transaction)
         self._release_locks(participation)
