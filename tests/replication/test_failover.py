@@ -125,11 +125,11 @@ def test_switchover_fails_no_write_and_libpq_finds_the_new_primary(cluster):
         assert "is now the primary" in run_command("peer", "switchover", cluster.directory, "a").stdout
 
     assert wait_until_in_sync(cluster) != former_primary
-    ports = [str(httpx.URL(cluster.manifest.nodes[name].sql_url).port) for name in REPLICAS]
-    hosts = {"host": ",".join(["127.0.0.1"] * 3), "port": ",".join(ports)}
-    with psycopg.connect(
-        cluster.manifest.peers["a"].sql_url, target_session_attrs="read-write", **hosts
-    ) as connection:
+    with pytest.raises(psycopg.OperationalError, match="not_primary"):
+        psycopg.connect(cluster.manifest.nodes[former_primary].sql_url).execute(INCREMENT.format(6))
+    with pytest.raises(psycopg.OperationalError, match="session is read-only"):
+        psycopg.connect(cluster.manifest.nodes[former_primary].sql_url, target_session_attrs="read-write")
+    with psycopg.connect(cluster.manifest.peers["a"].primary_sql_url) as connection:
         assert connection.execute(INCREMENT.format("6 RETURNING value")).fetchall() == [(1,)]
 
 
@@ -272,6 +272,35 @@ def test_hazard_56_replaced_primary_applies_nothing_to_a_promoted_server(start_a
         servers.kill_primary()
         cluster.resume_node(former_primary)
         postgresql.start_server(servers.standby, servers.standby_port)
+
+    wait_until_in_sync(cluster)
+
+
+def test_postgresql_server_fails_over_to_its_streaming_replica_under_load(start_alliance, request, tmp_path):
+    servers = Servers(tmp_path)
+    for directory in (servers.primary, servers.standby):
+        request.addfinalizer(partial(postgresql.stop_server, directory, "immediate"))
+    url = servers.create_database("a")
+    cluster = start_alliance(create_replicated_alliance(database=url))
+    primary = wait_until_in_sync(cluster)
+    servers.copy_primary()
+    (servers.standby / "data/standby.signal").touch()
+    source = {"primary_conninfo": postgresql.get_database_url(servers.primary, "postgres")}
+    postgresql.start_server(servers.standby, servers.standby_port, postgresql.CLUSTER_SETTINGS | source)
+    replica = psycopg.connect(url, host="127.0.0.1", port=servers.standby_port, autocommit=True)
+
+    def count_notes():
+        return replica.execute("SELECT count(*) FROM note").fetchone()[0]
+
+    with closing(replica), write_continuously(cluster, allows_refusals=True) as wait_for_writes:
+        wait_until(count_notes)
+        assert replica.execute("SELECT status FROM pg_stat_wal_receiver").fetchall() == [("streaming",)]
+        replica.execute("ALTER SYSTEM SET primary_conninfo = ''")
+        replica.execute("SELECT pg_reload_conf()")
+        wait_for_writes()
+        wait_until(lambda: cluster.query_rows(primary, "SELECT count(*) - 3 FROM note")[0][0] > count_notes())
+        servers.kill_primary()
+        assert replica.execute("SELECT pg_promote()").fetchall() == [(True,)]
 
     wait_until_in_sync(cluster)
 

@@ -1,6 +1,7 @@
-"""The HTTP port of a standby, which refuses every request. Its SQL port is closed, so libpq moves on."""
+"""The client ports of a standby, which refuse every request."""
 
 from collections.abc import Callable
+from contextlib import AsyncExitStack
 from functools import partial
 
 from dejima.api.context import DataContext
@@ -36,9 +37,20 @@ class StandbyService:
         return False
 
 
-async def start_standby_api(launch: PeerLaunch) -> Listener:
+async def start_standby_api(launch: PeerLaunch, resources: AsyncExitStack) -> DataContext:
+    """Serve the ports until `resources` close."""
     service = StandbyService(launch.name)
     context = DataContext(service, launch)
     sockets = await open_listening_sockets(*parse_client_address(launch, launch.http_address))
     create_connection = partial(HttpConnection, lambda responder, _: responder.send_refusal(service.refusal))
-    return await Listener(context).start(create_connection, sockets, context.certificate.tls_context)
+    listener = await Listener(context).start(create_connection, sockets, context.certificate.tls_context)
+    resources.push_async_callback(listener.close)
+    if launch.sql_address:
+        from dejima.api.postgres.connection import SqlConnection
+        from dejima.api.postgres.standby import StandbySqlServer
+
+        serve_connection = StandbySqlServer(context, service.refusal).serve_connection
+        sockets = await open_listening_sockets(*parse_client_address(launch, launch.sql_address))
+        listener = await Listener(context).start(partial(SqlConnection, serve_connection), sockets)
+        resources.push_async_callback(listener.close)
+    return context

@@ -17,6 +17,8 @@ from dejima.storage.interface import MirrorUnavailableError
 TICK_SECONDS = 0.05
 STAGGER_SECONDS = 0.08
 """Between the campaigns of standbys that lose their primary at the same moment."""
+SILENCE_FRACTION = 0.75
+"""Of `unreachable_timeout_ms`. By default, that outlasts one TCP retransmission of a keep-alive."""
 REQUEST_TIMEOUT_SECONDS = 2.0
 _EPOCH_RANDOM_BITS = 32
 
@@ -66,7 +68,7 @@ class Election:
 
     def _is_primary_silent(self) -> bool:
         server = self._server
-        has_timed_out = server.silent_tick_count * TICK_SECONDS >= self._timeout_seconds
+        has_timed_out = server.silent_tick_count * TICK_SECONDS >= SILENCE_FRACTION * self._timeout_seconds
         return has_timed_out or server.has_lost_primary.is_set() or not server.has_met_primary
 
     async def _campaign(self) -> ReplicaConfiguration | str:

@@ -18,6 +18,10 @@ RETRY_SECONDS = 0.1
 PING_SECONDS = 0.25
 POLL_SECONDS = 0.002
 MAX_QUEUED_BYTES = 256 << 20
+MAX_CATCH_UP_FRAME_COUNT = 2048
+"""More frames than these are cheaper to copy as segments, because each frame takes a sync."""
+MAX_REQUEST_FRAME_COUNT = 64
+MAX_REQUEST_BYTES = 1 << 20
 
 
 class LogLink(ABC):
@@ -33,6 +37,7 @@ class LogLink(ABC):
         self._copy_name = copy_name
         self._frames: deque[LogFrame] | None = None
         self._queued_bytes = 0
+        self._is_repairing = False
         self._is_idle = False
         """The link is streaming, and no request is open."""
 
@@ -56,6 +61,8 @@ class LogLink(ABC):
         if frame is None:
             if self._is_idle:
                 asyncio.get_running_loop().call_soon(self._send_request)
+        elif self._frames and self._is_repairing and len(self._frames) > MAX_CATCH_UP_FRAME_COUNT:
+            self._frames = None
         elif self._frames and self._queued_bytes > MAX_QUEUED_BYTES:
             self._client.close()
         elif self._frames is not None:
@@ -80,15 +87,20 @@ class LogLink(ABC):
         while sent_frame is not None and local.next_sequence <= sent_frame.sequence:
             await asyncio.sleep(POLL_SECONDS)  # A repair would remove a frame that the copy has acknowledged.
         await self._connect()
-        repair_log = partial(repair_copy, local, self._client, self._copy_name)
+        self._is_repairing = True
         with local.pin_segments():
-            await asyncio.to_thread(repair_log)
+            await self._repair_log()
             await self._copy_database()
-            await asyncio.to_thread(repair_log)
-            self._frames = deque(filter(None, [self._replicator.last_frame]))
-            self._queued_bytes = sum(len(frame.payload) for frame in self._frames)
-            await asyncio.to_thread(repair_log)
+            while self._frames is None:
+                await self._repair_log()
+        self._is_repairing = False
         self.next_sequence = await self._finish_catch_up()
+
+    async def _repair_log(self) -> None:
+        """Copy the local segments, and queue every frame that they may lack."""
+        self._frames = deque(filter(None, [self._replicator.last_frame]))
+        self._queued_bytes = sum(len(frame.payload) for frame in self._frames)
+        await asyncio.to_thread(repair_copy, self._replicator.local, self._client, self._copy_name)
 
     async def _stream_frames(self) -> None:
         """Raise the error of the first request that fails."""
@@ -102,16 +114,16 @@ class LogLink(ABC):
     def _send_request(self) -> None:
         if not self._is_idle:
             return
-        self._is_idle, frames = False, self._frames
-        while frames:
-            frame = frames.popleft()
+        self._is_idle, queue, frames = False, self._frames, list[LogFrame]()
+        min_queued_bytes = self._queued_bytes - MAX_REQUEST_BYTES
+        while queue and len(frames) < MAX_REQUEST_FRAME_COUNT and self._queued_bytes > min_queued_bytes:
+            frame = queue.popleft()
             self._queued_bytes -= len(frame.payload)
             if frame.sequence >= self.next_sequence:
-                reply, next_sequence = self._client.start_write(frame), frame.sequence + 1
-                break
-        else:
-            reply, next_sequence = self._client.start_ping(), self.next_sequence
-        round_number = None if frames else self._replicator.round_number
+                frames.append(frame)
+        reply = self._client.start_write(*frames) if frames else self._client.start_ping()
+        next_sequence = self.next_sequence + len(frames)
+        round_number = None if queue else self._replicator.round_number
         reply.add_done_callback(partial(self._handle_reply, next_sequence, round_number))
 
     def _handle_reply(

@@ -70,8 +70,9 @@ class StandbyStore:
         self._clock: RetentionClock | None = None
         """Set while the log is known to be the primary's."""
         self._follower: LogFollower | None = None
-        self._has_synced_tail = False
-        """The database durably has all closed segments."""
+        self._synced_sequence = -1
+        """The database durably has the frames before this one."""
+        self._checkpoint_sequence = 0
         self._checked_frame_count = 0
         self._next_check_time = self._next_compile_time = 0.0
         self._compiled: tuple[object, object] = None, None
@@ -82,9 +83,14 @@ class StandbyStore:
 
     def write_frame(self, frame: LogFrame) -> None:
         with self._append_lock:
-            with nullcontext() if self._has_synced_tail else self.log.pin_segments():
+            with (
+                nullcontext()
+                if self._synced_sequence >= self._checkpoint_sequence
+                else self.log.pin_segments()
+            ):
                 self.log.write_frame(frame)
-            self._has_synced_tail &= not frame.is_checkpoint
+            if frame.is_checkpoint:
+                self._checkpoint_sequence = frame.sequence
             if self._follower is not None:
                 self._follower.payloads.append(frame.payload)
 
@@ -159,11 +165,11 @@ class StandbyStore:
     def _suspend_following(self) -> None:
         self._clock = None
         with self._database_lock, self._append_lock:
-            self._follower, self.is_warm, self._has_synced_tail = None, False, False
+            self._follower, self.is_warm, self._synced_sequence = None, False, -1
 
     def _close_database(self) -> None:
         with self._append_lock:
-            self._follower, self.is_warm, self._has_synced_tail = None, False, False
+            self._follower, self.is_warm, self._synced_sequence = None, False, -1
         self._database.close()
 
     def _follow_log(self) -> None:
@@ -196,7 +202,7 @@ class StandbyStore:
         self.is_warm = frame_count <= MAX_STEP_FRAME_COUNT
         if is_check_due:
             self._database.sync_commits()
-            self._has_synced_tail = self.is_warm
+            self._release_frames(follower)
             self._check_database()
             self._database.run_job(CheckServer())
             if problem := self._database.adapter.get_problem():
@@ -207,7 +213,8 @@ class StandbyStore:
         follower = self._follower or self._read_log(2**63)
         follower.replay_frames(min(self._checked_frame_count, follower.count_durable_frames()))
         self._checked_frame_count = follower.count_durable_frames()
-        self._has_synced_tail, database = True, self._database
+        self._release_frames(follower)
+        database = self._database
         if time.monotonic() >= self._next_compile_time:
             self._next_compile_time = time.monotonic() + SERVER_CHECK_INTERVAL_SECONDS
             if database.is_open and not database.has_current_schema():
@@ -215,12 +222,17 @@ class StandbyStore:
                 database.close()
         self.is_warm = database.is_open
 
+    def _release_frames(self, follower: LogFollower) -> None:
+        with self._append_lock:
+            self._synced_sequence = self.log.next_sequence - len(follower.payloads)
+
     def _read_log(self, position: int) -> LogFollower:
         """Begin at the last checkpoint that `position` has reached."""
         with self._append_lock:
             follower = self._follower = LogFollower()
-            self._has_synced_tail, self._checked_frame_count = False, 1
+            self._checked_frame_count = 1
             end_sequence = self.log.next_sequence
+            self._checkpoint_sequence = max(0, end_sequence - 1)
         follower.payloads.extendleft(reversed(read_needed_frames(self.log, position, end_sequence)))
         return follower
 

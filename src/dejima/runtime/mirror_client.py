@@ -58,12 +58,12 @@ class RemoteMirror:
             check_greeting(greeting, MIRROR_GREETING)
 
     def write_frame(self, frame: LogFrame) -> None:
-        self._execute(requests.WriteFrame(frame))
+        self._execute(requests.WriteFrames((frame,)))
 
-    def start_write(self, frame: LogFrame) -> asyncio.Future[bytes]:
-        """Run `write_frame` on the event loop, without blocking."""
-        exchange = self._send_request(requests.WriteFrame(frame))
-        return EventLoopExchange(exchange, _compute_write_timeout(frame)).reply
+    def start_write(self, *frames: LogFrame) -> asyncio.Future[bytes]:
+        """Run `write_frame` for each of `frames` on the event loop, without blocking."""
+        exchange = self._send_request(requests.WriteFrames(frames))
+        return EventLoopExchange(exchange, _compute_write_timeout(frames)).reply
 
     def start_ping(self) -> asyncio.Future[bytes]:
         return EventLoopExchange(self._send_request(requests.Ping()), WRITE_TIMEOUT_SECONDS).reply
@@ -156,5 +156,5 @@ class RemoteMirror:
             raise MirrorUnavailableError(f"the mirror at {self._address} is unavailable: {error}") from error
 
 
-def _compute_write_timeout(frame: LogFrame) -> float:
-    return WRITE_TIMEOUT_SECONDS + len(frame.payload) / MIN_WRITE_BYTES_PER_SECOND
+def _compute_write_timeout(frames: tuple[LogFrame, ...]) -> float:
+    return sum(WRITE_TIMEOUT_SECONDS + len(frame.payload) / MIN_WRITE_BYTES_PER_SECOND for frame in frames)

@@ -16,11 +16,12 @@ class _Request(Struct, array_like=True, gc=False):
     pass
 
 
-class WriteFrame(_Request, tag=1):
-    frame: LogFrame
+class WriteFrames(_Request, tag=1):
+    frames: tuple[LogFrame, ...]
 
     def execute(self, mirror: DirectoryMirror) -> None:
-        mirror.write_frame(self.frame)
+        for frame in self.frames:
+            mirror.write_frame(frame)
 
 
 class DescribeLog(_Request, tag=2):
@@ -101,7 +102,7 @@ class EraseFiles(_Request, tag=14):
 
 
 MirrorRequest = (
-    WriteFrame
+    WriteFrames
     | DescribeLog
     | ReadSegmentChunk
     | InstallSegment

@@ -131,12 +131,11 @@ async def _run_standby(
         resources.push_async_callback(server.wait_for_upload)
         resources.callback(server.close)
         resources.callback((await start_listener(server.create_connection, launch.listen_address)).close)
-        api = await start_standby_api(launch)
-        resources.push_async_callback(api.close)
+        context = await start_standby_api(launch, resources)
 
         def load_credentials(new_launch: Launch) -> Activation:
             assert isinstance(new_launch, PeerLaunch)
-            return api.context.prepare_reload(new_launch)
+            return context.prepare_reload(new_launch)
 
         process.reloader.loaders.append(load_credentials)
         resources.callback(process.reloader.loaders.remove, load_credentials)

@@ -11,7 +11,7 @@ from dejima.protocol.interface import ProtocolViolationError
 from dejima.replication.keep_alive import KEEP_ALIVE_SECONDS, KeepAliveSender
 from dejima.replication.messages import StandbyClient
 from dejima.replication.primary import Primary
-from dejima.runtime.mirror_protocol import Ping, WriteFrame
+from dejima.runtime.mirror_protocol import Ping, WriteFrames
 from dejima.simulation.standbys.event_loop import wait_in_thread
 from dejima.storage.interface import LogFrame, MirrorUnavailableError
 
@@ -70,8 +70,8 @@ class SimulatedClient(StandbyClient):
         if connection is not None and (self._source.closes_sockets or not self._loop.is_closed):
             self._send_to_server(connection, connection.abort)
 
-    def start_write(self, frame: LogFrame) -> asyncio.Future[bytes]:
-        return self._start_exchange(WriteFrame(frame))
+    def start_write(self, *frames: LogFrame) -> asyncio.Future[bytes]:
+        return self._start_exchange(WriteFrames(frames))
 
     def start_ping(self) -> asyncio.Future[bytes]:
         return self._start_exchange(Ping())
