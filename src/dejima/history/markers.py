@@ -7,7 +7,6 @@ from pathlib import Path
 
 from dejima.history.records import MarkerScan
 from dejima.tools.manifest import PeerEntry, read_manifest
-from dejima.tools.plan import MIRROR_SUFFIX
 
 CHUNK_BYTES = 1 << 22
 MAX_MARKER_BYTES = 128
@@ -31,7 +30,7 @@ def scan_nodes(directory: Path) -> Iterator[MarkerScan]:
             if isinstance(entry, PeerEntry) and Path(entry.mirror).is_absolute():
                 files += Path(entry.mirror).rglob("*")
             locations = {owner: str(file) for file in files for owner in _scan_file(file)}
-            yield MarkerScan(name.removesuffix(MIRROR_SUFFIX), locations)
+            yield MarkerScan(name.partition(".")[0], locations)  # Mirrors and standbys belong to the member.
 
 
 def _scan_file(path: Path) -> Iterator[str]:
