@@ -34,10 +34,11 @@ class ClientApis:
                 await Listener(context).start(create_http_connection, self.http_sockets, tls_context)
             )
         if sql_sockets and not launch.has_sql_workers:
-            from dejima.api.postgres.server import start_sql_listener  # Its modules take 2 MB.
+            from dejima.api.postgres.server import SqlServer  # Its modules take 2 MB.
 
             relay_context = RelayContext(context.service, context.queries, context.monitor.record_outcome)
-            self.listeners.append(await start_sql_listener(Listener(context), relay_context, sql_sockets))
+            create_sql_connection = SqlServer(context, relay_context).create_connection
+            self.listeners.append(await Listener(context).start(create_sql_connection, sql_sockets))
 
     async def close(self) -> None:
         """Stop accepting requests and wait for the running ones. The peer must keep running meanwhile."""

@@ -276,6 +276,7 @@ class LoadGenerator:
     def _handle_outcome(self, request: _Request, response: Response) -> None:
         now, sample, operation = self._get_time(), request.sample, request.operation
         sample.conflict_count += response.conflict_count
+        sample.pool_wait_seconds += response.pool_wait_seconds
         if self._load.retries_refusals and self._schedule_retry(request, response.status, now):
             return
         sample.status, sample.finished_time = response.status, now

@@ -42,6 +42,8 @@ class Sample(Struct, array_like=True, gc=False):
     conflict_count: int = 0
     """How often the client repeated the transaction after SQLSTATE 40001."""
     uses_sql_port: bool = False
+    pool_wait_seconds: float = 0.0
+    """How long it waited, after `sent_time`, for a connection to the SQL port."""
 
 
 class ShardSummary(Struct):

@@ -34,8 +34,8 @@ from dejima.tools.manifest import PeerEntry, read_manifest
 START_DELAY_SECONDS = 0.05
 CONTROL_POLL_SECONDS = 0.05
 AUDIT_NOTIFYING_FRACTION = 0.25
-MIN_SESSION_COUNT = 3
-SESSION_SECONDS = 0.3
+MIN_SESSION_COUNT = 2
+SESSION_SECONDS = 0.2
 """A pool of SQL sessions has enough of them for transactions of this mean duration."""
 FULL_RATE_PEER_COUNT = 10
 """An audit reads each peer of a larger region less often, so that the generator keeps its schedule."""
@@ -155,7 +155,7 @@ async def _run_shard(
             peer = manifest.peers[name]
             await _connect_to_peer(f"{name} at {peer.http_url}", pools[name].open_connection())
             if interactive_rates:
-                size = MIN_SESSION_COUNT + math.floor(interactive_rates.get(name, 0) * SESSION_SECONDS)
+                size = _compute_pool_size(interactive_rates.get(name, 0))
                 notifies = load.is_audited and peer.database_url.startswith("postgresql")
                 sql_tls_context = tls_context if peer.http_url.startswith("https:") else None
                 pool = session_pools[name] = SessionPool(
@@ -194,6 +194,12 @@ def _create_endpoint(
         return [ConnectionPool(url, peer.token, tls_context) for url in peer.http_urls]
 
     return PrimaryRouter(name, create_pools) if peer.standbys else create_pools()[0]
+
+
+def _compute_pool_size(transaction_rate: float) -> int:
+    """The number of open transactions has a Poisson distribution. Allow for two standard deviations."""
+    mean_count = transaction_rate * SESSION_SECONDS
+    return MIN_SESSION_COUNT + math.ceil(mean_count + 2 * math.sqrt(mean_count))
 
 
 async def _connect_to_peer(description: str, connecting: Awaitable[None]) -> None:

@@ -132,7 +132,7 @@ def summarize_history(
         ):
             commit_counts[int(sample.finished_time / bucket_seconds)] += 1
         if 0 <= scheduled_time < duration_seconds:
-            lags.append(sample.sent_time - scheduled_time)
+            lags.append(sample.sent_time + sample.pool_wait_seconds - scheduled_time)
             route = history.get_route(sample)
             if list_participants and class_name in SHARED_CLASSES and sample.status is Status.COMMITTED:
                 route = list_participants(sample)

@@ -26,3 +26,4 @@ class Response(Result, gc=False):
     error: ErrorBody = ErrorBody()
     conflict_count: int = 0
     """How often the client repeated the transaction after SQLSTATE 40001."""
+    pool_wait_seconds: float = 0.0

@@ -63,10 +63,15 @@ class SessionPool:
         """
 
         async def run_operation() -> None:
-            if operation.latency_class is LatencyClass.READ:
-                reply(await self._run_query(operation.statements[0], operation.parameters))
-            else:
-                reply(await self._run_transaction(operation, key))
+            start_time = time.monotonic()
+            async with self._semaphore:
+                wait_seconds = time.monotonic() - start_time
+                if operation.latency_class is LatencyClass.READ:
+                    response = await self._run_query(operation.statements[0], operation.parameters)
+                else:
+                    response = await self._run_transaction(operation, key)
+            response.pool_wait_seconds = wait_seconds
+            reply(response)
 
         task = asyncio.create_task(run_operation())
         self._tasks.add(task)
@@ -75,7 +80,7 @@ class SessionPool:
     async def read_values(self, queries: list[str]) -> list[int] | None:
         """Return the value of each of `queries` from one read-only transaction, or None if that fails."""
         with suppress(*CLIENT_ERRORS):
-            async with self._acquire_connection() as connection:
+            async with self._semaphore, self._acquire_connection() as connection:
                 await connection.execute("BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY")
                 values = [await connection.fetchval(query) for query in queries]
                 await connection.execute("COMMIT")
@@ -96,19 +101,18 @@ class SessionPool:
     @asynccontextmanager
     async def _acquire_connection(self) -> AsyncIterator[asyncpg.Connection]:
         """Yield a connection. Afterwards, roll back its open transaction, and discard it if that fails."""
-        async with self._semaphore:
-            while self._idle and self._idle[-1].is_closed():
-                self._idle.pop()
-            connection = self._idle.pop() if self._idle else await self._open_connection()
+        while self._idle and self._idle[-1].is_closed():
+            self._idle.pop()
+        connection = self._idle.pop() if self._idle else await self._open_connection()
+        try:
+            yield connection
+        finally:
             try:
-                yield connection
-            finally:
-                try:
-                    if connection.is_in_transaction():
-                        await connection.execute("ROLLBACK")
-                    self._idle.append(connection)
-                except CLIENT_ERRORS:
-                    connection.terminate()
+                if connection.is_in_transaction():
+                    await connection.execute("ROLLBACK")
+                self._idle.append(connection)
+            except CLIENT_ERRORS:
+                connection.terminate()
 
     async def _run_query(self, sql: str, parameters: dict[str, int]) -> Response:
         """Repeat the query until a connection lasts long enough for its result or refusal."""

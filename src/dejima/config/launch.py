@@ -63,8 +63,10 @@ class PeerLaunch(NodeLaunch, frozen=True, kw_only=True):
     @property
     def http_workers(self) -> int:
         """A worker adds two process switches per write, so by default it needs a core of its own."""
-        configured_count = self.peer.http_workers
-        return int(self.core_count > 1) if configured_count is None else configured_count
+        if self.peer.http_workers is not None:
+            return self.peer.http_workers
+        max_count = 1 if self.database_url.startswith("sqlite:") else 4
+        return min((self.core_count + 2) // 4, max_count)
 
     @property
     def has_sql_workers(self) -> bool:

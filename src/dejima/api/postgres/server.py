@@ -2,10 +2,8 @@
 
 import re
 import secrets
-import socket
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
-from functools import partial
 
 from pygwire import messages
 from pygwire.constants import TransactionStatus
@@ -29,13 +27,6 @@ OPTION_PATTERN = re.compile(r"(?:-c\s*+|--)([\w.-]++)=((?:\\.|\S)*+)")
 """One assignment in the `options` start-up parameter."""
 
 
-async def start_sql_listener(
-    listener: Listener, relay_context: RelayContext, sockets: list[socket.socket]
-) -> Listener:
-    server = SqlServer(listener.context, relay_context)
-    return await listener.start(partial(SqlConnection, server.serve_connection), sockets)
-
-
 class SqlServer:
     def __init__(self, context: DataContext, relay_context: RelayContext) -> None:
         """If `context` has a certificate, every client must use TLS."""
@@ -44,7 +35,10 @@ class SqlServer:
         self._tls_context = context.certificate.tls_context
         self._cache = StatementCache()
 
-    async def serve_connection(self, connection: SqlConnection) -> None:
+    def create_connection(self, listener: Listener) -> SqlConnection:
+        return SqlConnection(self._serve_connection, listener)
+
+    async def _serve_connection(self, connection: SqlConnection) -> None:
         startup = await self._read_startup(connection)
         if isinstance(startup, messages.CancelRequest):
             if forwarding := self._context.cancel_statement((startup.process_id, startup.secret_key)):

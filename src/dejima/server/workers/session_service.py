@@ -13,6 +13,7 @@ from dejima.database.postgresql.sessions.database import SessionDatabase
 from dejima.errors import DatabaseUnavailableError, DejimaError
 from dejima.protocol.interface import Captured, ReplyCallback
 from dejima.runtime.lanes import run_in_lane
+from dejima.runtime.memory import freeze_heap
 from dejima.runtime.service import IMMEDIATE_GRANT
 from dejima.server.workers import messages
 from dejima.transactions import Outcome, Refusal
@@ -41,6 +42,7 @@ class WorkerSessionService:
         self._adapter: PostgresqlDatabase | None = None
         self._attachment: bytes | None = None
         self._attach_failure = ""
+        self._is_heap_frozen = False
         self._reported_sequence_count = 0
         self._needs_attach, self._has_tried_attach = asyncio.Event(), asyncio.Event()
 
@@ -67,6 +69,9 @@ class WorkerSessionService:
             self._attach_failure, self._reported_sequence_count = "", 0
             if attachment is not self._attachment:
                 self._adapter.sessions.close()
+            if not self._is_heap_frozen:
+                self._is_heap_frozen = True
+                freeze_heap()
         self._has_tried_attach.set()
 
     async def wait_for_session_database(self) -> SessionDatabase:

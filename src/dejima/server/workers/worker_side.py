@@ -25,6 +25,7 @@ from dejima.protocol.interface import ReplyCallback
 from dejima.server.logs import configure_logging
 from dejima.server.partial_copies import find_partial_read_refusal
 from dejima.server.workers import messages
+from dejima.server.workers.acceptor import BalancingAcceptor
 from dejima.server.workers.channel import Channel
 from dejima.server.workers.messages import MessageToWorker, Write, WriteOutcome
 from dejima.server.workers.shared_memory import SharedCounters
@@ -81,16 +82,25 @@ class Worker(Channel):
             )
         ]
         tasks: list[asyncio.Task[Any]] = [asyncio.create_task(self._draining.wait())]
+        acceptors = []
         if self._sessions is not None:
-            from dejima.api.postgres.server import start_sql_listener
+            from dejima.api.postgres.server import SqlServer
 
-            listener = Listener(context, self.counters.sql_connection_counts, self._index)
-            relay_context = RelayContext(self._sessions, context.queries, lambda outcome, start_time: None)
-            listeners.append(await start_sql_listener(listener, relay_context, sockets[http_count:]))
+            counts = self.counters.sql_connection_counts
+            server = SqlServer(context, RelayContext(self._sessions, context.queries, lambda *_: None))
+            listener = await Listener(context, counts, self._index).start(server.create_connection, [])
+            create_protocol = partial(server.create_connection, listener)
+            acceptors = [
+                BalancingAcceptor(each, create_protocol, lambda: counts[self._index] > min(counts))
+                for each in sockets[http_count:]
+            ]
+            listeners.append(listener)
             tasks.append(asyncio.create_task(self._sessions.maintain_adapter()))
         try:
             await next(iter(asyncio.as_completed(tasks)))
-            await asyncio.gather(*(listener.close() for listener in listeners))
+            for acceptor in acceptors:
+                acceptor.close()
+            await asyncio.gather(*(each.close() for each in listeners))
         finally:
             context.queries.close()
 
