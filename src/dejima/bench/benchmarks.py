@@ -108,7 +108,7 @@ def list_counter_columns(parameters: Parameters, region_index: int | None = None
 def list_increments(parameters: Parameters, write: Sample, route: Route) -> list[Increment]:
     if isinstance(parameters, GimletParameters):
         return list(gimlet_counters.list_increments(write, route))
-    return [create_version_increment("item", write, route)]
+    return [create_version_increment(column.name, write, route) for column in chain.list_counters(parameters)]
 
 
 def find_violations(

@@ -1,6 +1,7 @@
 """The chain benchmark: one-row updates over origin - relay - hub - relay - origin.
 
-Two origins give a chain of five peers. Further origins attach to the two relays in turn.
+Two origins give a chain of five peers. Further origins attach to the two relays in turn. With amendments, the
+hub counts each write in a shared column, and both relays generate a `stamp` on every update.
 """
 
 from collections.abc import Iterator
@@ -33,11 +34,27 @@ AUDIT_SQL = "SELECT id, version, value FROM item WHERE version > 0"
 REJECTION_MESSAGE = "amount is below the auditor's minimum"
 MAX_AMOUNT = 1_000_000
 
+_COLUMNS = ("id", "value", "version", "last_amount")
+_AMENDED_COLUMNS = ("write_count", "stamp")
+_AMENDMENTS = {
+    "hub": {"write_count": "write_count + CASE WHEN new.version = old.version THEN 0 ELSE 1 END"},
+    "relay_1": {"stamp": "stamp + 1"},
+    "relay_2": {"stamp": "stamp + 2"},
+}
+_ATTRIBUTION_RULE = {
+    "when": "dejima_origin() <> 'hub' AND new.write_count <> old.write_count "
+    "OR dejima_origin() NOT LIKE 'origin%' AND new.version <> old.version",
+    "message": "a change has the wrong origin",
+}
+"""No write warrants it."""
+
 
 def list_links(parameters: ChainParameters) -> list[tuple[str, str]]:
     """Return the members of each group. The auditor, which rejects writes, is four hops from each origin."""
     links = [(origin, f"relay_{index % 2 + 1}") for index, origin in enumerate(_list_origins(parameters))]
     links += [("relay_1", "hub"), ("relay_2", "hub")]
+    if parameters.amendments:
+        links.append(("relay_1", "relay_2"))
     if parameters.rejected_percent:
         links += [("relay_3", "hub"), ("auditor", "relay_3")]
     return links
@@ -45,19 +62,34 @@ def list_links(parameters: ChainParameters) -> list[tuple[str, str]]:
 
 def write_alliance(parameters: ChainParameters, directory: Path) -> None:
     builder = AllianceBuilder("chain", parameters.database, parameters.settings)
+    amended_columns = _AMENDED_COLUMNS if parameters.amendments else ()
     schema_sql = SCHEMA_SQL.format(row_count=parameters.row_count)
+    schema_sql += "".join(
+        f"ALTER TABLE item ADD {name} BIGINT NOT NULL DEFAULT 0;\n" for name in amended_columns
+    )
     for peer in _list_peers(parameters):
         builder.add_peer(peer, schema_sql)
-    table = define_table("id", "value", "version", "last_amount")
+    table = define_table(*_COLUMNS, *amended_columns)
     for link in list_links(parameters):
         for peer in link:
-            rules: Document = {"view": "SELECT id, value, version, last_amount FROM item"}
+            rules: Document = {"view": f"SELECT {', '.join(table['columns'])} FROM item"}
             rules["delegate"] = parameters.delegation
+            if parameters.amendments:
+                rules |= _define_amendment_rules(peer)
             if peer == "auditor":
                 condition = f"new.last_amount < {_get_min_amount(parameters)}"
                 rules["reject"] = [{"when": condition, "message": REJECTION_MESSAGE}]
             builder.add_share(peer, "_".join(link), "item", table, rules)
     builder.write_directory(directory)
+
+
+def _define_amendment_rules(peer: str) -> Document:
+    rules: Document = {"reject": [_ATTRIBUTION_RULE]}
+    if amendments := _AMENDMENTS.get(peer):
+        values = {name: f"new.{name}" for name in (*_COLUMNS[1:], *_AMENDED_COLUMNS)} | amendments
+        assignments = ", ".join(f"{name} = {value}" for name, value in values.items())
+        rules |= {"amends": list(amendments), "on_update": f"UPDATE item SET {assignments} WHERE id = old.id"}
+    return rules
 
 
 class ChainWorkload:
@@ -104,7 +136,13 @@ def check_items(rows: Rows, writes: list[Sample]) -> Iterator[str]:
 
 
 def list_counter_columns(parameters: ChainParameters) -> CounterColumns:
-    return {peer: [CounterColumn("item", "item", "id", "version")] for peer in _list_peers(parameters)}
+    return dict.fromkeys(_list_peers(parameters), list_counters(parameters))
+
+
+def list_counters(parameters: ChainParameters) -> list[CounterColumn]:
+    """Each write adds 1 to each of these."""
+    amended = [CounterColumn("amendment", "item", "id", "write_count")] if parameters.amendments else []
+    return [CounterColumn("item", "item", "id", "version"), *amended]
 
 
 def _list_origins(parameters: ChainParameters) -> list[str]:

@@ -80,6 +80,7 @@ class ChainParameters(Struct, frozen=True, tag_field="name", tag="chain"):
     database: DatabaseKind = DatabaseKind.SQLITE
     settings: SettingValues = {}
     http_worker_count: int = 0
+    amendments: bool = False
 
 
 Parameters = GimletParameters | ChainParameters

@@ -195,6 +195,9 @@ def run_chain(
         Option(min=0, max=100, help="Add a member, four hops away, that rejects this share of the writes."),
     ] = CHAIN.rejected_percent,
     delegation: Delegation = CHAIN.delegation,
+    amendments: Annotated[
+        bool, Option(help="Link the relays into a cycle with the hub, and let all three amend each write.")
+    ] = CHAIN.amendments,
     database: Database = CHAIN.database,
     setting: SettingTexts = None,
     http_workers: HttpWorkers = 0,
@@ -216,6 +219,7 @@ def run_chain(
         database,
         _parse_settings(setting),
         http_workers,
+        amendments,
     )
     load = Load(rate or 0.0, 0 if rate else clients, duration, warmup, timeout, seed)
     _run_locally(
