@@ -6,6 +6,7 @@ from dejima.config.model import RejectRule
 from dejima.database.amendments.versions import AMENDMENT_PENDING, RowVersion, decode_version, encode_version
 from dejima.database.interface import Step
 from dejima.errors import ConfigurationError
+from dejima.rules.putbacks.triggers import Volatility
 from dejima.tools.share_checks import list_origin_warnings, list_trigger_errors
 from tests.database.members import define_share
 
@@ -102,3 +103,33 @@ def test_check_reports_an_undeclared_amendment_and_a_misspelled_origin(open_memb
     assert ['add "updated_at"' in error for error in errors] == ([] if amends else [True])
     [warning] = list_origin_warnings(member.alliance, view)
     assert "reject[0].when" in warning and "'otehr'" in warning
+
+
+def test_update_undoes_the_amendment_of_a_copied_row(open_member):
+    member = open_member(
+        SCHEMA, define_rides(("fare",), on_insert="INSERT INTO job VALUES (new.id - 100, 0, NULL)")
+    )
+    member.apply_trial(
+        member.run_steps([Step(replay=[], incoming=[("pool", [("ride", (103,), None, (103, 9, None))])])])
+    )
+    assert read_rides(member)[2] == (103, 9, None)
+
+
+@pytest.mark.parametrize(
+    ("putback", "expected_volatility"),
+    [
+        ("INSERT INTO job VALUES (new.id - 100, new.fare, CURRENT_TIMESTAMP)", Volatility.GENERATED),
+        (
+            "INSERT INTO job (changed, job_no) SELECT coalesce(new.updated_at, CURRENT_TIMESTAMP), 1",
+            Volatility.VOLATILE,
+        ),
+        (
+            "UPDATE job SET changed = CASE WHEN new.fare > 0 THEN CURRENT_TIMESTAMP END, fare = 1",
+            Volatility.VOLATILE,
+        ),
+        ("UPDATE job SET fare = (SELECT job_no FROM job ORDER BY random() LIMIT 1)", None),
+    ],
+)
+def test_volatile_columns_follow_from_the_putback(open_member, putback, expected_volatility):
+    view = open_member(SCHEMA, define_rides(on_insert=putback)).database.views["pool_ride"]
+    assert view.volatile_columns == ({2: expected_volatility} if expected_volatility else {})

@@ -258,3 +258,21 @@ def test_large_transaction_is_amended(topology):
     for _ in range(2):
         assert run_write(scenario, "UPDATE entry SET value = value + 30").status is Status.COMMITTED
     assert read_common_rows(scenario, "SELECT value FROM entry") == [(100,)] * 3
+
+
+@pytest.mark.parametrize("topology", TOPOLOGIES)
+def test_random_amendment_survives_the_trial_of_a_later_round(topology):
+    scenario = create_scenario(topology, b=define_amender(stamp="coalesce(new.stamp, random())"), c=CAP)
+    outcome = run_write(scenario, "INSERT INTO entry VALUES (4, 120, 0, NULL)")
+    expected_row = (100, outcome.amendments[0].row["stamp"])
+    assert read_common_rows(scenario, "SELECT value, stamp FROM entry WHERE id = 4") == [expected_row]
+
+
+def test_amended_key_update_keeps_private_data():
+    schema, _ = define_peer("ALTER TABLE entry ADD secret; UPDATE entry SET secret = id;")
+    trigger = """CREATE TRIGGER mark AFTER UPDATE OF id ON entry
+        BEGIN UPDATE entry SET note = 9 WHERE id = new.id; END"""
+    views = {("c", "bc"): "SELECT id, value, note, stamp FROM entry"}
+    scenario = create_scenario("ab bc", views=views, b=define_peer(trigger, amends=("note",)), c=(schema, {}))
+    assert run_write(scenario, "UPDATE entry SET id = 7 WHERE id = 1").status is Status.COMMITTED
+    assert scenario.select_rows("c", "SELECT note, secret FROM entry WHERE id = 7") == [(9, 1)]

@@ -15,7 +15,7 @@ from dejima.errors import ConfigurationError
 from dejima.rules.putbacks.compile import compile_putback, get_view_sql
 from dejima.rules.putbacks.form import Change, Putback
 from dejima.rules.putbacks.tables import BaseTable
-from dejima.rules.putbacks.triggers import is_generated_on_write
+from dejima.rules.putbacks.triggers import Volatility, find_volatility
 from dejima.rules.rows import build_getter
 from dejima.rules.views.collations import find_collation_conflict
 from dejima.rules.views.columns import ColumnSources, find_column_sources
@@ -68,14 +68,16 @@ class SharedView:
         return sorted(set(list_hiding_cells(self.plan, self._catalog)))
 
     @cached_property
-    def generated_columns(self) -> frozenset[int]:
-        """The indexes of the columns that get a new value on every write, as `updated_at` does."""
-        statements = [statement.sql for statement in self.putback.on_update or ()]
-        return frozenset(
-            index
+    def volatile_columns(self) -> dict[int, Volatility]:
+        """By index, the columns in which a second run of a putback may store another value."""
+        statements = [each.sql for each in (self.putback.on_insert or ()) + (self.putback.on_update or ())]
+        tables, dialect = self._catalog.tables, self._catalog.dialect
+        return {
+            index: volatility
             for index, sources in enumerate(self.column_sources.base_columns)
-            if any(is_generated_on_write(*source, statements, self._catalog) for source in sources)
-        )
+            for table, column in sorted(sources)
+            if (volatility := find_volatility(tables[table], column, statements, dialect))
+        }
 
     def format_change(self, change: Change) -> Change:
         """Return the canonical rows of `change` as the putback receives them."""

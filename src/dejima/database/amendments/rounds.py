@@ -23,6 +23,7 @@ from dejima.database.projections import ViewChanges
 from dejima.database.putbacks import build_before_image_error, build_mismatch_error, run_putbacks
 from dejima.database.refusals import StepError
 from dejima.database.shares import SharedView
+from dejima.rules.putbacks.triggers import Volatility
 
 
 class RoundRunner:
@@ -105,6 +106,11 @@ class RoundRunner:
                 writes = [(*each, by_author[author]) for each, by_author in pairs if author in by_author]
                 self._apply_writes(writes, author or None)
             self._restore_generated_values(number)
+            if not self._step.origin:  # Copied rows cannot be amended, but `on_update` may undo `on_insert`.
+                self._apply_writes(
+                    [(*each, list(each[0].view.putback.amended_columns)) for each in inputs], None
+                )
+                self._restore_generated_values(number)
             self._check_round(number)
         self._attribute_cells()
 
@@ -187,18 +193,28 @@ class RoundRunner:
             row.record_write(image, author)
 
     def _restore_generated_values(self, round_number: int) -> None:
-        """Undo the triggers that have generated a new value for a column which is already amended."""
+        """Undo the generation of a value for a column that is already amended, or was already sent."""
         cells = [
             (row.view, version.after, index)
             for row in self.rows.values()
-            for index in row.view.generated_columns.intersection(row.view.putback.amended_columns)
+            for index in row.view.volatile_columns
             if row.current and (version := row.find_version(round_number)) and version.after
-            if (index in version.authors or not self._step.origin)
-            and row.current[index] != version.after[index]
+            if row.current[index] != version.after[index]
+            and self._is_final(row, version, index, round_number)
         ]
         if cells:
             overwrite_cells(cells, self._executor, self._start)
-            self._follow_writes(self._peer)
+            authors = {row: row.authors.copy() for row in self.rows.values()}
+            self._follow_writes(None)
+            for row, row_authors in authors.items():
+                row.authors = row_authors
+
+    def _is_final(self, row: SharedRow, version: RowVersion, index: int, round_number: int) -> bool:
+        if version.round_number == round_number and version not in row.received:
+            return version.authors.get(index) == self._peer or not self._is_overruled(row, version, index)
+        is_generated = row.view.volatile_columns[index] is Volatility.GENERATED
+        is_settled = index in version.authors or not self._step.origin
+        return is_generated and is_settled and index in row.view.putback.amended_columns
 
     def _check_round(self, round_number: int) -> None:
         """Check PutGet for the inputs of a round. A sent version that fails it is withdrawn."""
@@ -212,8 +228,7 @@ class RoundRunner:
                     raise build_mismatch_error(row.view, row.current, version.after, amended)
             for version in row.sent:
                 if version.round_number == round_number and any(
-                    version.authors.get(index) == self._peer
-                    or not (index in row.view.generated_columns or self._is_overruled(row, version, index))
+                    version.authors.get(index) == self._peer or not self._is_overruled(row, version, index)
                     for index in list_differences(row.current, version.after)
                 ):
                     self._withdrawn.add(encode_version(version))

@@ -2,17 +2,18 @@
 
 import re
 from collections.abc import Iterable, Iterator
+from enum import IntEnum
 
 from dejima.rules.views.plan import ViewPlan
-from dejima.sql.catalog import Catalog
+from dejima.sql.catalog import Catalog, Table
 from dejima.sql.functions import split_names
 from dejima.sql.tokens import is_blank, split_tokens
 
 _CHANGING_VALUES = split_names(
     "'now' clock_timestamp current_timestamp gen_random_uuid localtimestamp nextval now random "
-    "statement_timestamp transaction_timestamp"
+    "randomblob statement_timestamp transaction_timestamp"
 )
-_EXPRESSION_ENDS = split_names(", ; begin execute from returning then where")
+_LIST_ENDS = split_names("; begin execute from returning then where")
 
 
 def find_overwritten_columns(plan: ViewPlan, catalog: Catalog) -> Iterator[tuple[str, str]]:
@@ -24,40 +25,65 @@ def find_overwritten_columns(plan: ViewPlan, catalog: Catalog) -> Iterator[tuple
                 yield table, column
 
 
-def is_generated_on_write(table: str, column: str, statements: Iterable[str], catalog: Catalog) -> bool:
-    """Return whether a trigger or one of `statements` sets a column to a value that describes the write.
+class Volatility(IntEnum):
+    """How the value that a putback stores in a column can vary for one incoming row and database state."""
 
-    That is the time, a random or sequence value, the origin, or the column's own value plus a constant.
-    """
-    name = column.lower()
-    increment_pattern = re.compile(rf"(\w+ \. )?{re.escape(name)} \+ \d+")
-    for sql in (*(trigger.sql or trigger.source for trigger in catalog.tables[table].triggers), *statements):
-        words = _list_words(sql, catalog.dialect)
+    NONE = 0
+    VOLATILE = 1
+    """It can depend on the time, on a random or sequence value, or on the origin."""
+    GENERATED = 2
+    """It is just such a value, or the column's own value plus a constant."""
+
+
+def find_volatility(table: Table, column: str, statements: Iterable[str], dialect: str) -> Volatility:
+    """Analyze the default of `column`, and its assignments in `statements` and in the triggers of `table`."""
+    name, volatility = column.lower(), Volatility.NONE
+    values = [_list_words(each.default_sql or "", dialect) for each in table.columns if each.name == column]
+    for sql in (*(trigger.sql or trigger.source for trigger in table.triggers), *statements):
+        words = _list_words(sql, dialect)
         if f"moddatetime ( '{name}' )" in " ".join(words):
-            return True
-        for value in _list_assigned_values(words, name):
-            is_changing = "dejima_origin" in value or not _CHANGING_VALUES.isdisjoint(value)
-            is_independent = name not in value and "select" not in value
-            if (is_changing and is_independent) or increment_pattern.fullmatch(" ".join(value)):
-                return True
-    return False
+            return Volatility.GENERATED
+        values += (value for target, value in _list_assignments(words, table) if target == name)
+    for value in values:
+        if re.fullmatch(rf"(\w+ \. )?{re.escape(name)} \+ \d+", " ".join(value)):
+            return Volatility.GENERATED
+        if ("dejima_origin" in value or not _CHANGING_VALUES.isdisjoint(value)) and "select" not in value:
+            reads_input = any(word == name or word.startswith(":new_") for word in value)
+            volatility = max(volatility, Volatility.VOLATILE if reads_input else Volatility.GENERATED)
+    return volatility
 
 
 def _list_words(sql: str, dialect: str) -> list[str]:
     return [token.strip('"').lower() for token in split_tokens(sql, dialect) if not is_blank(token)]
 
 
-def _list_assigned_values(words: list[str], column: str) -> Iterator[list[str]]:
-    """Yield the words of each expression that follows `column =` or `column :=`."""
-    for start, operator in enumerate(words):
-        if operator == "=" and words[start - 1 - (words[start - 1] == ":")] == column:
-            value, depth = [], 0
-            for word in words[start + 1 :]:
-                depth += (word == "(") - (word == ")")
-                if depth < 0 or (depth == 0 and word in _EXPRESSION_ENDS):
-                    break
-                value.append(word)
-            yield value
+def _list_assignments(words: list[str], table: Table) -> Iterator[tuple[str, list[str]]]:
+    """Yield the name and the expression of each `name =`, `name :=` and value of an insert into `table`."""
+    for index, word in enumerate(words):
+        if word == "=":
+            yield words[index - 1 - (words[index - 1] == ":")], _split_list(words[index + 1 :])[0]
+        elif word == table.name.rpartition(".")[2].lower() and "into" in words[max(index - 3, 0) : index]:
+            rest, names = words[index + 1 :], [column.name.lower() for column in table.columns]
+            if rest[:1] == ["("]:
+                names = ["".join(name) for name in _split_list(rest[1:])]
+            if start := next((n for n, each in enumerate(rest, 1) if each in ("select", "values")), 0):
+                yield from zip(
+                    names, _split_list(rest[start + (rest[start - 1] == "values") :]), strict=False
+                )
+
+
+def _split_list(words: list[str]) -> list[list[str]]:
+    """Return the comma-separated expressions at the start of `words`."""
+    expressions, depth = [list[str]()], 0
+    for word in words:
+        depth += (word in ("(", "case")) - (word in (")", "end"))
+        if depth < 0 or (depth == 0 and word in _LIST_ENDS):
+            break
+        if depth == 0 and word == ",":
+            expressions.append([])
+        else:
+            expressions[-1].append(word)
+    return expressions
 
 
 def _list_assigned_columns(words: list[str], table: str) -> Iterator[str]:
