@@ -20,6 +20,9 @@ CREATE TABLE driver (id int PRIMARY KEY, license int UNIQUE, rating int);
 INSERT INTO driver VALUES (1, 1), (2, 2);
 CREATE TABLE shift (id int PRIMARY KEY, driver_id int REFERENCES driver, hours int);
 INSERT INTO shift VALUES (1, 1);
+CREATE TABLE ticket (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, author text DEFAULT current_user);
+ALTER TABLE ticket ENABLE ROW LEVEL SECURITY;
+CREATE POLICY own_tickets ON ticket USING (author = current_user);
 CREATE TABLE cache (id int PRIMARY KEY);
 CREATE FUNCTION announce_event() RETURNS trigger LANGUAGE plpgsql
     AS $$ BEGIN PERFORM pg_notify('events', NEW.id::text); RETURN NULL; END $$;

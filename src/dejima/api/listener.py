@@ -66,9 +66,9 @@ class ClientConnection(asyncio.Protocol):
             self.listener.connections.discard(self)
             raise ConnectionResetError(tls_transport.violation)
 
-    def authenticate(self, token: bytes) -> None:
-        """Set `token` and `access`, or raise `TooManyConnectionsError`."""
-        access = self.listener.context.tokens.get_access(token)
+    def authenticate(self, token: bytes, role_access: int = NO_ACCESS) -> None:
+        """Set `token` and `access`, or raise `TooManyConnectionsError`. A database role has no token."""
+        access = role_access or self.listener.context.tokens.get_access(token)
         if access and self not in self.listener.authenticated_connections:
             self.listener.add_authenticated(self)
             discard_unauthenticated(self.transport)

@@ -21,6 +21,8 @@ def check_alliance(
     from dejima.tools import check
 
     report = check.check_alliance(directory, seed=seed, reads_all_rows=all_rows)
+    for text, peers in report.table_lines.items():
+        typer.echo(f"{_format_subjects(peers)}: {text}")
     for share, outcomes in report.outcomes.items():
         typer.echo(f"{share}: {', '.join(f'{rule} {outcome}' for rule, outcome in outcomes.items())}")
     for severity, messages in (("note", report.notes), ("warning", report.warnings)):

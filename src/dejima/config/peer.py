@@ -51,10 +51,9 @@ def load_peer(directory: Path, alliance: Alliance, name: str) -> PeerConfig:
     document = load_document(peer_directory / "peer.toml")
     schema_file, migration_file = peer_directory / "schema.sql", peer_directory / "migration.sql"
     implied = {
-        "managed_tables": "all",
-        "keeps_managed_tables": False,
         "name": name,
         "file": str(document.file),
+        "keeps_managed_tables": False,
         "schema_sql": read_text(schema_file) if schema_file.exists() else None,
         "migration_sql": read_text(migration_file) if migration_file.exists() else None,
     }
@@ -73,6 +72,11 @@ def load_peer(directory: Path, alliance: Alliance, name: str) -> PeerConfig:
         client_private_key_file=document.get_path("client_private_key_file"),
         **implied,
     )
+    if isinstance(config.managed_tables, tuple) and (
+        names := {*config.managed_tables} & {*config.exempt_tables}
+    ):
+        cause = f"table {min(names)} is in exempt_tables too"
+        raise document.create_error("managed_tables", cause, "remove it from one of the lists")
     _check_replication(document, config, len(alliance.standby_addresses.get(name, ())))
     return config
 
@@ -90,9 +94,6 @@ def _check_replication(document: Section, config: PeerConfig, standby_count: int
         raise document.create_error("min_log_copies", "a peer with one standby requires this key", fix)
     if standby_count and config.mirror not in (None, NO_MIRROR):
         raise document.create_error("mirror", "the standbys are this peer's mirrors", "remove the key")
-    if standby_count and config.exempt_tables and not (config.database or "").startswith("postgres"):
-        cause = "a SQLite standby would take over without the writes to these tables"
-        raise document.create_error("exempt_tables", cause, "move them to another file, or manage them")
 
 
 def _load_database(document: Section) -> str | None:

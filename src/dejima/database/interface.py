@@ -13,7 +13,7 @@ from dejima.transactions import AmendedRow, Refusal, Statement, StatementResult
 
 if TYPE_CHECKING:
     from dejima.database.chunks import PackedEffects
-    from dejima.sql.catalog import Table
+    from dejima.sql.catalog import Catalog, Table
 
 Operations = list[Any]
 """Captured row operations in execution order, opaque outside the adapter.
@@ -282,6 +282,17 @@ class Database(CommitStore, Protocol):
 
     def list_schema_warnings(self) -> Sequence[str]:
         """Return a message for each schema object that behaves differently under the peer."""
+
+    def prepare_session(self, connection_id: int, commit: Commit) -> Refusal | None:
+        """Prepare a session's transaction with the operations of `commit`, whose apply then commits it."""
+
+    def list_prepared(self) -> set[str]:
+        """Return the transaction ids of `prepare_session`, also those of earlier processes."""
+
+    def discard_prepared(self, transaction_ids: Collection[str]) -> None:
+        """Roll back those that are prepared. After a `StorageError`, `check_server` does that."""
+
+    def get_catalog(self) -> "Catalog": ...
 
     def get_problem(self) -> str:
         """Return, without waiting, why the database now takes no writes or applies no commits, or ""."""

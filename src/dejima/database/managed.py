@@ -13,6 +13,7 @@ from dejima.database.chunks import iterate_operations
 from dejima.database.interface import Commit, Database, Operations, Refused, Trial, apply_in_order
 from dejima.database.large_steps import capture_step, run_large_step
 from dejima.database.refusals import StepError
+from dejima.database.table_selection import KEPT_REASON
 from dejima.errors import ConfigurationError
 from dejima.sql.catalog import Table
 from dejima.transactions import RefusalError, Statement
@@ -23,7 +24,7 @@ def _describe_rules(alliance: Alliance, config: PeerConfig) -> object:
         (share.group, share.table): (share, repr(alliance.groups[share.group].tables[share.table]))
         for share in config.shares
     }
-    return shares, config.exempt_tables, config.function_tables
+    return shares, config.managed_tables, config.exempt_tables, config.function_tables
 
 
 class _SupportsTakeover(Protocol):
@@ -50,7 +51,7 @@ class ManagedDatabase:
     def open_handle(self) -> Self:
         """Shares that do not compile are left out: the log decides which shares are in effect."""
         try:
-            self._open(self._alliance, self.config)
+            self._open(self._alliance, replace(self.config, keeps_managed_tables=True))
         except ConfigurationError:
             self._open_without_shares()
         self.position = self.get_applied_position()
@@ -70,7 +71,13 @@ class ManagedDatabase:
 
     def install_shares(self, alliance: Alliance, config: PeerConfig) -> None:
         """Reopen with other rules, while no operations are pending. `ConfigurationError` leaves no shares."""
-        if _describe_rules(alliance, config) != _describe_rules(self._alliance, self.config):
+        releases_tables = (
+            not config.keeps_managed_tables
+            and KEPT_REASON in self.adapter.get_catalog().management_reasons.values()
+        )
+        if releases_tables or _describe_rules(alliance, config) != _describe_rules(
+            self._alliance, self.config
+        ):
             self.close()
             try:
                 self._open(alliance, config)
@@ -189,17 +196,19 @@ class ManagedDatabase:
             self.adapter.close()
 
     def apply_migration(self, commit: Commit, position: int, now: float) -> None:
-        self.install_shares(self._alliance, replace(self.config, shares=()))
+        self.install_shares(self._alliance, replace(self.config, shares=(), keeps_managed_tables=True))
         self.adapter.apply_migration(commit, position, now)
         self.position = position
         self.close()
         self._open_without_shares()
 
     def _open_without_shares(self) -> None:
+        config = replace(self.config, shares=(), keeps_managed_tables=True)
         try:
-            self._open(self._alliance, replace(self.config, shares=()))
+            self._open(self._alliance, config)
         except ConfigurationError:
-            self._open(self._alliance, replace(self.config, shares=(), exempt_tables=()))
+            managed_tables = "all" if config.managed_tables == "all" else "shared"
+            self._open(self._alliance, replace(config, managed_tables=managed_tables, exempt_tables=()))
 
     def _open(self, alliance: Alliance, config: PeerConfig) -> None:
         self.adapter, self.is_open = self._open_adapter(alliance, config), True

@@ -18,6 +18,7 @@ def compute_configuration_digest(launch: Launch) -> bytes:
         launch.alliance.get_groups(launch.name),
         {json.encode(replace(share, datalog=None), order="sorted") for share in launch.peer.shares},
         launch.peer.function_tables,
+        launch.peer.managed_tables,
         *map(set, (launch.peer.exempt_tables, launch.write_tokens, launch.read_tokens)),
     )
     return hashlib.sha256(json.encode(values, order="sorted")).digest()

@@ -34,7 +34,7 @@ from dejima.storage.interface import Expiry, Mirror, MirrorUnavailableError
 from dejima.storage.log import Log
 from dejima.storage.mirror import RETAINED_SEGMENT_COUNT_WITHOUT_SNAPSHOT, DirectoryMirror, read_definitions
 from dejima.storage.recovery import Recovery, recover_database
-from dejima.storage.replay import compute_table_versions, list_altered_tables
+from dejima.storage.replay import compute_table_versions, list_altered_tables, list_live_transactions
 
 RETRY_SECONDS = 0.2
 
@@ -96,10 +96,11 @@ class PeerStorage:
             self.check_installation()
         standbys = primary.list_snapshot_sources() if primary else []
         recovery = recover_database(
-            self.local, self.mirror, self._database_path, self.managed_database.take_over, follower, standbys
+            self.local, self.mirror, self._database_path, self._open_database, follower, standbys
         )
         self._ends_other_writers = False
-        if recovery.is_restored and (tables := ", ".join(self._launch.peer.exempt_tables)):
+        unmanaged_tables = self.managed_database.adapter.get_catalog().unmanaged_tables
+        if recovery.is_restored and (tables := ", ".join(sorted(unmanaged_tables))):
             cause = f"the log has no writes to exempt tables; restore these from your own backup: {tables}"
             logger.warning("exempt_tables_outdated", extra={"cause": cause})
         state = recovery.state
@@ -108,6 +109,18 @@ class PeerStorage:
         is_confirmed = recovery.was_mirror_current and isinstance(self.mirror, RemoteMirror)
         state.is_vouched_by_mirror = is_confirmed and state.identity.is_vouched
         return recovery
+
+    def _open_database(self) -> ManagedDatabase:
+        """An aborted transaction that the server still holds as prepared could block the replay."""
+        with ExitStack() as cleanup:
+            database = cleanup.enter_context(closing(self.managed_database.take_over()))
+            if transaction_ids := database.adapter.list_prepared():
+                transaction_ids.difference_update(
+                    list_live_transactions(self.mirror or self.local, database.position)
+                )
+                database.adapter.discard_prepared(transaction_ids)
+            cleanup.pop_all()
+        return database
 
     def start_mirror_link(self, report_failure: Callable[[BaseException], None]) -> MirrorReplicator | None:
         if not isinstance(self.mirror, RemoteMirror):
@@ -178,9 +191,9 @@ class PeerStorage:
         database = open_database(alliance, config, url)
         for warning in database.list_schema_warnings():
             logger.warning("schema_warning", extra={"cause": warning})
-        exempt_tables = {name.lower() for name in config.exempt_tables}
+        unmanaged_tables = database.get_catalog().unmanaged_tables
         versions = compute_table_versions(database)
-        versions = {name: version for name, version in versions.items() if name.lower() not in exempt_tables}
+        versions = {name: version for name, version in versions.items() if name not in unmanaged_tables}
         if versions != self._table_versions:
             self._table_versions = versions
             if self._log is not None:

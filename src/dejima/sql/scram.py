@@ -2,6 +2,12 @@
 
 import hashlib
 import hmac
+from typing import NamedTuple
+
+
+class Credentials(NamedTuple):
+    user: str
+    password: bytes
 
 
 def derive_scram_keys(password: bytes, salt: bytes, iteration_count: int) -> tuple[bytes, bytes]:

@@ -1,7 +1,7 @@
 """Brings a database up to date from log records, if they continue its history and fit its schema."""
 
 from bisect import bisect_right
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
 from hashlib import blake2b
 
@@ -101,7 +101,21 @@ def adopt_header(database: CommitStore, header: LogHeader, commits: Sequence[Com
 
 def replay_segments(copy: LogCopy, database: CommitStore, now: float) -> None:
     """Advance `database` to the end of `copy`, from the last checkpoint that it has reached."""
-    position = database.get_applied_position()
+    for records in read_records_after(copy, database.get_applied_position()):
+        replay_records(records, database, now)
+
+
+def list_live_transactions(copy: LogCopy, position: int) -> Iterator[str]:
+    """Yield the id of each transaction that is undecided, or is committed after `position`."""
+    state = RecoveredState()
+    for records in read_records_after(copy, position) if list_segments(copy) else ():
+        state = RecoveredState()
+        yield from (commit.transaction_id for commit in map(state.add_record, records) if commit)
+    yield from (record.commit.transaction_id for each in state.prepared.values() for record in each.values())
+
+
+def read_records_after(copy: LogCopy, position: int) -> Iterator[list[Record]]:
+    """Yield the records of each segment, from the last checkpoint that `position` has reached."""
     starts = [segment.first_sequence for segment in list_segments(copy)]
     readers = [partial(copy.read_segment, start) for start in starts]
     if _decode_start_position(readers[0]()) > position:
@@ -109,7 +123,7 @@ def replay_segments(copy: LogCopy, database: CommitStore, now: float) -> None:
         readers[:0] = [partial(copy.read_archived_segment, start) for start in archived_starts]
     reached_count = bisect_right(readers, position, key=lambda read: _decode_start_position(read()))
     for read_payloads in readers[max(0, reached_count - 1) :]:
-        replay_records(decode_records(read_payloads(), Record), database, now)
+        yield decode_records(read_payloads(), Record)
 
 
 def read_start_position(copy: LogCopy, first_sequence: int) -> int:

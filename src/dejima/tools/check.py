@@ -39,6 +39,8 @@ class CheckReport(Struct):
     outcomes: dict[str, dict[str, Outcome]] = {}
     """By share and rule."""
     checked_peers: list[str] = []
+    table_lines: dict[str, list[str]] = {}
+    """Which tables are managed and why, each text with its peers."""
     compared_table_count: int = 0
 
 
@@ -46,6 +48,7 @@ class _PeerResult(Struct):
     errors: list[str] = []
     warnings: list[tuple[str, str]] = []
     notes: list[tuple[str, str]] = []
+    table_lines: list[tuple[str, str]] = []
     """(text, peer or share)"""
     rules: list[MemberRule] = []
     exports: dict[tuple[str, str], Export] = {}
@@ -106,6 +109,9 @@ def _check_peer(space: ScratchSpace, max_bytes: int | None, peer: PeerConfig) ->
         database, has_rows = space.open_copy(peer, max_bytes)
         with closing(database):
             result.warnings += [(warning, peer.name) for warning in database.list_schema_warnings()]
+            result.table_lines += [
+                (line, peer.name) for line in _describe_tables(peer, database.get_catalog())
+            ]
             advisor = IndexAdvisor(database)
             for share in peer.shares:
                 view, label = database.views[get_sql_name(share)], _format_share(peer, share)
@@ -152,9 +158,22 @@ def _list_deletion_warnings(view: SharedView, database: Engine) -> Iterator[str]
         )
 
 
+def _describe_tables(peer: PeerConfig, catalog: Catalog) -> Iterator[str]:
+    if peer.managed_tables == "all":
+        yield 'manages every table that is not exempt: managed_tables is "all"'
+    else:
+        yield from (f"manages table {name}: {reason}" for name, reason in catalog.management_reasons.items())
+    if catalog.unmanaged_tables:
+        yield f"does not manage these tables: {', '.join(sorted(catalog.unmanaged_tables))}"
+
+
 def _add_messages(report: CheckReport, result: _PeerResult) -> None:
     report.errors += result.errors
-    for subjects_by_text, messages in ((report.notes, result.notes), (report.warnings, result.warnings)):
+    for subjects_by_text, messages in (
+        (report.notes, result.notes),
+        (report.warnings, result.warnings),
+        (report.table_lines, result.table_lines),
+    ):
         for text, subject in messages:
             subjects_by_text.setdefault(text, []).append(subject)
 

@@ -14,6 +14,7 @@ from dejima.api.postgres import errors
 from dejima.api.postgres.errors import FatalError, SqlError
 from dejima.api.postgres.messages import QUERY_DECODERS, STARTUP_DECODERS, Decoders, decode_message
 from dejima.api.postgres.tasks import InlineTask
+from dejima.api.tokens import NO_ACCESS
 from dejima.sql.wire import LENGTH
 
 MAX_STARTUP_MESSAGE_BYTES = 10_000
@@ -40,9 +41,9 @@ class SqlConnection(ClientConnection):
         self.is_writable = asyncio.Event()
         self.is_writable.set()
 
-    def authenticate(self, token: bytes) -> None:
+    def authenticate(self, token: bytes, role_access: int = NO_ACCESS) -> None:
         try:
-            super().authenticate(token)
+            super().authenticate(token, role_access)
         except TooManyConnectionsError as error:
             raise FatalError(errors.TOO_MANY_CONNECTIONS, str(error)) from None
         if not self.access:
@@ -98,7 +99,7 @@ class SqlConnection(ClientConnection):
         await self.upgrade_to_tls(tls_context)
 
     def check_token(self) -> None:
-        if self.listener.context.tokens.get_access(self.token) < self.access:
+        if self.token and self.listener.context.tokens.get_access(self.token) < self.access:
             if (
                 self.is_busy or self.transport.get_write_buffer_size()
             ):  # An error would deny a running commit.

@@ -20,6 +20,7 @@ from dejima.api.postgres.emulation.transaction import TransactionManager
 from dejima.api.postgres.errors import FatalError
 from dejima.api.postgres.messages import STARTUP_DECODERS
 from dejima.api.tokens import WRITE_ACCESS
+from dejima.sql.scram import Credentials
 
 PROTOCOL_VERSION = 3 << 16
 EXTENSION_PREFIX = "_pq_."
@@ -45,15 +46,19 @@ class SqlServer:
                 await forwarding
             return
         await self._relay_context.service.wait_until_current()
-        await self._authenticate_client(connection, startup)
-        serve = self._emulate_session if self._context.dialect == "sqlite" else self._relay_session
-        await serve(connection, _get_startup_settings(startup.params))
+        credentials = await self._authenticate_client(connection, startup)
+        if self._context.dialect == "sqlite":
+            await self._emulate_session(connection, _get_startup_settings(startup.params))
+        else:
+            await self._relay_session(connection, _get_startup_settings(startup.params), credentials)
 
-    async def _relay_session(self, connection: SqlConnection, settings: dict[str, str]) -> None:
+    async def _relay_session(
+        self, connection: SqlConnection, settings: dict[str, str], credentials: Credentials | None
+    ) -> None:
         from dejima.api.postgres.relay.session import RelaySession  # It needs the optional psycopg.
 
         with closing(await RelaySession.create_session(self._relay_context, connection)) as session:
-            statuses, process_id = await session.start(settings)
+            statuses, process_id = await session.start(settings, credentials)
             with self._greet_client(connection, statuses, process_id, session.cancel_statement):
                 await session.serve_queries()
 
@@ -112,12 +117,28 @@ class SqlServer:
             else:
                 await connection.send_data(b"N")
 
-    async def _authenticate_client(self, connection: SqlConnection, startup: messages.StartupMessage) -> None:
+    async def _authenticate_client(
+        self, connection: SqlConnection, startup: messages.StartupMessage
+    ) -> Credentials | None:
+        """Verify the client's token, or return the credentials of a role, which the database must verify."""
         extensions = [name for name in startup.params if name.startswith(EXTENSION_PREFIX)]
         if extensions or startup.protocol_version != PROTOCOL_VERSION:
             await connection.send_data(
                 messages.NegotiateProtocolVersion(PROTOCOL_VERSION, extensions).to_wire()
             )
+        user, peer = startup.params.get("user", ""), self._context.service.name
+        is_role = user != USER_NAME and self._context.dialect != "sqlite"
+        secret = await (_read_password(connection) if is_role else self._verify_token(connection))
+        if user != USER_NAME and not is_role:
+            raise FatalError(errors.INVALID_AUTHORIZATION, f"unknown user {user!r}; expected {USER_NAME!r}")
+        if ((database := startup.params.get("database")) or user) != peer:
+            raise FatalError(errors.INVALID_CATALOG_NAME, f"unknown database {database!r}; expected {peer!r}")
+        if is_role:
+            return Credentials(user, secret)
+        connection.authenticate(secret)
+        return None
+
+    async def _verify_token(self, connection: SqlConnection) -> bytes:
         await connection.send_data(messages.AuthenticationSASL([scram.MECHANISM]).to_wire())
         first = await connection.read_message({b"p": messages.SASLInitialResponse.decode})
         assert isinstance(first, messages.SASLInitialResponse)
@@ -129,17 +150,15 @@ class SqlServer:
             final.data, (token for token, _ in self._context.tokens.grants)
         )
         await connection.send_data(messages.AuthenticationSASLFinal(server_final).to_wire())
+        return token
 
-        user, database, peer = (
-            startup.params.get("user"),
-            startup.params.get("database"),
-            self._context.service.name,
-        )
-        if user != USER_NAME:
-            raise FatalError(errors.INVALID_AUTHORIZATION, f"unknown user {user!r}; expected {USER_NAME!r}")
-        if (database or user) != peer:
-            raise FatalError(errors.INVALID_CATALOG_NAME, f"unknown database {database!r}; expected {peer!r}")
-        connection.authenticate(token)
+
+async def _read_password(connection: SqlConnection) -> bytes:
+    """A SCRAM exchange could not be relayed between two TLS connections."""
+    await connection.send_data(messages.AuthenticationCleartextPassword().to_wire())
+    message = await connection.read_message({b"p": messages.PasswordMessage.decode})
+    assert isinstance(message, messages.PasswordMessage)
+    return message.password.encode() if isinstance(message.password, str) else message.password
 
 
 def _get_startup_settings(parameters: dict[str, str]) -> dict[str, str]:

@@ -1,6 +1,6 @@
 """Opens a member's PostgreSQL database."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from itertools import chain
@@ -16,7 +16,7 @@ from dejima.database import claims, waiting
 from dejima.database.column_copies import CopyPlan
 from dejima.database.engine import Engine
 from dejima.database.interface import Commit, OpenCommit, Refused, Step, Trial, TrialRequest
-from dejima.database.postgresql import installation
+from dejima.database.postgresql import installation, takeover
 from dejima.database.postgresql.attachment import Attachment
 from dejima.database.postgresql.backend import PostgresqlBackend
 from dejima.database.postgresql.bases import BaseDetacher
@@ -36,8 +36,9 @@ from dejima.database.postgresql.staging import StagedWrites
 from dejima.database.postgresql.store import RETRY_INTERVAL_SECONDS, AttachedStore, PostgresqlStore
 from dejima.database.refusals import StepError
 from dejima.database.shares import get_sql_name
-from dejima.errors import ConfigurationError, StorageError
+from dejima.errors import ConfigurationError, DejimaError, StorageError
 from dejima.sql.templates import LONG_SQL_LENGTH
+from dejima.transactions import Refusal
 
 _MAX_TRIAL_CONNECTION_COUNT = 4
 _MAX_PLANNING_SECONDS = 0.01
@@ -53,11 +54,16 @@ class PostgresqlDatabase(Engine):
         alliance: Alliance,
         config: PeerConfig,
         attachment: Attachment | None = None,
+        *,
+        is_standby: bool = False,
     ) -> None:
-        """Without `attachment`, become the database's writer."""
+        """Without `attachment`, become the database's writer. A standby does so in `take_over`."""
         settings = alliance.settings
         if attachment is None:
-            schema = _install_schema(url, connection, config)
+            self._catalog_version = is_standby and takeover.read_catalog_version(connection)
+            schema = (
+                _read_schema(connection, config) if is_standby else _install_schema(url, connection, config)
+            )
             store = PostgresqlStore(url, connection, schema.tables)
         else:
             schema, store = attachment.schema, AttachedStore(attachment, connection)
@@ -93,9 +99,26 @@ class PostgresqlDatabase(Engine):
         self._checked_copies = CheckedCopyRunner(
             self._config.name, self._copies, self._executor, self.backend, self._predictor
         )
-        self.sessions = SessionDatabase(self, self.backend, self.pool, schema, self._run_in_session)
+        self.sessions = SessionDatabase(
+            config.name, self, self.backend, self.pool, schema, self._run_in_session
+        )
         self.session_host: SessionHost = self.sessions
         self.blockers.abort_session = lambda process_id: self.session_host.abort_session(process_id)
+
+    def has_current_schema(self) -> bool:
+        with suppress(StorageError):
+            return self._catalog_version == takeover.read_catalog_version(self.store.connection)
+        return False
+
+    def take_over(self) -> bool:
+        """Make the adapter of a standby the writer. Return False if it has to be opened again."""
+        with suppress(DejimaError, psycopg.Error):
+            takeover.end_other_writers(self.store.connection, self.pool.list_backend_pids())
+            if self.has_current_schema():
+                _install_schema(self._url, self.store.connection, self._config)
+                self.store.load_state()
+                return self.has_current_schema()
+        return False
 
     def create_attachment(self) -> Attachment:
         """Return the argument of `attach_database`, which is valid until this adapter closes."""
@@ -298,10 +321,28 @@ class PostgresqlDatabase(Engine):
             super().apply_commits(commits, position, now)
         self.row_cache.add_committed_operations(self.row_cache.select_operations(commits))
 
+    def prepare_session(self, connection_id: int, commit: Commit) -> Refusal | None:
+        self.store.prepared.transaction_ids.add(commit.transaction_id)
+        result = self.session_host.prepare_session(connection_id, commit)
+        return (
+            None if result is True else result or build_ended_session_error().build_refusal(self._config.name)
+        )
+
+    def list_prepared(self) -> set[str]:
+        return set(self.store.prepared.transaction_ids)
+
+    def discard_prepared(self, transaction_ids: Collection[str]) -> None:
+        if not self.store.prepared.transaction_ids.isdisjoint(transaction_ids):
+            self.store.prepared.transaction_ids.difference_update(transaction_ids)
+            with self.pool.use_connection() as connection:
+                self.store.prepared.roll_back_discarded(connection)
+
     def check_server(self) -> None:
         self.row_cache.images = {}  # Bounds how long a change that bypasses the guards goes unnoticed.
         if self.store.check_server():
             with suppress(StorageError):  # The next call reconnects, or finds a locked table free.
+                if not isinstance(self.store, AttachedStore):
+                    self.store.prepared.roll_back_discarded(self.store.connection)
                 self.pool.auditor.refresh_code(self.store.connection)
                 self.sessions.refresh_definitions()
                 if self.pool.monitor.poll_changes(self.store.connection, self.pool.auditor.version):
@@ -321,6 +362,11 @@ class PostgresqlDatabase(Engine):
         self._staged_writes.close()
         self.blockers.close()
         super().close()
+
+
+def _read_schema(connection: Connection, config: PeerConfig) -> MemberSchema:
+    with connection.open_session() as session:
+        return MemberSchema(session, config)
 
 
 def _install_schema(url: str, connection: Connection, config: PeerConfig) -> MemberSchema:
@@ -350,7 +396,7 @@ def attach_database(attachment: Attachment) -> PostgresqlDatabase:
 
 
 def open_postgresql_database(
-    alliance: Alliance, config: PeerConfig, url: str, *, durable: bool
+    alliance: Alliance, config: PeerConfig, url: str, *, durable: bool, is_standby: bool = False
 ) -> PostgresqlDatabase:
     try:
         with ExitStack() as cleanup:
@@ -358,7 +404,7 @@ def open_postgresql_database(
             for server_error in list_server_errors(connection, config):
                 raise server_error
             _set_durability(connection, durable=durable, has_mirror=config.mirror != NO_MIRROR)
-            database = PostgresqlDatabase(url, connection, alliance, config)
+            database = PostgresqlDatabase(url, connection, alliance, config, is_standby=is_standby)
             cleanup.pop_all()
         return database
     except (psycopg.Error, ServerError) as error:

@@ -4,6 +4,7 @@ import logging
 import secrets
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, nullcontext, suppress
+from functools import partial
 from hashlib import blake2b
 from typing import NamedTuple
 
@@ -21,6 +22,7 @@ from dejima.database.postgresql.errors import DEADLOCK_DETECTED, QUERY_CANCELED,
 from dejima.database.postgresql.expiry import RowExpiry
 from dejima.database.postgresql.installation import lock_database
 from dejima.database.postgresql.key_filter import KeyFilter
+from dejima.database.postgresql.prepared import DELETE_MARKER_SQL, PreparedTransactions
 from dejima.database.postgresql.queries import COMMITS_TABLE, OWN_SCHEMA, RESULTS_TABLE
 from dejima.database.postgresql.replay import ROW_COUNT_MISMATCH, Replayer
 from dejima.database.postgresql.scans import build_script_command
@@ -29,7 +31,7 @@ from dejima.database.postgresql.tables import StoredTable
 from dejima.database.postgresql.triggers import REPLAY_SETTINGS
 from dejima.database.postgresql.values import encode_parameters
 from dejima.errors import DatabaseUnavailableError, StorageError
-from dejima.sql.catalog import Table
+from dejima.sql.catalog import NOTIFICATION_TABLE, Table
 
 RETRY_INTERVAL_SECONDS = 0.2
 _SETTINGS = {
@@ -97,7 +99,6 @@ class PostgresqlStore:
     """Implements `CommitStore` on a connection with triggers and foreign keys off."""
 
     def __init__(self, url: str, connection: Connection, tables: Mapping[str, StoredTable]) -> None:
-        connection.change_settings(_SETTINGS)
         self.connection = connection
         self.replayer = Replayer(tables)
         self.sequences = SequenceTracker(connection, tables)
@@ -115,7 +116,9 @@ class PostgresqlStore:
 
     def load_state(self) -> None:
         """Read the position and the stored keys that another writer has left."""
+        self.connection.change_settings(_SETTINGS)
         self._state = self._read_state(self.connection)
+        self.prepared = PreparedTransactions(self.connection)
         self._begin_session()
 
     def _begin_session(self) -> None:
@@ -138,6 +141,12 @@ class PostgresqlStore:
 
         If it returns False, that transaction may or may not have committed, and the operations are replayed.
         """
+        prepared_ids = self.prepared.transaction_ids
+        is_prepared = prepared_ids and any(commit.transaction_id in prepared_ids for commit in commits)
+        if is_prepared and len(commits) > 1:
+            for commit_position, commit in enumerate(commits, position - len(commits) + 1):
+                self.apply_commits([commit], commit_position, now)
+            return
         for operations in _group_operations(commits) if self.is_recovering else ():
             self.reserve_keys(operations)
         results = {_digest_key(key): result for commit in commits for key, result in commit.results}
@@ -149,13 +158,34 @@ class PostgresqlStore:
         if results:
             statements.append((_INSERT_RESULTS_SQL, [b"%r" % now, json.encode(results)]))
         self.running_position = position
-        if commit_in_session is not None and commit_in_session(statements):
+        if not is_prepared and commit_in_session is not None and commit_in_session(statements):
             self._state, self.running_position = state, None
             return
+        replay: list[Statement] = []
         for operations in _group_operations(commits):
-            statements += [(sql, [rows]) for sql, rows in self.replayer.list_statements(operations)]
+            replay += [(sql, [rows]) for sql, rows in self.replayer.list_statements(operations)]
             waiting.yield_if_due()
-        self._store_state(statements, state)
+        if is_prepared:
+            self._store_state(partial(self._try_prepared, commits[0], statements, replay), state)
+            prepared_ids.discard(commits[0].transaction_id)
+        else:
+            self._store_state(partial(self._try_statements, statements + replay), state)
+
+    def _try_prepared(
+        self, commit: Commit, statements: list[Statement], replay: list[Statement]
+    ) -> StorageError | None:
+        """Commit the prepared transaction of `commit`, or else `replay`, and then `statements`."""
+        try:
+            has_rows = self.prepared.commit_transaction(self.connection, commit.transaction_id)
+        except StorageError as error:
+            return error
+        if has_rows:
+            notifications = (
+                each for part in iterate_operations(commit) for each in part if each[0] == NOTIFICATION_TABLE
+            )
+            replay = [(sql, [rows]) for sql, rows in self.replayer.list_statements(notifications)]
+            replay.append(_bind_values(DELETE_MARKER_SQL, commit.transaction_id))
+        return self._try_statements(statements + replay)
 
     def expire_rows(self, now: float, retention: Retention) -> bool:
         try:
@@ -168,7 +198,9 @@ class PostgresqlStore:
         script_sql = build_script_command(commit.migration)
         schemas = add_feed_schema(self.get_metadata(FEED_SCHEMAS), position, self.list_tables())
         schema_statement = _bind_values(_SET_METADATA_SQL, FEED_SCHEMAS, schemas)
-        self._store_state([(script_sql, ()), schema_statement, batch_statement], state)
+        self._store_state(
+            partial(self._try_statements, [(script_sql, ()), schema_statement, batch_statement]), state
+        )
 
     def _encode_batch(
         self, commits: Sequence[Commit], position: int, now: float
@@ -179,11 +211,11 @@ class PostgresqlStore:
         statement = _bind_values(_INSERT_BATCH_SQL if commits else _INSERT_POSITION_SQL, *state[1:], feed)
         return statement, state if commits or position > self._state.position else self._state
 
-    def _store_state(self, statements: Sequence[Statement], state: _StoredState) -> None:
-        """Commit `statements`, which lead to `state`, exactly once. A decided commit cannot be refused."""
+    def _store_state(self, try_commit: Callable[[], StorageError | None], state: _StoredState) -> None:
+        """Repeat `try_commit` until it has led to `state`. A decided commit cannot be refused."""
         self.running_position = state.position
         try:
-            while (error := self._try_statements(statements)) is not None:
+            while (error := try_commit()) is not None:
                 if self._check_connection(state) and self._state == state:
                     break
                 sqlstate = error.sqlstate if isinstance(error, ServerError) else ""

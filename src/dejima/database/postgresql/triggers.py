@@ -41,6 +41,11 @@ _IMAGE_SETTINGS = (
 _IS_CAPTURING = "current_setting('dejima.is_trial', true) = 'on'"
 _IS_NOT_REPLAY = f"current_setting('{REPLAY_FLAG}', true) IS DISTINCT FROM 'on'"
 _REFUSE_FUNCTION, _GUARD_FUNCTION = f"{OWN_SCHEMA}.dejima_refuse_write()", f"{OWN_SCHEMA}.dejima_guard_row()"
+_LAST_VALUE_SQL = (
+    "CASE WHEN current_user = session_user THEN pg_sequence_last_value({0}) "
+    f"ELSE {OWN_SCHEMA}.dejima_get_last_value({{0}}) END"
+)
+"""A client's own role needs no privilege on the sequence of an identity column."""
 _REFUSAL = f"WHEN ({_IS_NOT_REPLAY}) EXECUTE FUNCTION {_REFUSE_FUNCTION}"
 DEFERRALS_TABLE = f"{OWN_SCHEMA}.deferrals"
 _DEFERRALS_SQL = f"""DROP TABLE IF EXISTS {DEFERRALS_TABLE};
@@ -102,7 +107,7 @@ def define_truncate_trigger(oid: int, sql_name: str, *, is_owned: bool) -> Trigg
 
 def define_capture_trigger(table: StoredTable, event: str) -> TriggerDefinition:
     """`event` is INSERT, UPDATE or DELETE. A row that is routed to a partition has no `xmin` here."""
-    last_values = ", ".join(f"pg_sequence_last_value({quote_text(name)})" for name in table.sequences)
+    last_values = ", ".join(_LAST_VALUE_SQL.format(quote_text(name)) for name in table.sequences)
     sequence_image = f"ROW({last_values})" if last_values else "NULL"
     arguments = {
         "INSERT": f"NEW.tableoid, NEW.ctid, NULL, NEW.*, {sequence_image}::text",
@@ -236,6 +241,11 @@ def _create_functions(session: Session, peer: str) -> None:
             secret := set_config('dejima.secret', secret, true);
             EXECUTE format('SET CONSTRAINTS %s IMMEDIATE; SET CONSTRAINTS %1$s DEFERRED', names);
             secret := set_config('dejima.secret', '', true);
+        END""",
+        f"{OWN_SCHEMA}.dejima_get_last_value(name regclass) RETURNS bigint "
+        "SECURITY DEFINER SET search_path = pg_catalog, pg_temp": """BEGIN
+            RETURN CASE WHEN pg_has_role(session_user, current_user, 'MEMBER')
+                THEN pg_sequence_last_value(name) END;
         END""",
         f"{OWN_SCHEMA}.dejima_report_planning() RETURNS boolean IMMUTABLE": f"""BEGIN
             IF {_IS_NOT_REPLAY} THEN

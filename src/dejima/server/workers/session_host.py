@@ -7,10 +7,11 @@ from typing import Any
 from msgspec.structs import replace
 
 from dejima.database import waiting
-from dejima.database.interface import OpenCommit, Trial, TrialRequest
+from dejima.database.interface import Commit, OpenCommit, Trial, TrialRequest
 from dejima.database.postgresql.sessions.host import SessionHost
 from dejima.database.postgresql.store import Statement
 from dejima.server.workers.peer_side import ChannelToWorker
+from dejima.transactions import Refusal
 
 
 class WorkerSessionHost:
@@ -29,6 +30,10 @@ class WorkerSessionHost:
 
     def commit_in_session(self, commit: OpenCommit, statements: Sequence[Statement]) -> bool:
         return bool(self._call_hosts("commit_in_session", commit, statements))
+
+    def prepare_session(self, connection_id: int, commit: Commit) -> Refusal | bool | None:
+        result: Refusal | bool | None = self._call_hosts("prepare_session", connection_id, commit)
+        return result
 
     def abort_session(self, process_id: int) -> bool:
         return bool(self._call_hosts("abort_session", process_id))

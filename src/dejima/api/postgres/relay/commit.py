@@ -88,7 +88,7 @@ class Committer:
             raise SqlError(errors.TRANSACTION_RESOLUTION_UNKNOWN, _REPLAY_MESSAGE, "status=committed")
 
     async def _commit_migration(self, transaction: Transaction, migration: Migration) -> None:
-        if transaction.has_effect:
+        if transaction.has_effect or transaction.exempt_table:
             raise build_unsupported_error(
                 "a transaction with DDL cannot also have notifications, session settings, held cursors, or "
                 "writes to temporary or exempt tables"

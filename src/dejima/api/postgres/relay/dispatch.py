@@ -7,6 +7,7 @@ import asyncio
 import math
 import time
 from contextlib import suppress
+from functools import cached_property
 
 from dejima.api.context import RelayContext
 from dejima.api.postgres import errors
@@ -25,6 +26,7 @@ from dejima.database.postgresql.sessions.statements import Kind, SessionStatemen
 from dejima.errors import DatabaseUnavailableError
 from dejima.runtime.service import SessionService
 from dejima.sql import wire
+from dejima.sql.text import quote_name
 
 _BEGIN_COMPLETE, _COMMIT_COMPLETE, _SET_COMPLETE = (
     wire.build_message(b"C", tag) for tag in (b"BEGIN\0", b"COMMIT\0", b"SET\0")
@@ -56,7 +58,11 @@ class Dispatcher:
         self._channel = channel
         self._backend = channel.backend
         self._state = state
-        self._has_write_token = channel.client.access == WRITE_ACCESS
+
+    @cached_property
+    def _has_write_token(self) -> bool:
+        """A client with its own role counts as having one, once it has logged in."""
+        return self._channel.client.access == WRITE_ACCESS
 
     async def run_command(self, command: Command, *, is_alone: bool) -> None:
         """With `is_alone`, nothing that needs a transaction follows `command` before Sync."""
@@ -74,7 +80,10 @@ class Dispatcher:
             transaction.check_abort(statement.kind, executes=bool(command.execution))
         if statement.execute_arguments is not None:
             statement = self.statements.resolve_execute(statement, state.database)
-        if statement.kind is Kind.DATA:
+        if statement.is_unmanaged and self._has_write_token:
+            if transaction is None and is_alone and not state.key.value:
+                return await self.statements.send_command(command, prepared)
+        elif statement.kind is Kind.DATA:
             if not self._service.is_ready():
                 raise convert_refusal(self._context.queries.not_ready)
             if (
@@ -174,6 +183,8 @@ class Dispatcher:
             if transaction is not None and statement.keyword not in _SNAPSHOT_FREE_KEYWORDS:
                 transaction.locks.get_position()
             return await self.statements.send_command(command, execution.prepared)
+        if transaction is not None and self._has_write_token and await transaction.can_relay(statement):
+            return await transaction.relay_statement(execution)
         if is_bound and (transaction is not None or statement.assignments or statement.outcome_key):
             execution.values = await self.statements.decode_arguments(
                 command, execution.prepared, state.database
@@ -263,6 +274,10 @@ class Dispatcher:
                 self.statements.record_statement(statement, state.database)
             if statement.changes_objects:
                 state.views.expire_names()
+                if self._backend.role:  # Before PostgreSQL 15.9, DISCARD ALL returns to the peer's role.
+                    await self._channel.run_calls(
+                        self._backend.build_call(f"SET ROLE {quote_name(self._backend.role)}")
+                    )
             if statement.keyword == "listen":
                 self._channel.client.idle_timeout_seconds = math.inf
 

@@ -20,6 +20,8 @@ class IdempotencyKey:
     """The peer keeps the value, so that neither using nor clearing it takes a round trip."""
 
     def __init__(self) -> None:
+        self.prefix = ""
+        """Starts every `value` of a client with its own role, so that no other role gets its results."""
         self.value = ""
         self.is_assigned = False
         """The open transaction has set `value`."""
@@ -27,7 +29,9 @@ class IdempotencyKey:
 
     def assign_value(self, value: str, *, is_local: bool) -> None:
         try:
-            self.value = value and decode_idempotency_key(value.encode(errors="surrogateescape"))
+            self.value = value and self.prefix + decode_idempotency_key(
+                value.encode(errors="surrogateescape")
+            )
         except InvalidRequestError as error:
             raise SqlError(errors.INVALID_PARAMETER_VALUE, str(error)) from None
         self.is_assigned, self._is_local = True, is_local

@@ -180,8 +180,11 @@ class TransactionLocks:
             self._service.close_session(session_id)
 
     async def _run_lookup(self, sql: str, key: tuple[Any, ...]) -> list[list[Any]]:
-        rows = await self._channel.run_calls(self._channel.backend.build_call(sql, *map(str, key)))
-        decoder = ValueDecoder(frozenset(), self._channel.backend.codec)
+        backend = self._channel.backend
+        rows = await self._channel.run_calls(
+            *backend.wrap_in_peer_role(backend.build_call(sql, *map(str, key)))
+        )
+        decoder = ValueDecoder(frozenset(), backend.codec)
         return [decoder.decode_values(row, (), []) for row in rows]
 
     def _handle_reply(self, outcome: Outcome) -> None:

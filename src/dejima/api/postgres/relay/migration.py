@@ -12,12 +12,14 @@ from dejima.api.postgres.relay.state import Modes
 from dejima.changes import LockSet
 from dejima.database.backend import Operation
 from dejima.database.postgresql.sessions import recording
+from dejima.database.postgresql.sessions.calls import RUN_DEFERRED_WORK
 from dejima.database.postgresql.sessions.database import SessionDatabase
 from dejima.database.postgresql.sessions.ddl import replace_clock_defaults
 from dejima.database.postgresql.sessions.guard import build_unsupported_error
 from dejima.database.postgresql.sessions.statements import SessionStatement
 from dejima.database.postgresql.triggers import CONFIRMATION_SQL
 from dejima.sql import wire
+from dejima.sql.text import quote_name
 
 _CODE_WORDS = ("function", "procedure", "references", "rename", "view")
 
@@ -53,11 +55,17 @@ class Migration:
         await self._lock_tables(self._database.planner.list_named_tables(execution.prepared.sql))
         await self._clear_capture_events()
         self._has_new_code |= not execution.statement.names.isdisjoint(_CODE_WORDS)
-        execution.calls += [*recording.PREPARATION_CALLS, recording.FLUSH_CALL, recording.CATALOG_WRITES_CALL]
+        execution.calls += [
+            *recording.PREPARATION_CALLS,
+            *self._backend.wrap_in_peer_role(recording.FLUSH_CALL),
+            recording.CATALOG_WRITES_CALL,
+        ]
         has_rows = await self._send_command(execution)
         earlier_rows = self._backend.rows
         if await self._channel.run_calls(recording.CATALOG_WRITES_CALL) != earlier_rows:
             sql = await self._remove_clock(execution.prepared.sql, execution.statement)
+            if role := self._backend.role:  # It owns what it creates.
+                sql = f"SET LOCAL ROLE {quote_name(role)}; {sql}\n;SET LOCAL ROLE NONE"
             names = json.dumps([*recording.SCRIPT_SETTINGS, *(name for name in setting_names if "." in name)])
             has_rows |= await self._channel.run_calls(
                 self._backend.build_call(recording.APPEND_SQL, sql, names)
@@ -95,14 +103,21 @@ class Migration:
         )
         if statement.may_write or self._has_new_code:
             await self._lock_tables(planner.table_names)  # The recording triggers would block every apply.
-            execution.calls += [*recording.PREPARATION_CALLS, recording.TRIGGERS_CALL]
+            execution.calls += [
+                *recording.PREPARATION_CALLS,
+                *self._backend.wrap_in_peer_role(recording.TRIGGERS_CALL),
+            ]
             self._has_writes = True
         await self._send_command(execution)
 
     async def fetch_script(self) -> str:
         """Run the deferred work, and return SQL that has the transaction's effect, or "" if it has none."""
         await self._clear_capture_events()
-        rows = await self._channel.run_calls(*recording.PREPARATION_CALLS, *recording.FINAL_CALLS)
+        rows = await self._channel.run_calls(
+            *recording.PREPARATION_CALLS,
+            RUN_DEFERRED_WORK,
+            *self._backend.wrap_in_peer_role(*recording.FINAL_CALLS),
+        )
         statements = [(row[0] or b"").decode(self._backend.codec) for row in rows]
         script = self._database.build_script([*self._first_statements, *statements])
         check_limit("migration_length", len(script), limits.MAX_REQUEST_BYTES)
@@ -124,6 +139,10 @@ class Migration:
         if self._has_writes:
             [[names]] = await self._channel.run_calls(recording.CAPTURE_TRIGGERS_CALL)
             await self._channel.run_calls(
-                wire.build_call(CONFIRMATION_SQL.encode(), [self._backend.capture.confirmation_secret, names])
+                *self._backend.wrap_in_peer_role(
+                    wire.build_call(
+                        CONFIRMATION_SQL.encode(), [self._backend.capture.confirmation_secret, names]
+                    )
+                )
             )
             self._backend.capture.reset()

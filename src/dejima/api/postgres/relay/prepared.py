@@ -19,6 +19,7 @@ from dejima.api.postgres.relay.commands import (
 )
 from dejima.api.postgres.relay.values import OPAQUE_VALUE, ValueDecoder
 from dejima.database.postgresql.sessions.database import SessionDatabase
+from dejima.database.postgresql.sessions.dump import lists_subscriptions
 from dejima.database.postgresql.sessions.guard import build_unsupported_error, check_plain_strings
 from dejima.database.postgresql.sessions.statements import (
     UNKNOWN_STATEMENT,
@@ -101,6 +102,7 @@ class PreparedStatements:
             keyword=statement.keyword,
             execute_arguments=statement.execute_arguments,
             assignments=statement.assignments,
+            is_unmanaged=False,
             may_write=inner.may_write or statement.may_write,
             runs_unknown_code=inner.runs_unknown_code or statement.runs_unknown_code,
             has_effect=inner.has_effect or statement.has_effect,
@@ -185,6 +187,8 @@ class PreparedStatements:
             ) from None
         if "\\" in sql and self._backend.parameters[b"standard_conforming_strings"] != b"on":
             check_plain_strings(sql)
+        if lists_subscriptions(sql):  # The dump of any other role omits them too.
+            replace_sql(command, (sql := "SELECT WHERE false").encode())
         statement = database.classify_statement(sql)
         if statement.outcome_key:
             replace_sql(command, build_outcome_query(statement.outcome_key).encode(codec, "surrogateescape"))

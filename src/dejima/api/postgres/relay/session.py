@@ -25,8 +25,10 @@ from dejima.api.postgres.relay.state import NEUTRAL_SETTINGS, SessionState
 from dejima.api.tokens import WRITE_ACCESS
 from dejima.database.postgresql.sessions import calls, guard
 from dejima.database.postgresql.sessions.database import SessionDatabase
+from dejima.database.postgresql.sessions.roles import RoleLoginError
 from dejima.database.refusals import StepError
 from dejima.sql import wire
+from dejima.sql.scram import Credentials
 from dejima.transactions import Status
 
 MAX_BEGIN_DELAY_SECONDS = 0.005
@@ -35,6 +37,7 @@ RETRY_TIMEOUT_SECONDS = 30.0
 """For this long, the peer repeats a transaction that loses conflicts before the client has seen a result."""
 
 _READY = {status: wire.build_message(b"Z", bytes([status])) for status in b"ITE"}
+_SHOW_ROLE = wire.build_call(b"SHOW role")
 _COMMIT_PATTERN = re.compile(rb"(?:^|[;/\n])[ \t]*+(?:commit|end)\b", re.IGNORECASE)
 
 
@@ -66,18 +69,25 @@ class RelaySession:
     async def create_session(cls, context: RelayContext, client: SqlConnection) -> Self:
         return cls(context, client, await wait_for_database(context.service))
 
-    async def start(self, settings: dict[str, str]) -> tuple[bytes, int]:
+    async def start(self, settings: dict[str, str], credentials: Credentials | None) -> tuple[bytes, int]:
         """Open the backend. Return its ParameterStatus messages and its process id, or raise `SqlError`."""
-        database, is_read_only = self._state.database, self._client.access != WRITE_ACCESS
+        database = self._state.database
         try:
+            if credentials is not None:
+                settings = await self._authenticate_role(credentials) | settings
             for name, value in settings.items():
                 guard.check_setting(name, value)
             self._state.setting_names = settings.keys() - NEUTRAL_SETTINGS
             self._state.key.assign_value(settings.pop(guard.IDEMPOTENCY_KEY, ""), is_local=False)
-            await self._backend.start_login(database.build_settings(settings, is_read_only=is_read_only))
+            settings = database.build_settings(settings, is_read_only=self._client.access != WRITE_ACCESS)
+            await self._backend.start_login(settings | ({"role": self._backend.role} if credentials else {}))
             await self._channel.wait_until_ready()
             if await self._channel.run_calls(database.server_check_call):
                 raise ConnectionError("it has restarted, and the peer has yet to recover")
+            if credentials and await self._channel.run_calls(_SHOW_ROLE) == [[b"none"]]:
+                raise ConnectionError("this minor version of the server ignores the start-up parameter role")
+        except RoleLoginError as error:
+            raise FatalError(error.sqlstate, str(error)) from None
         except StepError as error:
             raise self._convert_error(error) from None
         except (BackendLostError, OSError) as error:
@@ -85,6 +95,13 @@ class RelaySession:
                 raise RelayedError(self._backend.error) from None
             raise FatalError(errors.CANNOT_CONNECT_NOW, f"cannot connect to the database: {error}") from None
         return self._backend.take_output(), self._backend.process_id
+
+    async def _authenticate_role(self, credentials: Credentials) -> dict[str, str]:
+        """Return the role's default settings. The server's privileges limit what the client may do."""
+        self._backend.role, settings = await self._state.database.verify_credentials(credentials)
+        self._state.key.prefix = f"{self._backend.role}\0"
+        self._client.authenticate(b"", WRITE_ACCESS)
+        return settings
 
     async def serve_queries(self) -> None:
         channel, backend, dispatcher, is_skipping = self._channel, self._backend, self._dispatcher, False

@@ -137,7 +137,7 @@ class SessionState:
         has_effect = False
         for assignment in statement.assignments:
             name = _get_setting_name(assignment.name, values)
-            if assignment.value != "default":
+            if assignment.value != "default" or (self._backend.role and name == "session_authorization"):
                 parts = [
                     _get_token_value(token, values) if token[:1] in "'$" else token
                     for token in assignment.value_tokens
@@ -164,12 +164,15 @@ class SessionState:
 
     async def list_setting_calls(self, statement: SessionStatement, values: list[Any]) -> list[bytes]:
         """Return calls that give the backend the peer's values of the settings that `statement` may read."""
-        settings = {IDEMPOTENCY_KEY: self.key.value, LAST_TRANSACTION_ID: self.last_transaction_id}
+        settings = {
+            IDEMPOTENCY_KEY: self.key.value.removeprefix(self.key.prefix),
+            LAST_TRANSACTION_ID: self.last_transaction_id,
+        }
         if statement.outcome_key:
             key = _get_token_value(statement.outcome_key, values)
             if key is None:
                 key = await self._fetch_text(self._backend.build_call(f"SELECT {statement.outcome_key}"))
-            outcome = await self._service.get_outcome(key)
+            outcome = await self._service.get_outcome(self.key.prefix + key)
             settings = {OUTCOME_SETTING: outcome.status.value if outcome else ""}
         escaped = {name: value.replace("\\", "\\\\").replace("'", "''") for name, value in settings.items()}
         return [self._backend.build_call(f"SET {name} = E'{value}'") for name, value in escaped.items()]

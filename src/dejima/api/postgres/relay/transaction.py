@@ -72,6 +72,8 @@ class Transaction:
         self._database = state.database
         self._statements = statements
         self._operations = OperationLog()
+        if self._backend.capture.count_rows():  # Of a relayed write, whose commit the guard has refused.
+            self._backend.capture.reset()
         self._backend.capture.packs_operations = True
         self._deferred_reads: list[tuple[Execution, int]] = []
 
@@ -144,6 +146,24 @@ class Transaction:
         """Return whether the transaction must commit through the peer."""
         return bool(self._operations or self.migration or (self.may_write and self._state.key.value))
 
+    async def can_relay(self, statement: SessionStatement) -> bool:
+        """Return whether `statement` certainly uses only unmanaged tables."""
+        if not statement.is_unmanaged or self.migration is not None or self.transcript.is_repetition():
+            return False
+        if self._state.is_customized and (await self.get_modes()).temporary_names:
+            return False
+        if not self._planner.is_known(statement) and await self._is_code_known():
+            self._planner.get_scope(statement)
+        return self._planner.is_known(statement)
+
+    async def relay_statement(self, execution: Execution) -> None:
+        """Run a statement for which `can_relay` is true, without the peer's locks."""
+        self.add_command(execution, has_effect=False)
+        self.locks.get_position()
+        self.may_write |= execution.statement.may_write
+        self._record_response(execution, await self._send_command(execution))
+        self.exempt_table = self.exempt_table or min(execution.statement.targets, default="")
+
     async def execute_statement(self, execution: Execution) -> None:
         """Run a statement that may read or write tables, in the open transaction block."""
         has_locks = self.may_write or bool(self.locks.held or self.locks.inherited)
@@ -175,9 +195,12 @@ class Transaction:
         may_be_temporary = statement.ddl_targets and not modes.temporary_names.isdisjoint(statement.names)
         if may_be_temporary and not await self._state.has_permanent_relation(statement.ddl_targets):
             return False
-        if statement.keyword == "truncate":
-            raise build_unsupported_error("TRUNCATE works only on temporary tables; use DELETE")
-        return True
+        if statement.keyword != "truncate":
+            return True
+        if self.migration is not None or self._planner.list_named_tables(" ".join(statement.ddl_targets)):
+            raise build_unsupported_error("TRUNCATE cannot name a managed table or follow DDL; use DELETE")
+        self.exempt_table = self.exempt_table or min(statement.ddl_targets, default="")
+        return False
 
     async def _start_migration(self) -> Migration:
         if self._operations and self.has_savepoints:
@@ -398,7 +421,8 @@ class Transaction:
             operations = self._operations
         else:
             await self._channel.run_calls(
-                self._backend.build_confirmation(), *([ROLLBACK] if rolls_back else [])
+                *self._backend.wrap_in_peer_role(self._backend.build_confirmation()),
+                *([ROLLBACK] if rolls_back else []),
             )
             operations = capture.take_confirmed_operations()
         if rolls_back and len(operations) > MAX_UNPACKED_COUNT:

@@ -20,7 +20,7 @@ class Report(NamedTuple):
     exempt_table: str
     """One that the statement wrote, or ""."""
     has_other_writes: bool
-    """It wrote an exempt table, or created, changed or dropped a temporary one."""
+    """It created, changed or dropped a temporary table."""
 
 
 def compare_activity(
@@ -54,7 +54,7 @@ def compare_activity(
     read_tables = auditor.check_activity(
         scope, [row[1:] for row in before.values()], checked_rows, operations
     )
-    return Report(read_tables, exempt_table, has_other_writes or bool(exempt_table))
+    return Report(read_tables, exempt_table, has_other_writes)
 
 
 def _decode_row(row: wire.RawRow) -> tuple[Any, ...]:

@@ -8,6 +8,7 @@ BEGIN, COMMIT, ROLLBACK = map(build_call, (b"BEGIN", b"COMMIT", b"ROLLBACK"))
 SAVEPOINT, RELEASE, ROLLBACK_TO = (
     build_call(f"{command} {OWN_SCHEMA}".encode()) for command in ("SAVEPOINT", "RELEASE", "ROLLBACK TO")
 )
+RUN_DEFERRED_WORK = build_call(b"SET CONSTRAINTS ALL IMMEDIATE")
 SET_READ_ONLY = build_call(b"SET transaction_read_only = on")
 SET_READ_WRITE = build_call(b"SET transaction_read_only = off")
 AVOID_WORKERS = build_call(b"SET LOCAL max_parallel_workers_per_gather = 0")

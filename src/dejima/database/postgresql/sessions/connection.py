@@ -26,6 +26,7 @@ _STREAMED_TYPES = frozenset(b"Dd")
 _ALL_HIDDEN = -1
 _COPY_FAIL = wire.build_message(b"f", b"canceled\0")
 _BEGIN = wire.build_call(b"BEGIN")
+_USE_PEER_ROLE, _USE_CLIENT_ROLE = map(wire.build_call, (b"SET LOCAL ROLE NONE", b"SET LOCAL role = DEFAULT"))
 _CODEC_NAMES = {"SQL_ASCII": "utf-8", "KOI8R": "koi8-r", "KOI8U": "koi8-u"}
 
 
@@ -59,6 +60,8 @@ class SessionConnection(asyncio.Protocol):
         self.codec = "utf-8"
         """Python's name for `client_encoding`, or "ascii" if it has none."""
         self.process_id = 0
+        self.role = ""
+        """The client's own role, which the backend assumes, or "" if the client acts as the peer's."""
         self.is_running = self.is_copying = False
         self.is_closed = True
         self.is_writable = True
@@ -67,6 +70,8 @@ class SessionConnection(asyncio.Protocol):
         self.ignored_notice_code = b""
         self.awaits_row_locks = False
         """Its session waits for the peer's locks on rows that the backend has locked."""
+        self.has_prepared = False
+        """Set by PREPARE TRANSACTION, which keeps the transaction's settings whatever its outcome."""
         self._endpoint = endpoint
         self.has_deferred_begin = False
         self._backend_key = b""
@@ -120,6 +125,10 @@ class SessionConnection(asyncio.Protocol):
             sql.encode(self.codec, "replace"),
             [argument.encode(self.codec, "replace") for argument in arguments],
         )
+
+    def wrap_in_peer_role(self, *calls: bytes) -> list[bytes]:
+        """Return calls that run `calls` with the peer's privileges, inside a transaction block."""
+        return [_USE_PEER_ROLE, *calls, _USE_CLIENT_ROLE] if self.role else list(calls)
 
     def build_confirmation(self) -> bytes:
         sql, arguments = self.capture.build_confirmation()

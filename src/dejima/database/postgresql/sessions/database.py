@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -11,7 +11,7 @@ from dejima.changes import LockSet
 from dejima.database.backend import Operation, ViewWrite
 from dejima.database.chunks import iterate_operations
 from dejima.database.engine import Engine
-from dejima.database.interface import OpenCommit, Trial, TrialRequest
+from dejima.database.interface import Commit, OpenCommit, Trial, TrialRequest
 from dejima.database.postgresql.backend import PostgresqlBackend
 from dejima.database.postgresql.errors import translate_error
 from dejima.database.postgresql.notifications import build_notify_settings
@@ -19,6 +19,7 @@ from dejima.database.postgresql.pool import RunnerPool
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.sessions.calls import ROLLBACK
 from dejima.database.postgresql.sessions.connection import SessionConnection
+from dejima.database.postgresql.sessions.dump import match_dump_statement
 from dejima.database.postgresql.sessions.guard import (
     IDEMPOTENCY_KEY,
     LAST_TRANSACTION_ID,
@@ -28,12 +29,14 @@ from dejima.database.postgresql.sessions.login import Endpoint
 from dejima.database.postgresql.sessions.names import MemberNames
 from dejima.database.postgresql.sessions.planning import SessionPlanner
 from dejima.database.postgresql.sessions.recording import SCRIPT_SETTINGS
-from dejima.database.postgresql.sessions.runner import SessionRunner, commit_statements
+from dejima.database.postgresql.sessions.roles import verify_role
+from dejima.database.postgresql.sessions.runner import SessionRunner, commit_statements, prepare_statements
 from dejima.database.postgresql.sessions.statements import (
     SessionStatement,
     StatementClassifier,
     match_key_assignment,
 )
+from dejima.database.postgresql.sessions.unmanaged import TABLES_VERSION_SQL, UnmanagedNames
 from dejima.database.postgresql.sessions.views import SharedTables
 from dejima.database.postgresql.store import Statement
 from dejima.database.postgresql.triggers import CAPTURE_SETTINGS
@@ -41,14 +44,18 @@ from dejima.database.putbacks import write_shared_table
 from dejima.database.refusals import StepError
 from dejima.errors import StorageError
 from dejima.sql import wire
+from dejima.sql.catalog import NOTIFICATION_TABLE
+from dejima.sql.scram import Credentials
 from dejima.sql.templates import CACHE_SIZE, LONG_SQL_LENGTH, MAX_SQL_LENGTH
 from dejima.sql.text import quote_text
-from dejima.transactions import Status
+from dejima.transactions import Refusal, Status
 
 _SETTINGS_SQL = """SELECT name, current_setting(name) FROM pg_settings
 WHERE context = 'user' AND category ~ '^(Client Connection Defaults|Version and Platform)'
 AND name !~ 'transaction_|^(client_encoding|idle_|local_preload|temp_)'"""
 """The settings on which the result of a rule can depend."""
+_MAX_ROLE_LOGIN_COUNT = 4
+"""Unauthenticated clients can hold this many connections to the server at once."""
 _REPORTED_SETTINGS = ("DateStyle", "IntervalStyle", "standard_conforming_strings", "TimeZone")
 _KEEPALIVE_SETTINGS = {
     "tcp_keepalives_idle": "5",
@@ -80,12 +87,14 @@ class SessionDatabase:
 
     def __init__(
         self,
+        peer: str,
         engine: Engine,
         backend: PostgresqlBackend,
         pool: RunnerPool,
         schema: MemberSchema,
         run_in_session: Callable[[TrialRequest, int], Trial],
     ) -> None:
+        self._peer = peer
         self._run_in_session = run_in_session
         self._engine = engine
         self._backend = backend
@@ -97,6 +106,7 @@ class SessionDatabase:
         self._settings["search_path"] += (
             ", pg_temp"  # Otherwise a client's temporary tables would come first.
         )
+        self._settings["role"] = "none"
         [(self._settings["synchronous_commit"],)] = store.connection.fetch_rows("SHOW synchronous_commit")
         self.shared_tables = SharedTables(pool.shared_views, self._settings["search_path"])
         self.planner = SessionPlanner(
@@ -110,23 +120,28 @@ class SessionDatabase:
         self.is_closed = False
         self._endpoint = Endpoint(store.connection.libpq)
         self._endpoint_connection = store.connection
+        self._role_logins = asyncio.Semaphore(_MAX_ROLE_LOGIN_COUNT)
         self._connections: set[SessionConnection] = set()
         self._loans: dict[int, _Loan] = {}
         self._code_version: object = None
+        self._tables_version: object = None
         self.refresh_definitions()
 
     def refresh_definitions(self) -> None:
         """Follow the writer to another server, and classify statements again if code has changed."""
         if (connection := self._store.connection) is not self._endpoint_connection:
             self._endpoint, self._endpoint_connection = Endpoint(connection.libpq), connection
-        if self._code_version is not (version := self._pool.auditor.version):
+        tables_version = connection.fetch_rows(TABLES_VERSION_SQL)
+        version = self._pool.auditor.version
+        if self._code_version is not version or self._tables_version != tables_version:
             self._names = MemberNames(connection)
+            unmanaged_names = UnmanagedNames(connection, self._names, self.shared_tables.names)
             self._classifier = StatementClassifier(
-                self._names, self._schema.system_functions, self.shared_tables.names
+                self._names, unmanaged_names, self._schema.system_functions, self.shared_tables.names
             )
             self._get_cached_statement = lru_cache(CACHE_SIZE)(self._classifier.classify_statement)
             self.planner.clear_cache()
-            self._code_version = version
+            self._code_version, self._tables_version = version, tables_version
 
     def is_code_current(self, rows: Sequence[wire.RawRow]) -> bool:
         """`rows` are those of `CODE_VERSION_SQL`."""
@@ -143,6 +158,15 @@ class SessionDatabase:
         self._connections.add(connection)
         return connection
 
+    async def verify_credentials(self, credentials: Credentials) -> tuple[str, dict[str, str]]:
+        """See `verify_role`."""
+        endpoint = self._endpoint.copy_for_user(*credentials)
+        async with self._role_logins:
+            with closing(
+                SessionConnection(endpoint, self._pool.create_capture(needs_confirmation=True))
+            ) as connection:
+                return await verify_role(connection, self._endpoint.get_user())
+
     def adopt_connection(self, connection: SessionConnection) -> None:
         """Take over a connection of the previous adapter."""
         connection.capture = self._pool.create_capture(needs_confirmation=True)
@@ -155,6 +179,8 @@ class SessionDatabase:
 
     def classify_statement(self, sql: str) -> SessionStatement:
         """Describe one statement, or raise `StepError` if a client may not run it."""
+        if statement := match_dump_statement(sql):
+            return statement
         if len(sql) < LONG_SQL_LENGTH:
             return match_key_assignment(sql) or self._get_cached_statement(sql)
         if len(sql) > MAX_SQL_LENGTH:
@@ -176,7 +202,11 @@ class SessionDatabase:
             or not statement.waits_for_locks
         ):
             return False
-        if connection.is_read_only_by_default() or connection.parameters[b"client_encoding"] != b"UTF8":
+        if (
+            connection.role
+            or connection.is_read_only_by_default()
+            or connection.parameters[b"client_encoding"] != b"UTF8"
+        ):
             return False
         if any(
             connection.parameters[name.encode()] != self._settings[name].encode()
@@ -258,14 +288,32 @@ class SessionDatabase:
             return False
         loan.has_committed = False
         if loan.is_open and not loan.is_in_use:
-            operations = [each for chunk in iterate_operations(commit) for each in chunk]
-            added = operations[len(loan.operations) :]
-            replay = [(sql, [rows]) for sql, rows in self._store.replayer.list_statements(added)]
+            replay = self._list_replay_statements(_list_added_operations(loan, commit))
             with _use_loan(loan):
                 settings = self._settings | {"lock_timeout": "0"}
                 loan.has_committed = commit_statements(loan.connection, [*statements, *replay], settings)
         loan.is_open = False
         return loan.has_committed
+
+    def prepare_session(self, connection_id: int, commit: Commit) -> Refusal | bool:
+        """Add the putbacks' rows to the lent transaction, and run PREPARE TRANSACTION as the peer's role.
+
+        Return True after that, and False if the transaction has ended.
+        """
+        if (loan := self._loans.get(connection_id)) is None or not loan.is_open or loan.is_in_use:
+            return False
+        added = [each for each in _list_added_operations(loan, commit) if each[0] != NOTIFICATION_TABLE]
+        loan.is_open = False
+        try:
+            with _use_loan(loan):
+                statements = self._list_replay_statements(added)
+                prepare_statements(loan.connection, statements, self._settings, commit.transaction_id)
+        except StepError as error:
+            return error.build_refusal(self._peer)
+        return True
+
+    def _list_replay_statements(self, operations: Sequence[Operation]) -> list[Statement]:
+        return [(sql, [rows]) for sql, rows in self._store.replayer.list_statements(operations)]
 
     def abort_session(self, process_id: int) -> bool:
         """Roll back the session whose backend blocks an apply. Return False if that is impossible."""
@@ -311,7 +359,11 @@ class SessionDatabase:
         )
         self._backend.current_state.set(runner)
         settings = dict(self._settings)
-        if not keeps_changes:
+        if keeps_changes:
+            del settings[
+                "role"
+            ]  # A client's write to a shared table needs its privileges on the base tables.
+        else:
             settings |= build_notify_settings(settings["search_path"], calls_notify=self._schema.calls_notify)
             connection.capture.get_handler_functions = self._pool.auditor.get_handler_functions
         try:
@@ -322,6 +374,10 @@ class SessionDatabase:
         finally:
             connection.capture.get_handler_functions = None
             self._backend.current_state.set(None)
+
+
+def _list_added_operations(loan: _Loan, commit: Commit) -> list[Operation]:
+    return [each for chunk in iterate_operations(commit) for each in chunk][len(loan.operations) :]
 
 
 @contextmanager

@@ -3,8 +3,9 @@
 from collections.abc import Sequence
 from typing import Protocol
 
-from dejima.database.interface import OpenCommit, Trial, TrialRequest
+from dejima.database.interface import Commit, OpenCommit, Trial, TrialRequest
 from dejima.database.postgresql.store import Statement
+from dejima.transactions import Refusal
 
 
 class SessionHost(Protocol):
@@ -13,6 +14,8 @@ class SessionHost(Protocol):
     def run_trial(self, request: TrialRequest) -> Trial | None: ...
 
     def commit_in_session(self, commit: OpenCommit, statements: Sequence[Statement]) -> bool: ...
+
+    def prepare_session(self, connection_id: int, commit: Commit) -> Refusal | bool | None: ...
 
     def abort_session(self, process_id: int) -> bool: ...
 

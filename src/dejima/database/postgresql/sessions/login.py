@@ -4,6 +4,7 @@ libpq cannot hand over an encrypted socket, so a session logs in itself, with th
 """
 
 import asyncio
+import copy
 import hashlib
 import hmac
 import secrets
@@ -50,9 +51,20 @@ class Endpoint:
         self._port = int(libpq.port or 5432)
         self._user, self._password = libpq.user, libpq.password
         self._identity = {b"user": libpq.user, b"database": libpq.db, b"options": libpq.options}
+        self._requires_password = False
         self._uses_tls = libpq.ssl_in_use
         self._tls_context: ssl.SSLContext | None = None
         self._scram_keys: dict[tuple[bytes, int], tuple[bytes, bytes]] = {}
+
+    def get_user(self) -> str:
+        return self._user.decode()
+
+    def copy_for_user(self, user: str, password: bytes) -> "Endpoint":
+        """Return an endpoint whose login succeeds only if the server has verified `password`."""
+        endpoint = copy.copy(self)
+        endpoint._user, endpoint._password, endpoint._scram_keys = user.encode(), password, {}
+        endpoint._identity, endpoint._requires_password = self._identity | {b"user": user.encode()}, True
+        return endpoint
 
     async def open_transport(self, protocol: asyncio.Protocol) -> asyncio.Transport:
         loop = asyncio.get_running_loop()
@@ -114,6 +126,8 @@ class Endpoint:
         is_bound = self._uses_tls and method == _SASL and _SCRAM_PLUS in data.split(b"\0")
         if self._options["channel_binding"] == "require" and not is_bound:
             raise ConnectionError("channel_binding=require, but the server does not offer channel binding")
+        if method == _OK and self._requires_password:
+            raise ConnectionError("pg_hba.conf must require a password of this role from the peer's host")
         if method == _OK:
             return
         if method == _SASL:

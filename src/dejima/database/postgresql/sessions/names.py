@@ -49,9 +49,15 @@ class MemberNames:
         references: dict[str, set[str]] = {}
         table_references: dict[str, set[str]] = {}
         volatile_names, writer_names, effect_names, notice_names = (set[str]() for _ in range(4))
+        self.references = [references, table_references]
+        """By name, the words of the definitions of functions and views, and of tables."""
+        self.opaque_names: set[str] = set()
+        """The functions whose text does not show which tables they use."""
         for kind, name, text, is_volatile, is_readable in connection.fetch_rows(_DEFINITIONS_SQL):
             words = split_words(text or "")
             (table_references if kind == "table" else references).setdefault(name, set()).update(words)
+            if not is_readable:
+                self.opaque_names.add(name)
             if is_volatile:
                 volatile_names.add(name)
                 if not _WRITE_WORDS.isdisjoint(words):
@@ -60,13 +66,13 @@ class MemberNames:
                 effect_names.add(name)
             if any(("raise", level) in pairwise(words) for level in ("info", "notice", "warning")):
                 notice_names.add(name)
-        self.volatile_names = _add_referrers(volatile_names, [references])
+        self.volatile_names = add_referrers(volatile_names, [references])
         """The functions and views through which a query may have any effect."""
-        self.writer_names = _add_referrers(writer_names, [references])
+        self.writer_names = add_referrers(writer_names, [references])
         """Those that lead to the text of a write."""
-        self.effect_names = _add_referrers(effect_names, [references, table_references])
+        self.effect_names = add_referrers(effect_names, [references, table_references])
         """The tables, views and functions whose use in a write may do more than change managed rows."""
-        self.notice_names = _add_referrers(notice_names, [references, table_references])
+        self.notice_names = add_referrers(notice_names, [references, table_references])
 
 
 def _has_effect(words: list[str]) -> bool:
@@ -79,7 +85,7 @@ def _has_effect(words: list[str]) -> bool:
     )
 
 
-def _add_referrers(names: set[str], graphs: Iterable[Mapping[str, set[str]]]) -> frozenset[str]:
+def add_referrers(names: set[str], graphs: Iterable[Mapping[str, set[str]]]) -> frozenset[str]:
     """Return `names` and every name whose definition mentions one of them, directly or indirectly."""
     items = [item for graph in graphs for item in graph.items()]
     while referrers := {name for name, words in items if name not in names and not words.isdisjoint(names)}:

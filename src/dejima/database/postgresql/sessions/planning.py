@@ -138,12 +138,7 @@ class SessionPlanner:
             or not statement.targets - statement.shared_tables <= self._managed_names
         ):
             return PlannedQuery(plan, literals, self._full_scope)
-        try:
-            scope = self._scopes[statement.names]
-        except KeyError:
-            if len(self._scopes) >= CACHE_SIZE:
-                self._scopes.clear()
-            scope = self._scopes[statement.names] = self._auditor.find_scope(statement.query)
+        scope = self.get_scope(statement)
         if (
             foreign_names
             and statement.may_write
@@ -153,6 +148,14 @@ class SessionPlanner:
         if statement.calls_writer:  # It may write a table without capture.
             scope = scope or AuditScope(plan.tables, frozenset())
         return PlannedQuery(plan, literals, scope)
+
+    def get_scope(self, statement: SessionStatement) -> AuditScope | None:
+        """Return the result of `Auditor.find_scope`. `is_known` is true afterwards."""
+        if statement.names not in self._scopes:
+            if len(self._scopes) >= CACHE_SIZE:
+                self._scopes.clear()
+            self._scopes[statement.names] = self._auditor.find_scope(statement.query)
+        return self._scopes[statement.names]
 
     def add_table_locks(self, names: Iterable[str], locks: LockSet) -> None:
         for name in names:

@@ -15,7 +15,8 @@ _NAME = f"pg_temp.{OWN_SCHEMA}"
 _TABLE_SQL = f"""CREATE TEMP TABLE IF NOT EXISTS {OWN_SCHEMA}
 (relation regclass, text text, delta int, id bigint GENERATED ALWAYS AS IDENTITY)"""
 _TRIGGER_FUNCTION_SQL = f"""CREATE OR REPLACE FUNCTION {_NAME}() RETURNS trigger LANGUAGE plpgsql
-SET DateStyle = ISO SET IntervalStyle = iso_8601 SET extra_float_digits = 1 SET search_path = pg_catalog AS $$
+SECURITY DEFINER SET DateStyle = ISO SET IntervalStyle = iso_8601
+SET extra_float_digits = 1 SET search_path = pg_catalog AS $$
 BEGIN
     IF TG_OP <> 'INSERT' THEN INSERT INTO {_NAME} VALUES (TG_RELID, OLD::text, -1); END IF;
     IF TG_OP <> 'DELETE' THEN INSERT INTO {_NAME} VALUES (TG_RELID, NEW::text, 1); END IF;
@@ -80,7 +81,6 @@ PREPARATION_CALLS = [
 TRIGGERS_CALL = wire.build_call(_TRIGGERS_SQL.encode())
 FLUSH_CALL = wire.build_call(f"CALL {_NAME}(true)".encode())
 FINAL_CALLS = [
-    wire.build_call(b"SET CONSTRAINTS ALL IMMEDIATE"),
     FLUSH_CALL,
     wire.build_call(f"SELECT text FROM {_NAME} ORDER BY id".encode()),
 ]

@@ -17,8 +17,9 @@ from dejima.database import waiting
 from dejima.database.backend import Operation
 from dejima.database.postgresql.audit import Auditor
 from dejima.database.postgresql.connection import Command, RowCollector
-from dejima.database.postgresql.errors import ServerError, describe_cause
+from dejima.database.postgresql.errors import ServerError, describe_cause, translate_error
 from dejima.database.postgresql.origin import SET_ORIGIN_SQL
+from dejima.database.postgresql.prepared import INSERT_MARKER_SQL
 from dejima.database.postgresql.replay import Replayer
 from dejima.database.postgresql.sessions.calls import COMMIT, RELEASE, ROLLBACK, ROLLBACK_TO, SAVEPOINT
 from dejima.database.postgresql.sessions.connection import SessionConnection
@@ -32,11 +33,16 @@ from dejima.database.postgresql.values import encode_parameters, get_decoder
 from dejima.database.refusals import StepError
 from dejima.errors import DatabaseUnavailableError, StorageError
 from dejima.sql import wire
+from dejima.sql.text import quote_text
 from dejima.transactions import Status
 
 COMMIT_TIMEOUT_SECONDS = 1.0
 """COMMIT fills held cursors, and all later commits of the peer wait for it."""
 
+PREPARE_REFUSED = "prepare_refused"
+"""The refusal code of a transaction that the server cannot prepare, with the server's message."""
+
+_PREPARE_REFUSALS = ("0A000", "55000")
 _SERIALIZATION_FAILURE = b"40001"
 _SET_SQL = b"""SELECT key, previous, pg_catalog.set_config(key, value, true)
 FROM pg_catalog.json_each_text($1), pg_catalog.current_setting(key, true) AS previous
@@ -82,7 +88,7 @@ def _use_settings(
     """Run `first_calls`, switch to `settings` and UTF-8, and return the call that switches back."""
     encoding = connection.parameters[b"client_encoding"].decode()
     rows = run_calls(connection, [*first_calls, _USE_UTF8, _build_settings_call(settings)])
-    previous = {(name or b"").decode(): (value or b"").decode() for name, value, _ in rows}
+    previous = {(name or b"").decode(): (value or b"").decode() for name, value, _ in reversed(rows)}
     return _build_settings_call(previous | {"client_encoding": encoding})
 
 
@@ -104,6 +110,35 @@ def commit_statements(
         return False
     timer.cancel()
     return True
+
+
+def prepare_statements(
+    connection: SessionConnection,
+    statements: Sequence[Statement],
+    settings: dict[str, str],
+    transaction_id: str,
+) -> None:
+    """Run `statements` as the apply would, and prepare the transaction, or raise `StepError`.
+
+    Only the role that prepares a transaction can commit it, so that is the peer's.
+    """
+    own_settings = {"role": "none", "synchronous_commit": settings["synchronous_commit"], REPLAY_FLAG: "off"}
+    calls = [wire.build_call(sql.encode(), arguments) for sql, arguments in statements]
+    marker_call = wire.build_call(INSERT_MARKER_SQL.encode(), [transaction_id.encode()])
+    try:
+        restore_call = _use_settings(connection, settings | REPLAY_SETTINGS, [])
+        [identifier] = run_calls(connection, [*calls, marker_call])[-1]
+        prepare_call = wire.build_call(
+            b"PREPARE TRANSACTION %b" % quote_text((identifier or b"").decode()).encode()
+        )
+        run_calls(connection, [restore_call, _build_settings_call(own_settings), prepare_call])
+    except DatabaseUnavailableError as error:
+        raise StepError("conflict", str(error), status=Status.OVERLOADED) from None
+    except ServerError as error:
+        if error.sqlstate in _PREPARE_REFUSALS:
+            raise StepError(PREPARE_REFUSED, error.primary_message, status=Status.INVALID) from None
+        raise translate_error(error, is_client_sql=False) from None
+    connection.has_prepared = True
 
 
 class SessionRunner(TrialState):

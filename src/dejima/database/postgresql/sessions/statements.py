@@ -11,6 +11,7 @@ from msgspec import Struct, structs
 from dejima.database.postgresql.sessions import ddl, guard
 from dejima.database.postgresql.sessions.guard import build_forbidden_error, build_unsupported_error
 from dejima.database.postgresql.sessions.names import MemberNames
+from dejima.database.postgresql.sessions.unmanaged import UnmanagedNames
 from dejima.sql.functions import split_names
 from dejima.sql.templates import CACHE_SIZE, LONG_SQL_LENGTH
 from dejima.sql.tokens import Tokens, fold_name
@@ -83,6 +84,8 @@ class SessionStatement(Struct):
     """BEGIN without options, or SET of the idempotency key to a string. The peer can answer these itself."""
     is_plain_query: bool = False
     """Outside a transaction block, it needs nothing from the peer."""
+    is_unmanaged: bool = False
+    """It reads or writes only unmanaged tables, and has no other effect."""
     prepared_name: str | None = None
     """The statement that PREPARE, EXECUTE or DEALLOCATE names, or "" for all."""
     execute_arguments: list[str] | None = None
@@ -156,9 +159,14 @@ def build_outcome_query(key_token: str) -> str:
 
 class StatementClassifier:
     def __init__(
-        self, names: MemberNames, system_functions: Collection[str], shared_tables: Collection[str]
+        self,
+        names: MemberNames,
+        unmanaged_names: UnmanagedNames,
+        system_functions: Collection[str],
+        shared_tables: Collection[str],
     ) -> None:
         self._names = names
+        self._unmanaged_names = unmanaged_names
         self._statements_by_shape: dict[tuple[str | None, ...], SessionStatement] = {}
         self._shared_tables = frozenset(shared_tables)
         self._forbidden_functions = frozenset(
@@ -206,14 +214,23 @@ class StatementClassifier:
             statement.has_effect |= not statement.changes_schema
         statement.reads_peer_settings = keyword == "show" or "current_setting" in statement.names
         statement.reads_peer_settings &= "dejima" in fold_name(sql)
-        statement.is_plain_query = keyword in _QUERY_KEYWORDS and not (
-            statement.may_write
-            or statement.shared_tables
+        needs_peer = bool(
+            statement.shared_tables
             or statement.assignments
             or statement.needs_write_token
             or statement.reads_peer_settings
             or statement.outcome_key
         )
+        statement.is_plain_query = keyword in _QUERY_KEYWORDS and not (statement.may_write or needs_peer)
+        statement.is_unmanaged = (
+            (keyword in _QUERY_KEYWORDS or keyword == "copy")
+            and not (
+                needs_peer or statement.has_effect or statement.calls_writer or statement.runs_unknown_code
+            )
+            and self._unmanaged_names.is_unmanaged(statement.names, statement.targets)
+        )
+        if statement.may_write and "for" in statement.names:
+            statement.holds_locks |= not statement.names.isdisjoint(self._unmanaged_names.relation_names)
         return statement
 
     def _add_words(self, statement: SessionStatement, tokens: Tokens) -> None:

@@ -1,0 +1,52 @@
+"""Commits or rolls back the transactions that sessions have left with PREPARE TRANSACTION.
+
+Such a transaction has rows of unmanaged tables, which no replay could reproduce. It is prepared before its
+position is known, so it inserts a marker, and the transaction that stores the position deletes that.
+"""
+
+import logging
+
+from dejima.database.postgresql.connection import Connection, build_call
+from dejima.database.postgresql.queries import OWN_SCHEMA
+from dejima.sql.text import quote_text
+
+MARKERS_TABLE = f"{OWN_SCHEMA}.prepared_commits"
+CREATE_MARKERS_SQL = f"CREATE TABLE IF NOT EXISTS {MARKERS_TABLE} (transaction_id text PRIMARY KEY)"
+DELETE_MARKER_SQL = f"""WITH deleted AS (DELETE FROM {MARKERS_TABLE} WHERE transaction_id = $1 RETURNING 1)
+SELECT 1 / count(*) FROM deleted"""
+"""Fails on a server that lacks the committed transaction."""
+
+_PREFIX = "(SELECT 'dejima:' || oid || ':' FROM pg_catalog.pg_database WHERE datname = current_database())"
+"""All databases of a server share the identifiers of prepared transactions."""
+INSERT_MARKER_SQL = f"INSERT INTO {MARKERS_TABLE} VALUES ($1) RETURNING {_PREFIX} || transaction_id"
+"""Returns the argument of PREPARE TRANSACTION."""
+_PREPARED_SQL = f"""SELECT substr(gid, length({_PREFIX}) + 1), gid FROM pg_catalog.pg_prepared_xacts
+WHERE database = current_database() AND starts_with(gid, {_PREFIX}) AND owner = current_user"""
+
+logger = logging.getLogger(__name__)
+
+
+class PreparedTransactions:
+    """Its methods raise `StorageError`, and can then be repeated."""
+
+    def __init__(self, connection: Connection) -> None:
+        markers = connection.fetch_rows(f"SELECT transaction_id FROM {MARKERS_TABLE}")
+        self.transaction_ids = {row[0] for row in (*markers, *connection.fetch_rows(_PREPARED_SQL))}
+        """Those that may be prepared or committed in the server, and may still get a position."""
+
+    def commit_transaction(self, connection: Connection, transaction_id: str) -> bool:
+        """Return whether the server has the transaction's rows. One that was restored may have lost them."""
+        identifiers: dict[str, str] = dict(connection.fetch_rows(_PREPARED_SQL))
+        if identifier := identifiers.get(transaction_id):
+            connection.execute_command(*build_call(f"COMMIT PREPARED {quote_text(identifier)}"))
+            return True
+        if connection.fetch_rows(f"SELECT 1 FROM {MARKERS_TABLE} WHERE transaction_id = $1", transaction_id):
+            return True
+        logger.warning("session_commit_failed", extra={"cause": "the server has lost a prepared transaction"})
+        return False
+
+    def roll_back_discarded(self, connection: Connection) -> None:
+        """Roll back each of the peer's prepared transactions that is not among `transaction_ids`."""
+        for transaction_id, identifier in connection.fetch_rows(_PREPARED_SQL):
+            if transaction_id not in self.transaction_ids:
+                connection.execute_command(*build_call(f"ROLLBACK PREPARED {quote_text(identifier)}"))
