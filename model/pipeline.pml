@@ -1,6 +1,6 @@
 /*
  * Turns of a contention queue that update one row at two peers, each on the undecided results of the others.
- * Follows pipeline.py, Executor.execute_attempt and Participant._send_vote.
+ * Follows pipeline.py, Executor, Participant.send_vote and CoordinatorState.list_open_conditions.
  *
  * Safety: a peer applies a revision only to the state that the revision read.
  * Progress: every turn is applied or discarded everywhere, without any timeout.
@@ -17,6 +17,7 @@ mtype = { COLLECTING, COMMITTED, ABORTED, YES, BLOCKED };
 typedef Turn {
     mtype outcome = COLLECTING;
     byte voted_revisions[PEER_COUNT]; /* 0 unless the latest vote that the coordinator has is yes. */
+    byte conditions[PEER_COUNT]; /* Of that vote: the predecessors that were undecided at its sender. */
     byte blocked_peers;
     bool is_wounded
 };
@@ -33,7 +34,7 @@ typedef Participation {
     byte read_values[3]; /* By revision. */
     byte predecessors;
     bool is_prepared;
-    byte decided_before_vote[3] /* By revision. These turns get smaller timestamps. */
+    byte earlier_turns[3] /* By revision. These turns get smaller timestamps. */
 };
 
 typedef Peer {
@@ -52,13 +53,11 @@ hidden byte loop_index;
 #define YES_BIT(other) ((PEER.participations[other].verdict == YES) << (other))
 #define YES_TURNS (YES_BIT(0) | YES_BIT(1) | YES_BIT(TURN_COUNT - 1))
 
-/* Pipeline.select_predecessors. */
-#if defined(FOLLOW_YOUNGER_TURN)
-#define ELIGIBLE_TURNS YES_TURNS
-#elif defined(FOLLOW_INVALID_EXECUTION)
+/* extend_predecessors, for an attempt that may follow younger ones. */
+#ifdef FOLLOW_INVALID_EXECUTION
 #define ELIGIBLE_TURNS OLDER_TURNS
 #else
-#define ELIGIBLE_TURNS (YES_TURNS & OLDER_TURNS)
+#define ELIGIBLE_TURNS YES_TURNS
 #endif
 #define EARLIER_TURNS (CONTAINS(queued_turns, turn) -> PEER.lock_holders & queued_turns : 0)
 #define PREDECESSORS \
@@ -71,11 +70,29 @@ hidden byte loop_index;
 #define IS_UNDECIDED (!CONTAINS(PEER.decided, turn))
 #define MAY_EXECUTE (IS_UNDECIDED && SELF.needs_trial && SELF.verdict != ABORTED)
 #define MAY_VOTE (IS_UNDECIDED && TURN.outcome == COLLECTING)
-#ifdef VOTE_WHILE_SPECULATIVE
-#define IS_SPECULATIVE false
+#define CONDITIONS (SELF.predecessors & ~PEER.decided)
+#define IS_SPECULATIVE (CONDITIONS != 0)
+#define FOLLOWS_TURN(other) (CONTAINS(PEER.participations[other].predecessors, turn) << (other))
+#ifdef SKIP_PREDECESSOR_WOUND
+#define WAITING_TURNS PEER.lock_waiters
 #else
-#define IS_SPECULATIVE ((SELF.predecessors & ~PEER.decided) != 0)
+#define WAITING_TURNS (PEER.lock_waiters | FOLLOWS_TURN(0) | FOLLOWS_TURN(1))
 #endif
+
+/* What the coordinator learns from a majority of witnesses. */
+#define READ_REVISION(peer, other) \
+    (peers[peer].participations[turn].read_values[TURN.voted_revisions[peer]] >> 2 * (other) & 3)
+#if defined(IGNORE_CONDITIONS)
+#define HAS_COMMITTED(peer, other) true
+#elif defined(WATCH_ANY_REVISION)
+#define HAS_COMMITTED(peer, other) (turns[other].outcome == COMMITTED)
+#else
+#define HAS_COMMITTED(peer, other) \
+    (turns[other].outcome == COMMITTED && turns[other].voted_revisions[peer] == READ_REVISION(peer, other))
+#endif
+#define IS_MET(peer, other) (!CONTAINS(TURN.conditions[peer], other) || HAS_COMMITTED(peer, other))
+#define HAS_YES_VOTE(peer) \
+    (TURN.voted_revisions[peer] != 0 && IS_MET(peer, 0) && IS_MET(peer, 1) && IS_MET(peer, TURN_COUNT - 1))
 #ifdef HIDE_SPECULATIVE_WAIT
 #define IS_BLOCKED CONTAINS(PEER.lock_waiters, turn)
 #else
@@ -86,6 +103,8 @@ inline finish_turn(result) {
     TURN.outcome = result;
     TURN.is_wounded = false;
     TURN.blocked_peers = 0;
+    TURN.conditions[0] = 0;
+    TURN.conditions[1] = 0;
     if
     :: result == ABORTED -> TURN.voted_revisions[0] = 0; TURN.voted_revisions[1] = 0
     :: else
@@ -123,7 +142,7 @@ inline execute_turn() {
 }
 
 inline remove_participation() {
-    for (loop_index : 1 .. 2) { SELF.read_values[loop_index] = 0; SELF.decided_before_vote[loop_index] = 0 }
+    for (loop_index : 1 .. 2) { SELF.read_values[loop_index] = 0; SELF.earlier_turns[loop_index] = 0 }
     PEER.lock_holders = PEER.lock_holders & ~BIT(turn);
     PEER.lock_waiters = PEER.lock_waiters & ~BIT(turn);
     PEER.removed = PEER.removed | BIT(turn);
@@ -148,13 +167,19 @@ end:
         late_input_count++;
         SELF.needs_trial = true
     }
-    :: d_step { IS_UNDECIDED && SELF.verdict == YES && !IS_SPECULATIVE && !SELF.is_prepared ->
+    :: d_step { IS_UNDECIDED && SELF.verdict == YES && !SELF.is_prepared ->
         SELF.is_prepared = true;
-        SELF.decided_before_vote[SELF.revision] = PEER.decided & ~PEER.removed
+#ifdef IGNORE_WATCHED_TIMESTAMP
+        SELF.earlier_turns[SELF.revision] = PEER.decided & ~PEER.removed
+#else
+        SELF.earlier_turns[SELF.revision] = (PEER.decided | SELF.predecessors) & ~PEER.removed
+#endif
     }
 
     /* The coordinator receives a vote or a wound. It keeps a vote until the next one arrives. */
-    :: d_step { MAY_VOTE && SELF.is_prepared && TURN.voted_revisions[peer] != SELF.revision ->
+    :: d_step { MAY_VOTE && SELF.is_prepared && SELF.verdict == YES &&
+                (TURN.voted_revisions[peer] != SELF.revision || TURN.conditions[peer] != CONDITIONS) ->
+        TURN.conditions[peer] = CONDITIONS;
         TURN.voted_revisions[peer] = SELF.revision;
         TURN.blocked_peers = TURN.blocked_peers & ~BIT(peer)
     }
@@ -162,12 +187,12 @@ end:
         TURN.blocked_peers = TURN.blocked_peers | BIT(peer)
     }
     :: d_step { MAY_VOTE && SELF.verdict == ABORTED -> finish_turn(ABORTED) }
-    :: d_step { MAY_VOTE && CONTAINS(PEER.lock_holders, turn) && (PEER.lock_waiters & OLDER_TURNS) &&
+    :: d_step { MAY_VOTE && CONTAINS(PEER.lock_holders, turn) && (WAITING_TURNS & OLDER_TURNS) &&
                 !TURN.is_wounded ->
         TURN.is_wounded = true
     }
 
-    /* Pipeline.handle_decision. */
+    /* AttemptTable.discard_attempt and commit_revision. */
     :: d_step { IS_UNDECIDED && TURN.outcome == ABORTED ->
         PEER.decided = PEER.decided | BIT(turn);
         SELF.verdict = ABORTED;
@@ -186,7 +211,7 @@ end:
         PEER.decided = PEER.decided | BIT(turn)
     }
     :: d_step { CONTAINS(PEER.decided & ~PEER.removed, turn) &&
-                (SELF.decided_before_vote[COMMITTED_REVISION] & ~PEER.removed) == 0 ->
+                (SELF.earlier_turns[COMMITTED_REVISION] & ~PEER.removed) == 0 ->
         assert(SELF.read_values[COMMITTED_REVISION] == PEER.value);
         PEER.value = PEER.value | COMMITTED_REVISION << 2 * turn;
         remove_participation()
@@ -199,7 +224,7 @@ end:
 proctype Coordinator(byte turn) {
 end:
     do
-    :: d_step { TURN.outcome == COLLECTING && TURN.voted_revisions[0] != 0 && TURN.voted_revisions[1] != 0 ->
+    :: d_step { TURN.outcome == COLLECTING && HAS_YES_VOTE(0) && HAS_YES_VOTE(1) ->
         finish_turn(COMMITTED)
     }
     :: d_step { !is_stable && TURN.outcome == COLLECTING -> finish_turn(ABORTED) }

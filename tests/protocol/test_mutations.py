@@ -14,9 +14,11 @@ from dejima.protocol.attempts.cascade import Cascade
 from dejima.protocol.attempts.client_run import ClientRun
 from dejima.protocol.attempts.coordinator import Coordinator
 from dejima.protocol.attempts.participant import Participant
+from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.decision.delivery import Delivery
 from dejima.protocol.decision.fencing import Fencing
+from dejima.protocol.decision.watches import WatchQuorum
 from dejima.protocol.decision.witness import Witness
 from dejima.protocol.decision.witness_store import WitnessStore
 from dejima.protocol.decision.witness_view import WitnessView
@@ -30,6 +32,7 @@ from dejima.simulation.scheduler import ViolationError
 from tests.protocol import (
     test_asynchronous_trials,
     test_commit,
+    test_conditional_votes,
     test_contention,
     test_disk_loss,
     test_hints,
@@ -129,6 +132,12 @@ def register_old_log(original, fencing, reason):
     fencing.complete_registration()
 
 
+@replace_method(WatchQuorum, "add_reply")
+def ignore_watched_timestamp(original, quorum, sender, reply, view):
+    reply.timestamp = 1
+    original(quorum, sender, reply, view)
+
+
 RANDOM_CASES = {
     "checksums_must_agree": (ignore_checksums, SAFETY),
     "apply_follows_timestamp_order": (apply_in_decision_order, "^P3"),
@@ -189,6 +198,22 @@ SCRIPTED_CASES = {
     "released_peer_may_repeat_its_hint": (
         ("dejima.protocol.attempts.coordinator._MAX_HINT_REPETITIONS", 1),
         test_hints.test_peer_that_was_released_before_its_source_repeats_its_hint,
+    ),
+    "vote_names_its_conditions": (
+        return_constant(ParticipantState, "list_conditions", ()),
+        test_conditional_votes.test_successor_waits_while_only_a_minority_has_accepted_its_predecessor,
+    ),
+    "watch_needs_a_majority": (
+        (
+            WatchQuorum,
+            "add_reply",
+            lambda quorum, _, reply, view: setattr(quorum, "timestamp", reply.timestamp),
+        ),
+        test_conditional_votes.test_successor_waits_while_only_a_minority_has_accepted_its_predecessor,
+    ),
+    "successor_exceeds_the_watched_timestamp": (
+        ignore_watched_timestamp,
+        test_conditional_votes.test_successor_is_applied_after_a_predecessor_with_an_unknown_floor,
     ),
     "old_log_is_fenced": (
         register_old_log,
