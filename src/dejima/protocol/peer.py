@@ -44,6 +44,10 @@ class Peer(PeerAssembly):
         """Compile the rules that are in effect. Raise `ConfigurationError` if that fails."""
         return self.reconfiguration.install_at_start(files, recovered.installed)
 
+    def set_trial_concurrency(self, job_count: int) -> None:
+        """Tell how many trial jobs the driver can run at once without slowing each other."""
+        self._runner.concurrent_job_count = job_count
+
     def check_server(self) -> None:
         """Emit a `CheckServer` job, unless one is running."""
         if not (self._is_checking_server or self._runner.is_paused):

@@ -64,6 +64,8 @@ class TrialRunner:
     def __post_init__(self) -> None:
         self.is_paused = False
         """While set, no further evaluation starts or resumes."""
+        self.concurrent_job_count = 1
+        """This many jobs start without waiting for a running one."""
         self._tasks: dict[LockOwner, _Task] = {}
         self.runnable: list[_Task] = []
         self._deferred: dict[Wait, list[_Task]] = {Wait.POLL: [], Wait.TICK: []}
@@ -137,7 +139,7 @@ class TrialRunner:
         start_times = self._job_start_times
         if self.is_paused or len(start_times) >= _MAX_JOB_COUNT:
             return math.inf
-        return start_times[-1] + _SLOW_JOB_SECONDS if start_times else 0.0
+        return start_times[-1] + _SLOW_JOB_SECONDS if len(start_times) >= self.concurrent_job_count else 0.0
 
     def _advance_task(self, task: _Task, trial: Trial | None) -> None:
         if self._tasks.get(task.owner) is not task:

@@ -67,6 +67,8 @@ async def start_peer(
     files = Files(launch.alliance, launch.peer)
     secret = read_idempotency_secret(Path(launch.private_key_file))
     peer = Peer(files, managed_database, scans, recovery.state, secret, Random(), time.time())
+    if launch.has_trial_worker:
+        peer.set_trial_concurrency(2)  # The worker computes one job while the server runs another.
     managed_database.run_procedure(peer.install_files(files, recovery.state))
     if primary is not None:
         primary.read_retention_time = recovery.clock.read_time
