@@ -9,15 +9,16 @@ Usage: python -m benchmarks.latency_model [--rate 3000] [--duration 10]
 import argparse
 import math
 from collections import Counter, defaultdict
+from dataclasses import dataclass
 from functools import partial
+from itertools import groupby
 from pathlib import Path
 from random import Random
-from statistics import quantiles
 from tempfile import TemporaryDirectory
 
 from dejima.bench.benchmarks import create_workload, generate_directory
 from dejima.bench.parameters import GimletParameters
-from dejima.bench.workload import LatencyClass, Shard
+from dejima.bench.workload import LatencyClass, Operation, Shard, StreamBlockedError
 from dejima.config.alliance import load_alliance
 from dejima.config.peer import load_peer
 from dejima.database.managed import ManagedDatabase
@@ -30,6 +31,7 @@ from dejima.simulation.scheduler import Scheduler
 from dejima.transactions import Statement, Status, TransactionRequest
 
 COST_SECONDS = {
+    "pause": 1.0,
     "pass": 40e-6,
     "event": 30e-6,
     "frame": 50e-6,
@@ -48,6 +50,14 @@ STALLS_PER_BUSY_SECOND = 100
 STALL_SECONDS = 0.003
 START_TIME = 1.8e9
 WARMUP_SECONDS = 2.0
+
+
+@dataclass
+class Sample:
+    operation: Operation
+    start_time: float
+    end_time: float = math.inf
+    error_code: str = "pending"
 
 
 class CountingDatabase:
@@ -91,6 +101,10 @@ class Machine:
         self._events.append(handler)
         if not self._is_running:
             self._run_pass()
+
+    def start_fault(self, arguments):
+        self.sync_seconds, self.link_seconds = arguments.slow_sync_ms / 1000, arguments.slow_link_ms / 2000
+        self.work["pause"] = arguments.pause_seconds
 
     def receive_frame(self, sender, messages, now):
         for message in messages:
@@ -190,33 +204,66 @@ class Model:
 
 
 def run_load(model, workload, rate, duration):
-    """Return the latencies in milliseconds by class. Writes that reach a slow node are listed separately."""
-    scheduler, latencies = model.scheduler, defaultdict(list)
+    """Return a `Sample` for each write that arrives after the warm-up."""
+    scheduler, samples = model.scheduler, []
     start_time = scheduler.now + WARMUP_SECONDS
 
-    def handle_outcome(operation, arrival_time, outcome):
+    def handle_outcome(sample, outcome):
+        sample.end_time = scheduler.now - start_time
         if outcome.status is Status.COMMITTED:
-            workload.handle_commit(operation, scheduler.now)
-        else:
-            is_warranted = workload.handle_refusal(operation, outcome.error.message, scheduler.now)
-            assert is_warranted, outcome
-        if arrival_time >= start_time:
-            is_slowed = any(model.machines[peer].sync_seconds > SYNC_SECONDS for peer in operation.route)
-            name = f"slowed {operation.latency_class}" if is_slowed else operation.latency_class
-            latencies[name].append(1000 * (scheduler.now - arrival_time + CLIENT_SECONDS))
+            workload.handle_commit(sample.operation, scheduler.now)
+            sample.error_code = ""
+        elif outcome.error is not None:
+            is_warranted = workload.handle_refusal(sample.operation, outcome.error.message, scheduler.now)
+            sample.error_code = "" if is_warranted else outcome.error.code
 
     operation_rate = rate * workload.operations_per_shared_write
     for index in range(int(operation_rate * (WARMUP_SECONDS + duration))):
         scheduler.run_for(model.draw_delay(1 / operation_rate))
-        operation = workload.create_operation(index, scheduler.now)
+        try:
+            operation = workload.create_operation(index, scheduler.now)
+        except StreamBlockedError:
+            continue
         if operation.latency_class is not LatencyClass.READ:
             machine = model.machines[operation.route[0]]
             statements = [Statement(sql, operation.parameters, 1) for sql in operation.statements]
-            reply = partial(handle_outcome, operation, scheduler.now)
+            samples.append(Sample(operation, scheduler.now - start_time))
+            reply = partial(handle_outcome, samples[-1])
             machine.work["request"] += 1
             machine.add_event(partial(machine.node.submit, TransactionRequest(statements), reply))
-    scheduler.run_for(1.0)
-    return latencies
+    scheduler.run_for(5.0)
+    return [sample for sample in samples if sample.start_time >= 0]
+
+
+def print_latencies(samples, slow_node):
+    """Writes that need `slow_node`, or read a tariff whose change does, are listed separately."""
+    tariffs = [
+        each for each in samples if each.operation.kind == "tariff" and slow_node in each.operation.route
+    ]
+    groups = defaultdict(list)
+    for sample in samples:
+        operation = sample.operation
+        is_slowed = slow_node in operation.route or any(
+            operation.kind == "book"
+            and tariff.operation.parameters["id"] == operation.parameters["pickup"]
+            and max(tariff.start_time, sample.start_time) < min(tariff.end_time, sample.end_time)
+            for tariff in tariffs
+        )
+        groups["slowed " * is_slowed + operation.latency_class].append(sample)
+    for name, group in sorted(groups.items()):
+        errors = Counter(sample.error_code for sample in group if sample.error_code)
+        print(
+            f"{name:16}",
+            *(f"p{rank} {compute_percentile(group, rank):.0f}" for rank in (50, 90, 99)),
+            dict(errors),
+        )
+        seconds = groupby(group, lambda sample: int(sample.start_time))
+        print("  p99 of each second:", *(f"{compute_percentile(each, 99):.0f}" for _, each in seconds))
+
+
+def compute_percentile(samples, rank):
+    latencies = sorted(math.inf if each.error_code else each.end_time - each.start_time for each in samples)
+    return 1000 * (latencies[len(latencies) * rank // 100] + CLIENT_SECONDS)
 
 
 def main():
@@ -224,26 +271,22 @@ def main():
     parser.add_argument("--rate", type=float, default=3000)
     parser.add_argument("--duration", type=float, default=10)
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--slow-node", help="a node whose syncs take --slow-sync-ms")
-    parser.add_argument("--slow-sync-ms", type=float, default=30)
+    parser.add_argument("--slow-node", help="the node that has the faults below, from the second 1")
+    parser.add_argument("--slow-sync-ms", type=float, default=1000 * SYNC_SECONDS)
+    parser.add_argument("--pause-seconds", type=float, default=0)
     parser.add_argument("--slow-link-ms", type=float, default=0, help="added to the slow node's round trips")
     parser.add_argument("--no-delegation", action="store_true")
     arguments = parser.parse_args()
-    parameters = GimletParameters(scale=0.005, delegation=not arguments.no_delegation)
+    parameters = GimletParameters(scale=0.05, rides_per_vehicle=1, delegation=not arguments.no_delegation)
     with TemporaryDirectory() as name:
         generate_directory(parameters, Path(name))
         model = Model(Path(name), arguments.seed)
     if arguments.slow_node:
-        model.machines[arguments.slow_node].sync_seconds = arguments.slow_sync_ms / 1000
-        model.machines[arguments.slow_node].link_seconds = arguments.slow_link_ms / 2000
-    latencies = run_load(
-        model, create_workload(parameters, Shard(0, 1), arguments.seed), arguments.rate, arguments.duration
-    )
-    for name, values in sorted(latencies.items()):
-        percentiles = quantiles(values, n=100, method="inclusive")
-        print(
-            f"{name:16}p50 {percentiles[49]:6.1f}  p90 {percentiles[89]:6.1f}  p99 {percentiles[98]:6.1f} ms"
+        model.scheduler.schedule(
+            WARMUP_SECONDS + 1, model.machines[arguments.slow_node].start_fault, arguments
         )
+    workload = create_workload(parameters, Shard(0, 1), arguments.seed)
+    print_latencies(run_load(model, workload, arguments.rate, arguments.duration), arguments.slow_node)
     counters = Counter()
     for machine in model.machines.values():
         counters.update(machine.node.get_status(0).counters if isinstance(machine.node, Peer) else {})
