@@ -6,20 +6,20 @@ transactions hold at the peer, and those that other trials have claimed but not 
 
 import math
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence, Set
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
-from functools import cache, cached_property
+from functools import cache
 from typing import Any, Generic, TypeVar
 
 from msgspec import json
 
-from dejima.changes import READ, LockKey, LockSet, Row
+from dejima.changes import LockKey, LockSet, Row
 from dejima.database.backend import Backend
-from dejima.database.interface import TrialRequest
+from dejima.database.interface import Trial, TrialRequest
 from dejima.rules.locks.claims import IS_INCLUDED_PARAMETER, KEYS_PARAMETER
 from dejima.rules.locks.conditions import get_parameter_key
-from dejima.rules.locks.statements import OrderedClaimPlan, StatementPlan, format_key_parameter
+from dejima.rules.locks.statements import StatementPlan, format_key_parameter
 from dejima.sql.tree import exp
 
 T = TypeVar("T")
@@ -31,17 +31,17 @@ current_request: ContextVar[TrialRequest | None] = ContextVar("current_request",
 """The request of the trial that runs in this greenlet."""
 
 
-class DetachedRequest(TrialRequest):
-    """It runs without its base. Its ordered claims skip the rows that the base has changed."""
-
-    omitted_operations: Sequence[Any] = ()
-
-
 class ClaimRegistry:
     """What the trials of the running `run_trials` calls have claimed. The protocol locks it afterwards."""
 
     def __init__(self) -> None:
         self.claimants: dict[LockKey, TrialRequest] = {}
+        self.claimed_rows: dict[LockKey, dict[LockKey, Row]] = {}
+        """By range and by key, the old images of the rows that ordered claims have recently taken."""
+        self.running_claims: list[tuple[TrialRequest, LockKey, Row]] = []
+        """The range and the old image of each row that an ordered claim of a running request has taken."""
+        self.assumed_rows: dict[int, set[Row]] = {}
+        """`Trial.assumed_rows` by the `id` of a running request."""
         self.key_names: set[str] = set()
         """The first component of each key that a compiled claim looks up in a request."""
         self._excluded_keys: dict[str, list[LockKey]] = {}
@@ -51,17 +51,24 @@ class ClaimRegistry:
         names = self.key_names
         return {key for key in keys if key[0] in names} if names else set()
 
-    @contextmanager
-    def open_batch(self, requests: Collection[TrialRequest]) -> Iterator[None]:
-        """Enclose the trials of `requests`, each of which sets `current_request`."""
+    def run_batch(
+        self, requests: Sequence[TrialRequest], run_requests: Callable[[Sequence[TrialRequest]], list[Trial]]
+    ) -> list[Trial]:
+        """Return the trials of `run_requests`, which must set `current_request` for each."""
         self._excluded_keys.clear()
         token = current_request.set(None)
         try:
-            yield
+            trials = run_requests(requests)
+            for request, trial in zip(requests, trials, strict=True) if self.assumed_rows else ():
+                trial.assumed_rows = self.assumed_rows.get(id(request), ())
+            return trials
         finally:
             current_request.reset(token)
-            if self.claimants:
+            for request in requests if self.assumed_rows else ():
+                self.assumed_rows.pop(id(request), None)
+            if self.claimants or self.running_claims:
                 finished = set(map(id, requests))
+                self.running_claims = [each for each in self.running_claims if id(each[0]) not in finished]
                 self.claimants = {
                     key: each for key, each in self.claimants.items() if id(each) not in finished
                 }
@@ -118,14 +125,11 @@ class ClaimRunner(Generic[T]):
         request, limit = current_request.get(), self._claim.evaluate_limit(parameters)
         if request is None or limit is None or (limit == math.inf and not accepts_fewer):
             return None
-        if not isinstance(parameters, dict):  # For `?N`, a lock plan has the key N - 1 and SQLite the name N.
-            parameters = {
-                key: value for index, value in enumerate(parameters) for key in (index, str(index + 1))
-            }
+        parameters = add_named_parameters(parameters)
         name = self._claim.identity.name
         # A repeated trial must claim the same rows, because their changes have already been sent.
         if keys := [key for key in request.held_locks if key[0] == name]:
-            result, _ = self._try_claim(request, parameters | _bind_filter(keys, True), locks, None, limit)
+            result, _ = self._try_claim(request, parameters | bind_filter(keys, True), locks, None, limit)
             if result is not None:
                 return result
         scope = tuple(parameters[name] for name in self._range_parameters)
@@ -136,7 +140,7 @@ class ClaimRunner(Generic[T]):
             with self._reserve_rows(scope, request, int(limit) if uses_offset else 0) as offset:
                 result, claimed_keys = self._try_claim(
                     request,
-                    parameters | _bind_filter(keys, False),
+                    parameters | bind_filter(keys, False),
                     locks,
                     offset,
                     limit if offset or not accepts_fewer else 0,
@@ -178,7 +182,7 @@ class ClaimRunner(Generic[T]):
             rows = [
                 row[-len(columns) :] for row in backend.fetch_rows(self._get_key_query(offset), parameters)
             ]
-            keys = list(map(self._encode_key, rows))
+            keys = list(map(self._claim.encode_key, rows))
             has_blob = any(type(value) is bytes for row in rows for value in row)  # JSON cannot hold it.
             if has_blob or len(keys) < min_count or not self._register_keys(request, keys):
                 return None, keys
@@ -186,7 +190,7 @@ class ClaimRunner(Generic[T]):
                 format_key_parameter(name): [row[index] for row in rows] for index, name in enumerate(columns)
             }
             self._plan.claimed_plan.add_locks(parameters | values, locks)
-            parameters |= _bind_filter([("", *row) for row in rows], True)
+            parameters |= bind_filter([("", *row) for row in rows], True)
             return self._run_statement(self._get_statement(None), parameters), keys
         start = len(backend.operations)
         self._plan.unclaimed_plan.add_locks(parameters, locks)
@@ -195,7 +199,8 @@ class ClaimRunner(Generic[T]):
             result = self._run_statement(self._get_statement(offset), parameters)
             images = (old for name, old, _ in backend.operations[start:] if old and name == table.name)
             keys = [
-                self._encode_key(tuple(old[table.image_indexes[name]] for name in columns)) for old in images
+                self._claim.encode_key(tuple(old[table.image_indexes[name]] for name in columns))
+                for old in images
             ]
             if len(keys) >= min_count and self._register_keys(request, keys):
                 return result, keys
@@ -204,13 +209,6 @@ class ClaimRunner(Generic[T]):
         finally:
             backend.pop_savepoint()
 
-    def _encode_key(self, row: Row) -> LockKey:
-        name, columns, _ = self._claim.identity
-        domains = self._claim.table.domains
-        return name, *(
-            domains[column].encode_stored(value) for column, value in zip(columns, row, strict=True)
-        )
-
     def _register_keys(self, request: TrialRequest, keys: list[LockKey]) -> bool:
         if any(self._registry.is_excluded(request, key) for key in keys):
             return False
@@ -218,67 +216,14 @@ class ClaimRunner(Generic[T]):
         return True
 
 
-class OrderedClaimRunner:
-    """Runs a rule that writes the first rows of a range (see `dejima.rules.locks.orders`)."""
-
-    def __init__(
-        self, sql: str, plan: OrderedClaimPlan, backend: Backend, registry: ClaimRegistry, prepared: Any
-    ) -> None:
-        registry.key_names.update(
-            (access.prefix or plan.order.table).name for access in plan.range_reads.accesses
-        )
-        self._plan = plan
-        self._backend = backend
-        self._sql, self._prepared = sql, prepared
-        self._ranked_ranges: set[LockKey] = set()
-        """Those without a writer from before `plan` existed. Such a writer has not locked its ranks."""
-
-    def run_claim(self, parameters: Any, locks: LockSet, *, accepts_fewer: bool) -> list[Row] | None:
-        """Like `ClaimRunner.run_claim`."""
-        request, plan, backend = current_request.get(), self._plan, self._backend
-        # The chunks of a large transaction get no view of the lock table, and are compared without spans.
-        if request is None or not isinstance(request.excluded_keys, Set):
-            return None
-        range_locks: LockSet = {}
-        plan.range_reads.add_locks(parameters, range_locks)
-        if len(range_locks) != 1 or len(range_key := next(iter(range_locks))) <= len(
-            plan.order.range_columns
-        ):
-            return None
-        if range_key not in self._ranked_ranges:
-            if range_key in request.excluded_keys:
-                return None
-            if len(self._ranked_ranges) >= _MAX_RANGE_COUNT:
-                self._ranked_ranges.pop()
-            self._ranked_ranges.add(range_key)
-        plan.other_reads.add_locks(parameters, locks)
-        start = len(backend.operations)
-        if isinstance(request, DetachedRequest) and (keys := self._list_skipped_keys(request)):
-            rows = backend.fetch_rows(self._filtered_statement, parameters | _bind_filter(keys, False))
-        else:
-            rows = backend.fetch_rows(self._prepared, parameters)
-        claimed = [
-            old for name, old, _ in backend.operations[start:] if old and name == plan.order.table.name
-        ]
-        if claimed and len(claimed) == plan.claim.evaluate_limit(parameters):
-            plan.order.add_claim_locks(range_key[1:], claimed, locks, is_descending=plan.is_descending)
-        else:
-            locks[range_key] = locks.get(range_key, 0) | READ
-        return rows
-
-    def _list_skipped_keys(self, request: DetachedRequest) -> list[LockKey]:
-        """The values are not encoded, because a lock key may stand for several rows."""
-        table = self._plan.claim.table
-        indexes = [table.image_indexes[name] for name in self._plan.claim.identity.columns]
-        images = (old for name, old, _ in request.omitted_operations if old and name == table.name)
-        return [("", *(old[index] for index in indexes)) for old in images]
-
-    @cached_property
-    def _filtered_statement(self) -> Any:
-        dialect = self._backend.catalog.dialect
-        return self._backend.prepare_rule(self._plan.claim.build_statement(self._sql, dialect, None))
+def add_named_parameters(parameters: Any) -> dict[Any, Any]:
+    """For `?N`, a lock plan has the key N - 1 and SQLite the name N."""
+    if isinstance(parameters, dict):
+        return parameters
+    return {key: value for index, value in enumerate(parameters) for key in (index, str(index + 1))}
 
 
-def _bind_filter(keys: list[LockKey], is_included: bool) -> dict[str, Any]:
+def bind_filter(keys: list[LockKey], is_included: bool) -> dict[str, Any]:
+    """Return the parameters with which a claim returns only, or never, the rows of `keys`."""
     values = [key[1] if len(key) == 2 else key[1:] for key in keys]
     return {KEYS_PARAMETER: json.encode(values).decode(), IS_INCLUDED_PARAMETER: is_included}

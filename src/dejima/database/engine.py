@@ -11,6 +11,7 @@ from dejima.database.chunks import ChunkList, PackedEffects
 from dejima.database.claims import current_request
 from dejima.database.final_changes import FinalChangeAnalysis
 from dejima.database.interface import Accepted, Commit, Operations, Reader, Refused, Step, Trial, TrialRequest
+from dejima.database.ordered_claims import is_valid_on_base
 from dejima.database.prediction import Predictor
 from dejima.database.refusals import StepError
 from dejima.database.serial_chunks import SerialChunkRunner
@@ -60,11 +61,13 @@ class Engine:
                 totals.follow_trial()
 
     def run_trials(self, requests: Sequence[TrialRequest]) -> list[Trial]:
+        return self._executor.claims.run_batch(requests, self._run_requests)
+
+    def _run_requests(self, requests: Sequence[TrialRequest]) -> list[Trial]:
         trials = []
-        with self._executor.claims.open_batch(requests):
-            for request in requests:
-                current_request.set(request)
-                trials.append(self.run_trial(request.steps, request.base))
+        for request in requests:
+            current_request.set(request)
+            trials.append(self.run_trial(request.steps, request.base))
         return trials
 
     def audit_trial(self, request: TrialRequest, trial: Trial) -> None:
@@ -133,6 +136,9 @@ class Engine:
 
     def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet:
         return self._executor.coarsen_locks(locks, max_key_count)
+
+    def is_valid_on_base(self, trial: Trial, base: Sequence[Any]) -> bool:
+        return is_valid_on_base(self._executor.planner, trial, base)
 
     def predict_updates(
         self, source: Sequence[Statement] | RowUpdate, groups: Iterable[str] | None = None

@@ -8,7 +8,8 @@ from typing import Any, NamedTuple, Protocol, runtime_checkable
 from dejima.changes import EXCLUSIVE, READ, LockSet, Row
 from dejima.database.backend import Backend, SupportsBatches, ViewWrite
 from dejima.database.chunks import unpack_operations
-from dejima.database.claims import ClaimRegistry, ClaimRunner, OrderedClaimRunner
+from dejima.database.claims import ClaimRegistry, ClaimRunner
+from dejima.database.ordered_claims import OrderedClaimRunner
 from dejima.database.refusals import StepError
 from dejima.database.waiting import yield_if_due
 from dejima.rules.locks.constraints import Lookup

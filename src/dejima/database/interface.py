@@ -115,6 +115,8 @@ class TrialRequest(Struct, gc=False):
     """Run in the open transaction of this session, which has already executed the only step's `replay`."""
     held_locks: Collection[LockKey] = ()
     """The keys that earlier trials of the same transaction locked. A claim prefers these rows."""
+    may_assume: bool = False
+    """Whether the trial may have `assumed_rows`."""
 
 
 class Trial(Struct, gc=False):
@@ -123,6 +125,8 @@ class Trial(Struct, gc=False):
     """Covers all that any step read or wrote, including whatever caused a refusal. The caller owns it."""
     snapshot_position: int = 0
     """The trial saw at least the commits up to this position."""
+    assumed_rows: Collection[Row] = ()
+    """Rows that its ordered claims left to uncommitted ones. It counts only if `is_valid_on_base`."""
 
     @property
     def operations(self) -> Operations:
@@ -335,6 +339,9 @@ class Database(CommitStore, Protocol):
 
     def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet:
         """Return a set that covers `locks`, with a table lock for each table past `max_key_count` keys."""
+
+    def is_valid_on_base(self, trial: Trial, base: Sequence[Any]) -> bool:
+        """Return whether `trial`, which ran without the operations `base`, is also a trial on top of them."""
 
     def predict_updates(
         self, source: Sequence[Statement] | RowUpdate, groups: Iterable[str] | None = None

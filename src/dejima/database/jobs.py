@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from dejima.changes import LockSet, Row, RowUpdate
 from dejima.config.model import Alliance, PeerConfig
-from dejima.database.interface import Commit, Step, TrialRequest
+from dejima.database.interface import Commit, Step, Trial, TrialRequest
 from dejima.transactions import Statement, StatementResult
 
 
@@ -150,3 +150,5 @@ class LockEstimator(Protocol):
     def estimate_read_locks(self, statements: Sequence[Statement]) -> LockSet: ...
 
     def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet: ...
+
+    def is_valid_on_base(self, trial: Trial, base: Sequence[Any]) -> bool: ...

@@ -159,6 +159,9 @@ class ManagedDatabase:
     def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet:
         return self.adapter.coarsen_locks(locks, max_key_count)
 
+    def is_valid_on_base(self, trial: Trial, base: Sequence[Any]) -> bool:
+        return self.adapter.is_valid_on_base(trial, base)
+
     def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
         self.adapter.apply_commits(commits, position, now)
         self.position = position

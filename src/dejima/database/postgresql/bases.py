@@ -1,7 +1,7 @@
 """Runs ordered claims on top of their predecessors without replaying those on the server.
 
 Such a claim depends on its base only through the rows that the base has taken, so it can skip them by key.
-The lock sets then show whether the trial depended on anything else (journal/postgresql-bases.md).
+The lock sets then show whether the trial depended on anything else (journal/ordered-claims.md).
 """
 
 from collections.abc import Mapping
@@ -9,11 +9,10 @@ from contextlib import suppress
 
 from msgspec import structs
 
-from dejima.database.claims import DetachedRequest, OrderedClaimRunner
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import Trial, TrialRequest
+from dejima.database.ordered_claims import DetachedRequest, OrderedClaimRunner, is_valid_on_base
 from dejima.database.shares import SharedView
-from dejima.spans import have_conflict
 from dejima.transactions import RefusalError
 
 
@@ -26,10 +25,8 @@ class BaseDetacher:
         """Return a `DetachedRequest` if `request` has a base and an ordered claim, or else `request`."""
         if not (request.base and self._executor.planner.orders and self._has_ordered_claim(request)):
             return request
-        layouts = self._executor.backend.layouts
-        operations = [each for each in request.base if each[0] in layouts]
         fields = structs.asdict(structs.replace(request, base=()))
-        return DetachedRequest(**fields, omitted_operations=operations)
+        return DetachedRequest(**fields, omitted_operations=request.base)
 
     def is_valid(self, request: TrialRequest, trial: Trial) -> bool:
         """Return whether `trial`, of a result of `detach_base`, is also a trial of the original request."""
@@ -37,9 +34,7 @@ class BaseDetacher:
             return True
         if any(step.refusal for step in trial.steps):
             return False
-        return not have_conflict(
-            trial.locks, self._executor.planner.lock_skipped_rows(request.omitted_operations)
-        )
+        return is_valid_on_base(self._executor.planner, trial, request.omitted_operations)
 
     def _has_ordered_claim(self, request: TrialRequest) -> bool:
         with suppress(RefusalError):

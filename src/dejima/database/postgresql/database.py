@@ -172,10 +172,10 @@ class PostgresqlDatabase(Engine):
         try:
             self.backend.check_writability()
             detached = list(map(self._bases.detach_base, requests))
-            trials = self._run_batch(detached)
+            trials = super().run_trials(detached)
             if indexes := [n for n, each in enumerate(detached) if not self._bases.is_valid(each, trials[n])]:
                 for index, trial in zip(
-                    indexes, self._run_batch([requests[n] for n in indexes]), strict=True
+                    indexes, super().run_trials([requests[n] for n in indexes]), strict=True
                 ):
                     trials[index] = trial
             self.unblock_trials(trials)
@@ -190,10 +190,6 @@ class PostgresqlDatabase(Engine):
             step.refusal and step.refusal.code == "database_busy" for each in trials for step in each.steps
         ):
             self.session_host.abort_waiting_writers()
-
-    def _run_batch(self, requests: Sequence[TrialRequest]) -> list[Trial]:
-        with self._executor.claims.open_batch(requests):
-            return self._run_requests(requests)
 
     def _run_requests(self, requests: Sequence[TrialRequest]) -> list[Trial]:
         """Try cached rows first, then one transaction for all remaining trials, and then one for each."""

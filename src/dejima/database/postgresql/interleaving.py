@@ -7,7 +7,7 @@ own trial began. journal/postgresql-interleaving.md has the alternatives and the
 """
 
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from contextvars import copy_context
 from functools import partial
 from itertools import pairwise
@@ -133,8 +133,14 @@ class InterleavedBatch:
     """Runs `trials` once, on the state of `runner`. Afterwards `keep_operations` must set its new state."""
 
     def __init__(
-        self, runner: TrialRunner, trials: Sequence[TaskSequence], run_task: Callable[[StepTask], None]
+        self,
+        runner: TrialRunner,
+        trials: Sequence[TaskSequence],
+        run_task: Callable[[StepTask], None],
+        order_names: Container[str] = (),
     ) -> None:
+        """Trials may share the keys of `order_names`, which stand for the ranges of ordered claims."""
+        self._order_names = order_names
         self._runner = runner
         self._transaction = runner.transaction
         self._trials = trials
@@ -170,10 +176,11 @@ class InterleavedBatch:
             task.greenlet = acquire_greenlet(trial.context.copy())
             self._resume_task(task, partial(self._run_task, task))
             task.expected_locks |= {key: mode for key, mode in task.locks.items() if mode == EXCLUSIVE}
-        if not all(used_keys.isdisjoint(task.expected_locks) for task in trial.tasks):
+        keys = [key for task in trial.tasks for key in task.expected_locks if key[0] not in self._order_names]
+        if not used_keys.isdisjoint(keys):
             _stop_tasks(trial.tasks)
             return False
-        used_keys.update(*(task.expected_locks for task in trial.tasks))
+        used_keys.update(keys)
         trial.order_tasks()
         self._unfinished_tasks += trial.tasks
         return True

@@ -1,6 +1,7 @@
 """Decides which steps run interleaved, and repeats those whose results were not valid."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Container, Iterable, Mapping, Sequence
+from itertools import product
 
 from dejima.changes import EXCLUSIVE, READ, WRITE, LockKey, LockSet, merge_locks
 from dejima.database import claims
@@ -16,6 +17,7 @@ from dejima.database.postgresql.interleaving import (
 from dejima.database.postgresql.trials import TrialRunner, count_inputs
 from dejima.database.steps import StepRunner
 from dejima.errors import DatabaseUnavailableError
+from dejima.spans import have_conflict
 
 _MAX_ROW_COUNT = 64
 """A larger step runs alone. It may undo many statements, and only then has savepoints on the server."""
@@ -38,11 +40,11 @@ def _merge_locks(tasks: Iterable[StepTask], locks: LockSet) -> LockSet:
     return locks
 
 
-def _find_conflicting_indexes(lock_sets: Sequence[LockSet]) -> set[int]:
+def _find_conflicting_indexes(lock_sets: Sequence[LockSet], ignored_names: Container[str]) -> set[int]:
     readers: dict[LockKey, list[int]] = {}
     for index, locks in enumerate(lock_sets):
         for key, mode in locks.items():
-            if mode & READ:
+            if mode & READ and key[0] not in ignored_names:
                 readers.setdefault(key, []).append(index)
     indexes = set()
     for index, locks in enumerate(lock_sets):
@@ -60,6 +62,7 @@ class StepScheduler:
         self._can_interleave = backend.is_replay_complete and not step_runner.totals
         self._remaining_pause_count = 0
         self._remaining_estimate_count = 0
+        self._order_names = {order.name for orders in executor.planner.orders.values() for order in orders}
         self._intention_keys = {(table, None) for table in backend.layouts}
 
     def run_independent_trials(self, requests: Mapping[int, TrialRequest]) -> dict[int, Trial]:
@@ -67,7 +70,7 @@ class StepScheduler:
         remaining = {
             index: each
             for index, each in requests.items()
-            if len(each.base) <= _MAX_BASE_COUNT and all(map(_is_small, each.steps))
+            if each.steps and len(each.base) <= _MAX_BASE_COUNT and all(map(_is_small, each.steps))
         }
         trials: dict[int, Trial] = {}
         while (
@@ -75,23 +78,54 @@ class StepScheduler:
             and self._should_interleave()
             and (finished := self._interleave_trials(remaining))
         ):
-            conflicting = _find_conflicting_indexes(
-                [_merge_locks(each.tasks, {}) for each in finished.values()]
-            )
+            lock_sets = [
+                _merge_locks(each.tasks[1:], each.tasks[0].locks.copy()) for each in finished.values()
+            ]
+            conflicting = _find_conflicting_indexes(lock_sets, self._order_names)
             for number, (index, sequence) in enumerate(finished.items()):
-                results, start = sequence.list_valid_results(), bool(remaining.pop(index).base)
+                results, request = sequence.list_valid_results(), remaining.pop(index)
+                start = bool(request.base)
+                locks = _merge_locks(sequence.tasks[1:], {}) if start else lock_sets[number]
+                self._executor.add_intention_locks(locks)
                 if (
                     len(results) < len(sequence.tasks)
                     or number in conflicting
                     or (start and results[0].refusal)
+                    or self._has_range_conflict(request, sequence, locks, finished.values())
                 ):
                     self._remaining_estimate_count = _ESTIMATE_CALL_COUNT
                 else:
-                    trials[index] = Trial(results[start:], _merge_locks(sequence.tasks[start:], {}))
-                    self._executor.add_intention_locks(trials[index].locks)
+                    trials[index] = Trial(results[start:], locks)
             if len(finished) == 1:  # All others conflict with it, and so probably with each other.
                 break
         return trials
+
+    def _has_range_conflict(
+        self, request: TrialRequest, own: TaskSequence, locks: LockSet, sequences: Collection[TaskSequence]
+    ) -> bool:
+        """Return whether an ordered claim of `own` may have seen a change that it has not assumed."""
+        if not (names := self._order_names):
+            return False
+        ranges = {
+            key for task in own.tasks for key, mode in task.locks.items() if key[0] in names and mode & READ
+        }
+        if not ranges:
+            return False
+        running_claims = self._executor.claims.running_claims if request.may_assume else ()
+        assumable = {(key[0], id(row)) for _, key, row in running_claims}
+        writers = (
+            task
+            for each in sequences
+            if each is not own
+            for task in each.tasks
+            if not ranges.isdisjoint(task.locks)
+        )
+        written: LockSet = {}
+        for table, *images in (each for task in writers for each in task.operations + task.undone_operations):
+            for order, image in product(self._executor.planner.orders.get(table, ()), images):
+                if image and (order.name, id(image)) not in assumable:
+                    order.add_row_locks(image, written)
+        return have_conflict({key: mode & READ for key, mode in locks.items()}, written)
 
     def _interleave_trials(self, requests: Mapping[int, TrialRequest]) -> dict[int, TaskSequence]:
         """Return the trials that have run. A base is a first step, whose locks show who else has seen it."""
@@ -106,7 +140,9 @@ class StepScheduler:
             self._backend.begin_trial(())
             runner = self._backend.get_runner()
             runner.may_roll_back = True
-            sequences = self._run_batch(InterleavedBatch(runner, list(indexes), self._run_task))
+            sequences = self._run_batch(
+                InterleavedBatch(runner, list(indexes), self._run_task, self._order_names)
+            )
         finally:
             self._backend.end_trial()
         return {indexes[each]: each for each in sequences}

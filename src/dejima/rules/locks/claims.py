@@ -4,10 +4,12 @@ A claim depends only on the rows that it returns, so it needs no lock on the ran
 """
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import count
 from typing import Any
 
+from dejima.changes import LockKey
 from dejima.rules.locks.conditions import get_parameter_key
 from dejima.rules.locks.schema import Prefix, Schema, TableSchema
 from dejima.sql.functions import may_be_aggregate
@@ -47,6 +49,11 @@ class Claim:
         )
         return value if type(value) is int and value >= 0 else None
 
+    def encode_key(self, values: Sequence[Any]) -> LockKey:
+        """Return the lock key of the row that has `values` in the columns of `identity`."""
+        pairs = zip(self.identity.columns, values, strict=True)
+        return self.identity.name, *(self.table.domains[name].encode_stored(value) for name, value in pairs)
+
     def build_statement(self, sql: str, dialect: str, offset: int | None) -> str:
         """Return the statement `sql` with a filter by key, and with the first `offset` rows skipped.
 
@@ -76,9 +83,10 @@ class Claim:
             f"{quote_name(self.source.alias_or_name)}.{quote_name(name)}" for name in self.identity.columns
         ]
         key = ", ".join(columns)
-        # In SQLite, a lock key has its text in lower case.
+        # In SQLite, a lock key has its text in lower case. An ordered claim filters by stored values.
+        collation = "NOCASE" if clause else "BINARY"
         folded_key = (
-            ", ".join(f"{column} COLLATE NOCASE" for column in columns) if dialect == "sqlite" else key
+            ", ".join(f"{column} COLLATE {collation}" for column in columns) if dialect == "sqlite" else key
         )
         outputs = tokens.get_text(start, sources)
         if selects_keys:

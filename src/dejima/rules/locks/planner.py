@@ -20,7 +20,7 @@ from dejima.rules.locks.scopes import Relation
 from dejima.rules.locks.sessions import SessionPlanner
 from dejima.rules.locks.statements import StatementPlan
 from dejima.rules.locks.writes import StatementAnalyzer
-from dejima.sql.catalog import NOTIFICATION_TABLE, Catalog
+from dejima.sql.catalog import Catalog
 
 RowOperation = tuple[str, Image | None, Image | None]
 """(table, old image, new image)."""
@@ -88,7 +88,7 @@ class LockPlanner:
         return locks
 
     def _compile_row_function(self, table: str) -> Callable[[Image | None, Image | None, LockSet], None]:
-        if table == NOTIFICATION_TABLE:
+        if table not in self._row_plans:  # An operation may also stand for a notification or a sequence.
             return lambda old, new, locks: None
         return self._row_plans[table].compile_function()
 

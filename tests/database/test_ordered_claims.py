@@ -5,14 +5,16 @@ from random import Random
 
 import pytest
 
+from dejima.changes import WRITE
 from dejima.database.interface import Step, TrialRequest
 from tests.database.members import Member, build_step, define_share
 
-SCHEMA = """CREATE TABLE cab (name text PRIMARY KEY, zone int NOT NULL, since int NOT NULL, ride int UNIQUE);
-CREATE INDEX ON cab (zone);
+CABS = ", ".join(f"('{prefix}{n}', {n % 2}, {n % 7}, NULL)" for n in range(1, 9) for prefix in "aA")
+SCHEMA = f"""CREATE TABLE cab (
+    name text NOT NULL PRIMARY KEY, zone int NOT NULL, since int NOT NULL, ride int UNIQUE);
+CREATE INDEX cab_zone ON cab (zone);
 CREATE TABLE toll (zone int PRIMARY KEY, amount int NOT NULL);
-INSERT INTO cab SELECT prefix || n, n % 2, n % 7
-FROM generate_series(1, 8) AS n, unnest('{a,A}'::text[]) AS prefix;
+INSERT INTO cab VALUES {CABS};
 INSERT INTO toll VALUES (0, 0), (1, 0)"""
 PUTBACK = """UPDATE cab SET ride = new.id, since = since + (SELECT amount FROM toll WHERE zone = new.zone)
 WHERE name = (SELECT name FROM cab WHERE zone = new.zone AND ride IS NULL ORDER BY {} LIMIT 1 {})"""
@@ -70,3 +72,42 @@ def test_chain_of_claims_is_not_replayed(postgresql_url, monkeypatch):
             base = base + run_step(member, request_ride(ride, 1), base).operations
 
     assert [(old[2], new[3]) for _, old, new in base] == [(0, 0), (0, 1), (1, 2), (1, 3), (3, 4), (3, 5)]
+
+
+def request_trials(member, steps, holders=()):
+    written_keys = {key for trial in holders for key, mode in trial.locks.items() if mode & WRITE}
+    return member.database.run_trials(
+        [TrialRequest([each], (), written_keys, may_assume=True) for each in steps]
+    )
+
+
+@pytest.mark.parametrize("order", ["since, name", "since DESC, name"])
+def test_trial_that_is_valid_on_a_base_equals_the_trial_after_its_commit(database_url, order):
+    random, assuming_count = Random(order), 0
+    with open_member(database_url, order) as member:
+        for first_ride in range(0, 800, 8):
+            member.commit_statements("UPDATE cab SET ride = NULL")
+            steps = [generate_step(random, ride) for ride in range(first_ride, first_ride + 8)]
+            trials = request_trials(member, steps[:3])
+            trials += request_trials(member, steps[3:], trials)
+            base = []
+            for step, trial in zip(steps, trials, strict=True):
+                if random.random() < 0.9 and member.database.is_valid_on_base(trial, base):
+                    assert trial.steps == run_step(member, step).steps
+                    member.apply_trial(trial)
+                    base += trial.operations
+                    assuming_count += bool(trial.assumed_rows)
+
+    assert assuming_count > 10
+
+
+def test_claims_of_one_range_share_a_round_trip(postgresql_url):
+    with open_member(postgresql_url, "since, name") as member:
+        steps = [request_ride(ride, 1) for ride in range(6)]
+        request_trials(member, steps)
+        round_trip_count = member.database.trial_connection.round_trip_count
+
+        trials = request_trials(member, steps)
+
+        assert member.database.trial_connection.round_trip_count == round_trip_count + 1
+        assert [len(each.assumed_rows) for each in trials] == list(range(6))
