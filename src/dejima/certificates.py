@@ -169,6 +169,11 @@ def list_hosts(certificate: bytes) -> list[str]:
     ]
 
 
+def get_expiry_time(certificate_pem: bytes) -> float:
+    """Return the Unix time at which the first certificate of a PEM file expires."""
+    return x509.load_pem_x509_certificate(certificate_pem).not_valid_after_utc.timestamp()
+
+
 def get_issuer(certificate: bytes) -> x509.Name:
     return x509.load_pem_x509_certificate(certificate).issuer
 

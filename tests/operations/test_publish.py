@@ -7,6 +7,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from dejima import certificates
+from dejima.config.alliance import load_alliance
 from dejima.config.launch import WitnessLaunch
 from dejima.config.model import Alliance
 from dejima.config.publication import Node, Publication
@@ -16,6 +17,7 @@ from tests.operations.test_reconfigure import INCREMENT, wait_until_in_effect, w
 from tests.support.alliances import ITEM_VIEW, create_item_alliance, create_item_schema
 from tests.support.clusters import wait_until
 from tests.support.deployments import allocate_address, invoke_command
+from tests.support.load import submit_continuously
 
 
 def test_hazard_59_fleet_joins_through_a_publication_but_only_with_consent(start_alliance):
@@ -50,6 +52,49 @@ def test_hazard_59_fleet_joins_through_a_publication_but_only_with_consent(start
     wait_until_in_effect(cluster, "c")
     cluster.commit_when_available("a", INCREMENT)
     assert cluster.query_rows("c", "SELECT value FROM item WHERE id = 1") == [(1,)]
+
+
+def test_fleet_joins_under_load_with_edits_by_the_authority_the_fleet_and_its_dispatchers(start_alliance):
+    """App a writes through the dispatchers d and e to fleet f. Fleet g joins both dispatchers."""
+    alliance = create_item_alliance("ad", "ae").add_peer("f", create_item_schema())
+    document = alliance.document
+    document["member_sets"] = {"fleets": ["f"]}
+    views = {"d": f"{ITEM_VIEW} WHERE id <= 5", "e": f"{ITEM_VIEW} WHERE id > 5"}
+
+    def list_shares(fleet):
+        return [{"group": f"{name}_{fleet}", "table": "item", "view": view} for name, view in views.items()]
+
+    alliance.peers["f"]["shares"] = list_shares("f")
+    for name, share in zip(views, list_shares("{member}"), strict=True):
+        for member in ("a", name):
+            alliance.get_share(member, f"a{name}")["view"] = views[name]
+        template = {"for_each": "fleets", "members": [name, "{member}"]}
+        document["groups"][share["group"]] = document["groups"]["ad"] | template
+        alliance.peers[name]["shares"].append(share | {"for_each": "fleets"})
+    cluster = start_alliance(alliance, deployed=True)
+
+    with submit_continuously(
+        cluster, "af", "UPDATE item SET value = value + 1 WHERE id IN (1, 9)"
+    ) as statuses:
+        cluster.alliance.add_peer("g", create_item_schema(0)).peers["g"]["shares"] = list_shares("g")
+        cluster.alliance.document["member_sets"]["fleets"].append("g")
+        cluster.provision_node("g")
+        invoke_command(
+            "alliance", "publish", cluster.authority_directory, "--key-file", cluster.authority_key_file
+        )
+        cluster.start_node("g", wait=False)
+        for name in views:
+            published_file = cluster.get_private_directory(name) / "data/published-alliance.toml"
+            shutil.copy(published_file, cluster.directory / name / "alliance.toml")
+            invoke_command("reconfigure", cluster.directory / name)
+        wait_until_in_effect(cluster, "g")
+        cluster.commit_transaction("g", "UPDATE item SET value = value + 1")
+
+    assert set(statuses) == {"committed"}
+    for name in "afg":
+        assert cluster.query_rows(name, "SELECT sum(value) FROM item") == [(10 + 2 * len(statuses),)]
+    for name in ("a", "f", *cluster.manifest.witnesses):
+        assert "g" not in load_alliance(cluster.directory / name).peers
 
 
 def test_only_a_newer_signed_publication_is_adopted_and_local_edits_prevail(tmp_path):

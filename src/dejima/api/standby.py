@@ -1,11 +1,13 @@
-"""The client ports of a standby, which refuse every request."""
+"""The client ports of a standby, which refuse every request except for the console's page."""
 
 from collections.abc import Callable
 from contextlib import AsyncExitStack
 from functools import partial
 
+from dejima.api.console.page import PAGE_HANDLERS
 from dejima.api.context import DataContext
 from dejima.api.http.connection import HttpConnection
+from dejima.api.http.exchange import Request, Responder
 from dejima.api.listener import Listener, open_listening_sockets
 from dejima.api.server import parse_client_address
 from dejima.config.launch import PeerLaunch
@@ -42,7 +44,13 @@ async def start_standby_api(launch: PeerLaunch, resources: AsyncExitStack) -> Da
     service = StandbyService(launch.name)
     context = DataContext(service, launch)
     sockets = await open_listening_sockets(*parse_client_address(launch, launch.http_address))
-    create_connection = partial(HttpConnection, lambda responder, _: responder.send_refusal(service.refusal))
+
+    def handle_request(responder: Responder, request: Request) -> None:
+        if send_page := PAGE_HANDLERS.get(request.target.partition(b"?")[0]):
+            return send_page(responder, request)
+        responder.send_refusal(service.refusal)
+
+    create_connection = partial(HttpConnection, handle_request)
     listener = await Listener(context).start(create_connection, sockets, context.certificate.tls_context)
     resources.push_async_callback(listener.close)
     if launch.sql_address:

@@ -2,15 +2,16 @@
 
 import asyncio
 import logging
+import math
 import os
 import signal
 import time
 from collections.abc import Awaitable, Callable
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from functools import partial
 from pathlib import Path
 
-from dejima.config.launch import Launch, NodeLaunch
+from dejima.config.launch import Launch, NodeLaunch, PeerLaunch
 from dejima.errors import DejimaError
 from dejima.runtime.gossip import Gossip
 from dejima.runtime.tls import EXPIRY_NOTICE_SECONDS, TlsIdentity
@@ -36,6 +37,7 @@ class NodeProcess:
         publications = PublicationStore(self.data_directory)
         self.launch = publications.merge_into(launch)
         self.resources = resources
+        self._client_expiry_time = math.inf
         self.identity = TlsIdentity(self.launch)
         self.reloader = Reloader(launch, publications)
         self.reloader.loaders.append(self.identity.prepare_reload)
@@ -55,6 +57,8 @@ class NodeProcess:
         loop.add_signal_handler(signal.SIGHUP, self._reload_configuration, reload_launch)
         self.failure.add_done_callback(lambda _: stop_event.set())
         logger.info("started", extra={"pid": os.getpid(), "address": self.launch.listen_address})
+        self._read_client_expiry_time(self.launch)
+        self.reloader.hooks.append(self._read_client_expiry_time)
         self._check_certificate_expiry()
 
         reporter = asyncio.create_task(self._report_readiness())
@@ -72,7 +76,15 @@ class NodeProcess:
             self.failure.set_result(error)
 
     def get_certificate_expiry_time(self) -> float:
-        return self.identity.contexts.own_certificate.expiry_time
+        """Return the Unix time at which the first of the loaded certificates expires."""
+        return min(self.identity.contexts.own_certificate.expiry_time, self._client_expiry_time)
+
+    def _read_client_expiry_time(self, launch: Launch) -> None:
+        if isinstance(launch, PeerLaunch) and launch.client_certificate_file:
+            from dejima.certificates import get_expiry_time
+
+            with suppress(OSError, ValueError):  # The client ports report an unusable file.
+                self._client_expiry_time = get_expiry_time(Path(launch.client_certificate_file).read_bytes())
 
     def _check_certificate_expiry(self) -> None:
         """Witnesses and mirrors have no status or metrics, so every node also logs this."""

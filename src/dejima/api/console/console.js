@@ -9,7 +9,9 @@ const REFUSAL_STATUSES = ["rejected", "unavailable", "overloaded", "invalid"];
 let samples = [];
 let overview = null;
 let overviewTime = 0;
+let sampleStart = null; // The overview and the time at which the next sample begins.
 let isCurrent = false; // The latest request succeeded, and recently.
+let isStandby = false;
 let pollTimer = null;
 let pollController = null;
 
@@ -95,12 +97,18 @@ function describeState() {
   return listProblems().length ? "degraded: see the findings" : "ready";
 }
 
+function renderState() {
+  const outage = overview ? `no answer since ${formatTime(overviewTime / 1000)}` : "no answer";
+  let state = createElement("span", { class: "failed" }, `✕ unknown: ${outage}`);
+  if (isStandby) state = createElement("span", { class: "secondary" }, "○ standby: open the console of the primary");
+  if (isCurrent) state = createBadge(describeState(), describeState() === "ready");
+  setChildren("state", getElement("sign-in").hidden ? [state] : []);
+}
+
 function renderSummary() {
   const status = isCurrent ? overview.status : null;
-  const sample = isCurrent && samples.at(-1)?.endTime === overviewTime ? samples.at(-1) : {};
-  const outage = createElement("span", { class: "failed" }, `✕ unknown: no answer since ${formatTime(overviewTime / 1000)}`);
+  const sample = isCurrent && samples.at(-1)?.endTime === sampleStart[1] ? samples.at(-1) : {};
   setChildren("peer", [`${overview.alliance} / ${overview.peer}`]);
-  setChildren("state", [isCurrent ? createBadge(describeState(), describeState() === "ready") : outage]);
   setChildren("witnesses", overview.witnesses.map(createNodeBadge));
   const figures = {
     "Commits per second": sample.commitRate,
@@ -159,7 +167,9 @@ function renderHealth() {
   setChildren("findings", isCurrent && findings.length ? findings : [placeholder]);
   const canCommit = status.state === "ready" && !status.database_problem && hasWitnessMajority();
   const isWritable = (group) => canCommit && !status.groups[group] && members[group].every(isReachable);
-  renderTable("groups", ["Group", "Other members"], Object.keys(members)
+  const groups = Object.keys(members);
+  setChildren("group-count", isCurrent ? [`${groups.filter(isWritable).length} of ${groups.length} take writes`] : []);
+  renderTable("groups", ["Group", "Other members"], groups
     .sort((first, second) => isWritable(first) - isWritable(second))
     .map((group) => [createBadge(group, isWritable(group)), members[group].filter((name) => name !== overview.peer).map(createNodeBadge)]));
 }
@@ -204,7 +214,8 @@ function renderTimeline(transactionId) {
 }
 
 function renderOverview() {
-  getElement("dashboard").hidden = !overview;
+  renderState();
+  getElement("dashboard").hidden = !overview || isStandby;
   if (!overview) return;
   samples = samples.filter(({ startTime }) => Date.now() - startTime <= CHART_DURATION_MS);
   renderSummary();
@@ -252,17 +263,20 @@ async function pollPeer() {
     });
     const body = await response.json();
     if (response.status === 401) return signOut(body.error.message);
-    if (!response.ok) throw new Error(body.error.message);
-    const [previous, previousTime] = [overview, overviewTime];
+    if (!response.ok) throw new Error(body.error.message, { cause: body.error.code });
     [overview, overviewTime] = [body, Date.now()];
-    if (isCurrent) addSample(previous, previousTime);
-    isCurrent = true;
+    // A search also polls, and a shorter interval would distort the rates.
+    if (!isCurrent || overviewTime - sampleStart[1] >= POLL_INTERVAL_MS) {
+      if (isCurrent) addSample(...sampleStart);
+      sampleStart = [overview, overviewTime];
+    }
+    [isCurrent, isStandby] = [true, false];
     setChildren("error", []);
     if (transactionId || !isInUse("timeline")) renderTimeline(transactionId);
   } catch (error) {
     if (controller.signal.aborted) return;
-    isCurrent = false;
-    setChildren("error", [`Cannot refresh: ${error.message}`]);
+    [isCurrent, isStandby] = [false, error.cause === "not_primary"];
+    setChildren("error", isStandby ? [] : [`Cannot refresh: ${error.message}`]);
   }
   pollTimer = setTimeout(pollPeer, POLL_INTERVAL_MS);
   renderOverview();

@@ -35,6 +35,9 @@ def redirect_to_page(connection: Responder, request: Request) -> None:
     connection.send_response(format_head(308, "Location: ../console", content_type="text/plain"), b"")
 
 
+PAGE_HANDLERS = {b"/console": send_page, b"/console/": redirect_to_page}
+
+
 def encode_overview(context: ApiContext, request: Request) -> bytes:
     """The query parameter `transaction` selects a transaction by its id. The default is the latest."""
     service, monitor, status = context.service, context.monitor, context.service.get_status()

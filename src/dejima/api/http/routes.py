@@ -40,8 +40,7 @@ class PeerRouter(Router):
             b"/v1/verify": (b"GET", READ_ACCESS, VerifyEndpoint(context).start_verification),
             b"/metrics": (b"GET", READ_ACCESS, self._send_metrics),
             b"/openapi.json": (b"GET", READ_ACCESS, self._send_description),
-            b"/console": (b"GET", NO_ACCESS, console.send_page),
-            b"/console/": (b"GET", NO_ACCESS, console.redirect_to_page),
+            **{path: (b"GET", NO_ACCESS, handler) for path, handler in console.PAGE_HANDLERS.items()},
             b"/console/overview": (b"GET", READ_ACCESS, self._send_overview),
         }
 
