@@ -14,7 +14,7 @@ from dejima.database.interface import Commit, Database, Operations, Refused, Tri
 from dejima.database.large_steps import capture_step, run_large_step
 from dejima.database.refusals import StepError
 from dejima.database.table_selection import KEPT_REASON
-from dejima.errors import ConfigurationError
+from dejima.errors import ConfigurationError, StorageError
 from dejima.sql.catalog import Table
 from dejima.transactions import RefusalError, Statement
 
@@ -104,6 +104,11 @@ class ManagedDatabase:
                 return self.adapter.get_results(job.idempotency_keys)
             case jobs.PredictUpdates():
                 return [self.adapter.predict_updates(*source) for source in job.sources]
+            case jobs.PrepareSession():
+                return self.adapter.prepare_session(job.connection_id, job.commit)
+            case jobs.DiscardPrepared():
+                with suppress(StorageError):
+                    self.adapter.discard_prepared([job.transaction_id])
             case jobs.CheckServer():
                 self.adapter.check_server()
                 if self.read_time is not None:
