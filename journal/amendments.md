@@ -37,7 +37,8 @@ captured operation, and any other is `amendment_conflict`. The same operation ke
 - The first version assumed that a round reaches everybody before the next begins. A member that refuses a row passes nothing on, so a later
   amender sent the old value of an amended column, and the write committed without the first amendment. Two of the first 54 simulated
   layouts with amendments showed it. Now a value without an author never replaces one with an author, and the member that has both asks for a round.
-- A third seed refused a delegated write with `too_many_amendments`. Its host asked for a round for a step that it had not yet shared, which ends as a local refusal.
+- The same gap let two members amend `updated_at` without knowing of each other (seed 851). The lower name now wins at every member.
+- Another seed refused a delegated write with `too_many_amendments`. Its host asked for a round for a step that it had not yet shared, which ends as a local refusal.
 
 ## `dejima_origin()` on PostgreSQL
 

@@ -276,3 +276,12 @@ def test_amended_key_update_keeps_private_data():
     scenario = create_scenario("ab bc", views=views, b=define_peer(trigger, amends=("note",)), c=(schema, {}))
     assert run_write(scenario, "UPDATE entry SET id = 7 WHERE id = 1").status is Status.COMMITTED
     assert scenario.select_rows("c", "SELECT note, secret FROM entry WHERE id = 7") == [(9, 1)]
+
+
+@pytest.mark.parametrize("topology", ["ab ac bd", "ab ac cd", "ab ac ad"])
+def test_members_behind_a_refusal_agree_on_one_generated_value(topology):
+    stamper = define_peer(STAMP_TRIGGER, amends=("stamp",))
+    scenario = create_scenario(topology, a=define_rejecter("new.value > 100"), b=stamper, c=stamper, d=CAP)
+    outcome = run_write(scenario, "UPDATE entry SET value = 120 WHERE id = 1")
+    assert outcome.amendments[0].amended_by == {"value": "d", "stamp": "b"}
+    assert read_common_rows(scenario) == [(100, 0)]

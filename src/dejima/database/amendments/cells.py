@@ -4,6 +4,8 @@ from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
 from dejima.changes import Row
+from dejima.database.amendments.rows import SharedRow
+from dejima.database.amendments.versions import WHOLE_ROW, RowVersion
 from dejima.database.shares import SharedView
 
 
@@ -65,3 +67,53 @@ class CellIndex:
     ) -> Iterator[tuple[object, dict[Row, AmendedCell]]]:
         for column in columns:
             yield from self._cells.get(column, {}).items()
+
+
+class KnownAmendments:
+    """Decides which value counts when the versions of a row in different views disagree."""
+
+    def __init__(self, peer: str) -> None:
+        self.own = CellIndex()
+        """Where this member's putbacks have stored another value than the requested one."""
+        self.agreed = CellIndex()
+        """What the groups were told in the rounds so far."""
+        self._peer = peer
+
+    def add_version(self, row: SharedRow, version: RowVersion) -> None:
+        self.agreed.add_cells(
+            AmendedCell(row.view, row.key, index, version.after[index], author)
+            for index, author in version.authors.items()
+            if version.after and index != WHOLE_ROW and not self.is_superseded(row, version, index)
+        )
+
+    def is_superseded(self, row: SharedRow, version: RowVersion, index: int) -> bool:
+        """Return whether another group knows an amendment of a column that the sender of `version` lacked.
+
+        Of two members that have amended it without knowing of each other, the one with the lower name wins.
+        """
+        author = version.authors.get(index)
+        cell = _find_column(self.agreed, row, index, accepts_any_row=not author and row.has_changed(index))
+        if cell is None or cell.view is row.view:
+            return False
+        previous = row.find_version(version.round_number - 1)
+        was_known = previous is not None and previous.authors.get(index) == cell.author
+        return author is None or (cell.author < author and not was_known)
+
+    def is_overruled(self, row: SharedRow, version: RowVersion, index: int) -> bool:
+        """Like `is_superseded`, but count this member's own amendments too, sent or not."""
+        if index == WHOLE_ROW:
+            cell = self.own.find_cell(row.view, row.key, row.view.filter_columns, accepts_any_row=False)
+            return cell is not None and cell.view is not row.view and not version.round_number
+        cell = _find_column(self.own, row, index, accepts_any_row=row.has_changed(index))
+        author = version.authors.get(index)
+        if cell is not None and (author == self._peer or (author is None and cell.view is not row.view)):
+            return True
+        return self.is_superseded(row, version, index)
+
+
+def _find_column(
+    cells: CellIndex, row: SharedRow, index: int, *, accepts_any_row: bool
+) -> AmendedCell | None:
+    columns = list_base_columns(row.view, index)
+    cell = cells.find_cell(row.view, row.key, columns, accepts_any_row=accepts_any_row)
+    return cell if cell and list_base_columns(cell.view, cell.column_index) == columns else None

@@ -4,7 +4,13 @@ from collections.abc import Iterator, Sequence
 from itertools import groupby
 
 from dejima.changes import Row, RowChange, is_key_update_marker
-from dejima.database.amendments.cells import AmendedCell, CellIndex, get_key_space, list_base_columns
+from dejima.database.amendments.cells import (
+    AmendedCell,
+    CellIndex,
+    KnownAmendments,
+    get_key_space,
+    list_base_columns,
+)
 from dejima.database.amendments.generated_values import overwrite_cells
 from dejima.database.amendments.rows import SharedRow, list_differences
 from dejima.database.amendments.versions import (
@@ -51,8 +57,7 @@ class RoundRunner:
         self._executor = executor
         self._backend = executor.backend
         self._maintainer = maintainer
-        self._cells = CellIndex()
-        """The amendments of the rounds so far, and the values that putbacks have stored instead."""
+        self._amendments = KnownAmendments(peer)
         self._withdrawn: set[RowChange] = set()
         self._predicted = {(view, change[1]): change for view, changes in predicted for change in changes}
         for (view, _), change in self._predicted.items():
@@ -79,7 +84,7 @@ class RoundRunner:
 
     def drop_superseded_versions(self) -> None:
         for row in self.rows.values():
-            self._record_requested_values(row)
+            row.record_requested_values()
             last = max(version.round_number for version in row.sent + row.received)
             last_received = max((version.round_number for version in row.received), default=0)
             row.received = [version for version in row.received if version.round_number == last_received]
@@ -89,7 +94,7 @@ class RoundRunner:
         """With `separates_authors`, a row gets one putback for each member that set some of its values."""
         self._follow_writes(None)
         for row_id, change in self._predicted.items():
-            self._record_own_cells(self.rows[row_id], change[3])
+            self._amendments.own.add_cells(self._list_deviations(self.rows[row_id], change[3]))
         numbers = {each.round_number for row in self.rows.values() for each in row.sent + row.received}
         for number in sorted(numbers):
             inputs = [
@@ -98,8 +103,10 @@ class RoundRunner:
                 for each in row.received
                 if each.round_number == number and (number or (row.view, row.key) not in self._predicted)
             ]
-            for row, version in inputs:
-                self._cells.add_cells(cell for cell in _list_cells(row, version) if cell.author != self._peer)
+            for row in self.rows.values() if number else ():
+                for version in row.sent + row.received:
+                    if version.round_number == number:
+                        self._amendments.add_version(row, version)
             assignments = [_list_assignments(*each, separates_authors=separates_authors) for each in inputs]
             for author in sorted({author or "" for each in assignments for author in each}):
                 pairs = zip(inputs, assignments, strict=True)
@@ -138,36 +145,15 @@ class RoundRunner:
                 self._backend.run_deferred_triggers()
                 self._follow_writes(author)
             for row, target in targets:
-                self._record_own_cells(row, target)
+                self._amendments.own.add_cells(self._list_deviations(row, target))
             writes = [write for write in writes if write[0] in deferred]
 
     def _build_target(self, row: SharedRow, version: RowVersion, indexes: Sequence[int]) -> Row | None:
-        assigned = {index for index in indexes if not self._is_overruled(row, version, index)}
+        assigned = {index for index in indexes if not self._amendments.is_overruled(row, version, index)}
         if row.current is None or version.after is None:
-            return row.current if self._is_overruled(row, version, WHOLE_ROW) else version.after
+            return row.current if self._amendments.is_overruled(row, version, WHOLE_ROW) else version.after
         pairs = enumerate(zip(row.current, version.after, strict=True))
         return tuple(requested if index in assigned else current for index, (current, requested) in pairs)
-
-    def _is_overruled(self, row: SharedRow, version: RowVersion, index: int) -> bool:
-        """Return whether a column has an amendment that the sender of `version` did not know."""
-        view = row.view
-        if index == WHOLE_ROW:
-            cell = self._cells.find_cell(view, row.key, view.filter_columns, accepts_any_row=False)
-            return (
-                cell is not None
-                and cell.view is not view
-                and cell.author == self._peer
-                and not version.round_number
-            )
-        columns = list_base_columns(view, index)
-        cell = self._cells.find_cell(view, row.key, columns, accepts_any_row=row.has_changed(index))
-        if cell is None or list_base_columns(cell.view, cell.column_index) != columns:
-            return False
-        author = version.authors.get(index)
-        return author == cell.author == self._peer or (author is None and cell.view is not view)
-
-    def _record_own_cells(self, row: SharedRow, requested: Row | None) -> None:
-        self._cells.add_cells(self._list_deviations(row, requested))
 
     def _list_deviations(self, row: SharedRow, requested: Row | None) -> Iterator[AmendedCell]:
         for index in row.view.putback.amended_columns:
@@ -211,10 +197,18 @@ class RoundRunner:
 
     def _is_final(self, row: SharedRow, version: RowVersion, index: int, round_number: int) -> bool:
         if version.round_number == round_number and version not in row.received:
-            return version.authors.get(index) == self._peer or not self._is_overruled(row, version, index)
+            return version.authors.get(index) == self._peer or not self._amendments.is_overruled(
+                row, version, index
+            )
         is_generated = row.view.volatile_columns[index] is Volatility.GENERATED
         is_settled = index in version.authors or not self._step.origin
-        return is_generated and is_settled and index in row.view.putback.amended_columns
+        is_amendable = index in row.view.putback.amended_columns
+        return (
+            is_generated
+            and is_settled
+            and is_amendable
+            and not self._amendments.is_superseded(row, version, index)
+        )
 
     def _check_round(self, round_number: int) -> None:
         """Check PutGet for the inputs of a round. A sent version that fails it is withdrawn."""
@@ -222,24 +216,23 @@ class RoundRunner:
             amended = row.view.putback.amended_columns if self._step.origin else ()
             for version in row.received:
                 if version.round_number == round_number and any(
-                    index not in amended and not self._is_overruled(row, version, index)
+                    index not in amended and not self._amendments.is_overruled(row, version, index)
                     for index in list_differences(row.current, version.after)
                 ):
                     raise build_mismatch_error(row.view, row.current, version.after, amended)
             for version in row.sent:
                 if version.round_number == round_number and any(
-                    version.authors.get(index) == self._peer or not self._is_overruled(row, version, index)
+                    version.authors.get(index) == self._peer
+                    or not self._amendments.is_overruled(row, version, index)
                     for index in list_differences(row.current, version.after)
                 ):
                     self._withdrawn.add(encode_version(version))
 
     def _attribute_cells(self) -> None:
         """Give each amended value its author in every view, and refuse the step if it needs a round."""
-        cells = CellIndex()
-        versions = [(row, version) for row in self.rows.values() if (version := row.find_version())]
-        for row, version in sorted(versions, key=lambda pair: pair[1].round_number):
-            self._record_requested_values(row)
-            cells.add_cells(_list_cells(row, version))
+        cells = self._amendments.agreed
+        for row in self.rows.values():
+            row.record_requested_values()
         new_cells = [
             cell
             for row in self.rows.values()
@@ -274,12 +267,6 @@ class RoundRunner:
             message = f"{rows[0].view.label}: the amendments exceed max_round_count={MAX_ROUND_COUNT}"
             raise StepError(AMENDMENT_PENDING, message)
         self.round_number = granted_round
-
-    def _record_requested_values(self, row: SharedRow) -> None:
-        for version in sorted(row.received, key=lambda each: -each.round_number):
-            for index, value in enumerate(version.after or ()):
-                if index not in version.authors:
-                    row.replaced_values.setdefault(index, value)
 
     def _is_agreed(self, cell: AmendedCell, known_cells: CellIndex) -> bool:
         """Return whether some group knows the value of `cell` as an amendment."""
@@ -326,12 +313,6 @@ class RoundRunner:
         for view, changes in self.changes.items():
             deltas.get(view.group, {}).update(dict.fromkeys(filter(is_key_update_marker, changes)))
         return {group: list(changes) for group, changes in deltas.items()}
-
-
-def _list_cells(row: SharedRow, version: RowVersion) -> Iterator[AmendedCell]:
-    for index, author in version.authors.items():
-        if version.after and index != WHOLE_ROW:
-            yield AmendedCell(row.view, row.key, index, version.after[index], author)
 
 
 def _list_assignments(

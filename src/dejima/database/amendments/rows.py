@@ -45,6 +45,13 @@ class SharedRow:
                     self.replaced_values.setdefault(index, self.current[index])
         self.current = row
 
+    def record_requested_values(self) -> None:
+        """Complete `replaced_values` with the received values that no write has stored."""
+        for version in sorted(self.received, key=lambda each: -each.round_number):
+            for index, value in enumerate(version.after or ()):
+                if index not in version.authors:
+                    self.replaced_values.setdefault(index, value)
+
     def has_changed(self, column_index: int) -> bool:
         return not (self.before and self.current) or self.before[column_index] != self.current[column_index]
 
