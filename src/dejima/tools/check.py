@@ -21,11 +21,11 @@ from dejima.proofs.plans.advice import IndexAdvisor
 from dejima.proofs.plans.contention import list_contention_warnings
 from dejima.proofs.verdicts import Outcome, Verdict
 from dejima.rules.putbacks.effects import list_cascaded_deletions
-from dejima.rules.putbacks.triggers import find_overwritten_columns
 from dejima.sql.catalog import Catalog
 from dejima.tools.initial_rows import Export, export_rows, list_differences
 from dejima.tools.laws import MemberRule, decide_rules
 from dejima.tools.scratch import ScratchSpace, create_scratch_space
+from dejima.tools.share_checks import list_origin_warnings, list_trigger_errors
 
 MAX_COPIED_BYTES = 64 * 2**20
 """Split evenly among the peers. The rows of a larger SQLite database are read only on request."""
@@ -117,10 +117,11 @@ def _check_peer(space: ScratchSpace, max_bytes: int | None, peer: PeerConfig) ->
                 view, label = database.views[get_sql_name(share)], _format_share(peer, share)
                 obligations = list_obligations(view, database.executor.backend.catalog, share.derives_rows)
                 result.rules += [MemberRule(peer, share, obligation) for obligation in obligations]
-                result.errors += _check_triggers(peer, view, database.executor.backend.catalog)
+                result.errors += list_trigger_errors(peer, view, database.executor.backend.catalog)
                 result.notes += [(note, label) for note in view.putback.notes]
                 warnings = advisor.list_warnings(view) + list_contention_warnings(view, database.executor)
                 warnings += _list_deletion_warnings(view, database)
+                warnings += list_origin_warnings(space.alliance, view)
                 result.warnings += [(warning, label) for warning in warnings]
             if not has_rows or database.get_applied_position():
                 is_large = not has_rows and database.executor.backend.catalog.dialect == "sqlite"
@@ -136,17 +137,6 @@ def _check_peer(space: ScratchSpace, max_bytes: int | None, peer: PeerConfig) ->
     except DejimaError as error:
         result.errors.append(str(error))
     return result
-
-
-def _check_triggers(peer: PeerConfig, view: SharedView, catalog: Catalog) -> Iterator[str]:
-    if not (view.putback.on_update or view.putback.program):
-        return
-    for table, column in find_overwritten_columns(view.plan, catalog):
-        cause = (
-            f"a trigger overwrites the shared column {table}.{column}, so incoming updates would be rejected"
-        )
-        fix = "keep the column private, or let the application set it instead of the trigger"
-        yield str(ConfigurationError(peer.file, f"shares[{view.label}].on_update", cause, fix))
 
 
 def _list_deletion_warnings(view: SharedView, database: Engine) -> Iterator[str]:

@@ -23,6 +23,7 @@ from dejima.errors import DejimaError
 from dejima.rules.locks.constraints import Access, Constant, Lookup, Parameter
 from dejima.rules.locks.statements import StatementPlan, format_key_parameter
 from dejima.rules.putbacks.compile import ROW_NAMES
+from dejima.rules.putbacks.triggers import Volatility
 from dejima.tools.deployment import Deployment
 from dejima.tools.manifest import RunDirectory, read_manifest
 from dejima.tools.replicas import find_latest_replica, list_database_urls
@@ -96,9 +97,8 @@ def _describe_share(engine: Engine, view: SharedView) -> Iterator[str]:
     if putback.amended_columns:
         yield "amends:"
     for index in putback.amended_columns:
-        action = (
-            "replaces the generated one" if index in view.generated_columns else "must be accepted as it is"
-        )
+        is_generated = view.volatile_columns.get(index) is Volatility.GENERATED
+        action = "replaces the generated one" if is_generated else "must be accepted as it is"
         yield f"  {view.plan.columns[index]}; a value that another member has amended {action}"
     for message in sorted(check.message for check in view.origin_checks):
         yield f"note: reject {message!r} reads dejima_origin(), so it also runs for each amendment"
