@@ -24,8 +24,9 @@ _SLOW_JOB_SECONDS = 0.02
 _MAX_JOB_COUNT = 4
 _MAX_STALE_COUNT = 3
 """After this many stale trials, an owner locks whole tables."""
-_MAX_BUSY_COUNT = 5
-"""How often, one tick apart, a trial is repeated for a lock that a direct client of the database holds."""
+_MAX_BUSY_COST = 250
+_BUSY_COSTS = {"database_busy": 50, "database_contended": 1}
+"""A trial is repeated each tick: 5 times for a direct client's lock, and 250 times for the peer's own."""
 
 
 class Wait(Enum):
@@ -49,7 +50,7 @@ class _Task:
     evaluation: Evaluation[None]
     is_suspended: bool = False
     stale_count: int = 0
-    busy_count: int = 0
+    busy_cost: int = 0
 
 
 @dataclass(eq=False)
@@ -129,8 +130,8 @@ class TrialRunner:
             task.stale_count += 1
             return Wait.DATABASE
         for step in trial.steps:
-            if step.refusal and step.refusal.code == "database_busy" and task.busy_count < _MAX_BUSY_COUNT:
-                task.busy_count += 1
+            if step.refusal and step.refusal.code in _BUSY_COSTS and task.busy_cost < _MAX_BUSY_COST:
+                task.busy_cost += _BUSY_COSTS[step.refusal.code]
                 return Wait.TICK
         task.stale_count = 0
         return None
