@@ -19,14 +19,16 @@ INSERT INTO job SELECT generate_series(1, 10);"""
 @pytest.fixture(scope="module")
 def module_cluster(start_module_alliance, create_postgresql_database):
     alliance = create_item_alliance("ab")
+    for peer in "ab":
+        alliance.get_share(peer, "ab")["delegate"] = True
     alliance.schemas["a"] += JOB_SCHEMA
-    alliance.peers["a"].update(database=create_postgresql_database(), trial_worker=True)
+    alliance.peers["a"].update(database=create_postgresql_database(), trial_workers=2)
     return start_module_alliance(alliance)
 
 
 @pytest.fixture
 def cluster(module_cluster):
-    wait_for_worker(module_cluster)
+    wait_for_workers(module_cluster)
     return reset_items(module_cluster)
 
 
@@ -34,21 +36,28 @@ def list_events(cluster, name):
     return [entry for entry in cluster.read_log("a") if entry["event"] == name]
 
 
-def wait_for_worker(cluster):
+def wait_for_workers(cluster):
     def list_running_pids():
         return list(
             filter(psutil.pid_exists, (each["pid"] for each in list_events(cluster, "trial_worker_ready")))
         )
 
-    [pid] = wait_until(list_running_pids)
-    return psutil.Process(pid)
+    wait_until(lambda: len(list_running_pids()) == 2)
+    return list(map(psutil.Process, list_running_pids()))
 
 
-def test_cached_rows_of_the_worker_follow_the_commits(cluster):
-    for origin in "babbab":
-        cluster.commit_transaction(origin, INCREMENT)
+def suspend_workers(cluster):
+    workers = wait_for_workers(cluster)
+    for worker in workers:
+        worker.suspend()
+    return workers
 
-    assert cluster.query_all_peers(SELECT_VALUE) == {"a": [(6,)], "b": [(6,)]}
+
+def test_hot_row_counts_every_write_of_both_origins(cluster):
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(lambda origin: cluster.commit_transaction(origin, INCREMENT), "ab" * 30))
+
+    assert cluster.query_all_peers(SELECT_VALUE) == {"a": [(60,)], "b": [(60,)]}
 
 
 def test_claim_skips_a_row_that_an_undecided_attempt_holds(cluster):
@@ -65,20 +74,20 @@ def test_claim_skips_a_row_that_an_undecided_attempt_holds(cluster):
 
 
 def test_job_of_a_killed_worker_commits_once(cluster):
-    worker = wait_for_worker(cluster)
-    worker.suspend()
+    workers = suspend_workers(cluster)
     with ThreadPoolExecutor() as executor:
         write = executor.submit(cluster.commit_transaction, "a", INCREMENT)
         assert wait([write], timeout=0.2).not_done
-        worker.kill()
+        for worker in workers:
+            worker.kill()
 
     assert write.result()["status"] == "committed"
     assert cluster.query_all_peers(SELECT_VALUE) == {"a": [(1,)], "b": [(1,)]}
-    assert wait_for_worker(cluster) != worker
+    assert set(wait_for_workers(cluster)).isdisjoint(workers)
 
 
 def test_stalled_worker_is_replaced(cluster):
-    wait_for_worker(cluster).suspend()
+    suspend_workers(cluster)
 
     cluster.commit_transaction("a", INCREMENT)
 
@@ -88,7 +97,7 @@ def test_stalled_worker_is_replaced(cluster):
 def test_worker_follows_a_migration(cluster):
     (cluster.directory / "peers/a/migration.sql").write_text("CREATE TABLE note (id serial PRIMARY KEY)")
     run_command("reconfigure", cluster.directory)
-    wait_for_worker(cluster)
+    wait_for_workers(cluster)
 
     outcome = cluster.commit_transaction("a", "INSERT INTO note DEFAULT VALUES RETURNING id")
 

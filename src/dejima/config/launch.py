@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from dejima.config.model import Alliance, PeerConfig, Retention
+from dejima.config.model import MAX_TRIAL_WORKERS, Alliance, PeerConfig, Retention
 
 
 class NodeLaunch(Struct, frozen=True, kw_only=True, tag=True):
@@ -51,10 +51,16 @@ class PeerLaunch(NodeLaunch, frozen=True, kw_only=True):
         return Retention.from_files(self.alliance.settings, self.peer)
 
     @property
-    def has_trial_worker(self) -> bool:
-        """Only on PostgreSQL. By default it needs a core beside those of the peer and the client ports."""
-        is_enabled = self.core_count > 2 if self.peer.trial_worker is None else self.peer.trial_worker
-        return is_enabled and self.database_url.startswith("postgres")
+    def trial_workers(self) -> int:
+        """Only on PostgreSQL. By default the first needs a core beside those of the peer and the ports."""
+        if not self.database_url.startswith("postgres"):
+            return 0
+        configured_count = self.peer.trial_workers
+        return (
+            min((self.core_count + 1) // 4, MAX_TRIAL_WORKERS)
+            if configured_count is None
+            else configured_count
+        )
 
     @property
     def min_log_copies(self) -> int:

@@ -8,6 +8,7 @@ from msgspec import Meta, Struct, field
 
 FAILOVER_TIMEOUT_SECONDS = 3.0
 """A peer with standbys may be silent this much longer before others refuse the writes that need it."""
+MAX_TRIAL_WORKERS = 3
 
 Seconds = Annotated[int, Meta(ge=1, le=10**10)]
 
@@ -155,8 +156,8 @@ class PeerConfig(Struct, frozen=True):
     """The tables that a PostgreSQL function reads or writes, where its text does not show them."""
     http_workers: int | None = None
     """The number of child processes that serve the HTTP port. None leaves it to `PeerLaunch.http_workers`."""
-    trial_worker: bool | None = None
-    """Whether a child process runs the trials. None leaves it to `PeerLaunch.has_trial_worker`."""
+    trial_workers: Annotated[int, Meta(ge=0, le=MAX_TRIAL_WORKERS)] | None = None
+    """The number of child processes that run trials. None leaves it to `PeerLaunch.trial_workers`."""
     http_address: str = "127.0.0.1:7480"
     """The client ports and their certificate apply to `peer run`. `cluster up` chooses its own."""
     sql_address: str | None = None

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 from contextlib import closing
 from functools import partial
 from importlib import import_module
@@ -38,12 +39,12 @@ def import_peer_modules(launch: PeerLaunch) -> None:
         import_module("dejima.api.postgres.server")
 
 
-def _select_job_runner(launch: PeerLaunch) -> type[JobRunner]:
-    if not launch.has_trial_worker:
+def _select_job_runner(launch: PeerLaunch) -> Callable[..., JobRunner]:
+    if not launch.trial_workers:
         return JobRunner
-    from dejima.server.trial_worker.peer_side import WorkerJobRunner
+    from dejima.server.trial_worker.runner import WorkerJobRunner
 
-    return WorkerJobRunner
+    return partial(WorkerJobRunner, worker_count=launch.trial_workers)
 
 
 async def start_peer(
@@ -67,8 +68,7 @@ async def start_peer(
     files = Files(launch.alliance, launch.peer)
     secret = read_idempotency_secret(Path(launch.private_key_file))
     peer = Peer(files, managed_database, scans, recovery.state, secret, Random(), time.time())
-    if launch.has_trial_worker:
-        peer.set_trial_concurrency(2)  # The worker computes one job while the server runs another.
+    peer.set_trial_concurrency(1 + launch.trial_workers)  # The server runs one job while workers compute.
     managed_database.run_procedure(peer.install_files(files, recovery.state))
     if primary is not None:
         primary.read_retention_time = recovery.clock.read_time

@@ -108,6 +108,6 @@ def _get_fixed_values(launch: Launch) -> dict[str, object]:
         values["http_workers"] = launch.peer.http_workers
         values["log_retention_seconds"] = launch.peer.log_retention_seconds
         values["feed_retention_seconds"] = launch.peer.feed_retention_seconds
-        values["trial_worker"] = launch.peer.trial_worker
+        values["trial_workers"] = launch.peer.trial_workers
         values["the presence of client_certificate_file"] = launch.client_certificate_file is not None
     return values

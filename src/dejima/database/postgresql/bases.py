@@ -4,16 +4,18 @@ Such a claim depends on its base only through the rows that the base has taken, 
 The lock sets then show whether the trial depended on anything else (journal/ordered-claims.md).
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 
 from msgspec import structs
 
 from dejima.database.execution import SqlExecutor
-from dejima.database.interface import Trial, TrialRequest
+from dejima.database.interface import Step, Trial, TrialRequest
 from dejima.database.ordered_claims import DetachedRequest, OrderedClaimRunner, is_valid_on_base
 from dejima.database.shares import SharedView
 from dejima.transactions import RefusalError
+
+_MAX_INSPECTED_CHANGE_COUNT = 8
 
 
 class BaseDetacher:
@@ -37,13 +39,17 @@ class BaseDetacher:
         return is_valid_on_base(self._executor.planner, trial, request.omitted_operations)
 
     def _has_ordered_claim(self, request: TrialRequest) -> bool:
-        with suppress(RefusalError):
-            return any(
-                isinstance(self._executor.get_claim_runner(statement.sql), OrderedClaimRunner)
-                for step in request.steps
-                for group, changes in step.incoming
-                for table, _, old, new in changes
-                if old is not new and (view := self._views.get((group, table)))
-                for statement in view.prepared_putback.select_statements(old, new)
-            )
-        return False
+        runners = iterate_claim_runners(request.steps, self._views, self._executor)
+        return any(isinstance(each, OrderedClaimRunner) for each in runners)
+
+
+def iterate_claim_runners(
+    steps: Iterable[Step], views: Mapping[tuple[str, str], SharedView], executor: SqlExecutor
+) -> Iterator[object]:
+    """Yield the claim runner, or None, of each putback statement for the first changes of `steps`."""
+    for group, changes in (each for step in steps for each in step.incoming):
+        for table, _, old, new in changes[:_MAX_INSPECTED_CHANGE_COUNT]:
+            if old is not new and (view := views.get((group, table))):
+                with suppress(RefusalError):
+                    for statement in view.prepared_putback.select_statements(old, new):
+                        yield executor.get_claim_runner(statement.sql)

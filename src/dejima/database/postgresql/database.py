@@ -19,7 +19,7 @@ from dejima.database.interface import Commit, OpenCommit, Refused, Step, Trial, 
 from dejima.database.postgresql import installation, takeover
 from dejima.database.postgresql.attachment import Attachment
 from dejima.database.postgresql.backend import PostgresqlBackend
-from dejima.database.postgresql.bases import BaseDetacher
+from dejima.database.postgresql.bases import BaseDetacher, iterate_claim_runners
 from dejima.database.postgresql.blockers import BlockerRemover
 from dejima.database.postgresql.capture import Capture
 from dejima.database.postgresql.checked_copies import CheckedCopyRunner
@@ -146,6 +146,21 @@ class PostgresqlDatabase(Engine):
             if len(statement.sql) < LONG_SQL_LENGTH and monotonic() < deadline:
                 with suppress(StepError):
                     self._executor.compile_client_statement(statement)
+
+    def may_be_copy(self, step: Step) -> bool:
+        """Return whether `step` probably runs on a cached row, which costs less than sending it elsewhere."""
+        match step.incoming:
+            case [(group, [(table, _, before, after)])] if not step.statements and step.replay is None:
+                plan = self._copies.plans.get((group, table))
+                return bool(before and after and plan and not plan.view.reject_checks)
+        return False
+
+    def has_claim(self, steps: Sequence[Step]) -> bool:
+        """Return whether `steps` probably claim rows."""
+        return bool(self._executor.claims.key_names) and (
+            any("locked" in each.sql.lower() for step in steps for each in step.statements)
+            or any(iterate_claim_runners(steps, self._runner.views, self._executor))
+        )
 
     def _is_trial_backend(self, pid: int) -> bool:
         return pid in chain(self.pool.list_backend_pids(), *self.attached_backend_pids.values())

@@ -16,16 +16,13 @@ class StartJob(Struct, gc=False):
     """The object that the requests of `job` have in place of the live view of the lock table."""
     received_count: int
     """The number of results whose locks `excluded_keys` reflects."""
+    applied_operations: Operations | None
+    """For `RowCache.add_committed_operations`, the commits since the previous job."""
 
 
 class JobResult(Struct, gc=False):
     job_id: int
     result: Any
-
-
-class AppliedOperations(Struct, gc=False):
-    operations: Operations | None
-    """The argument of `RowCache.add_committed_operations`."""
 
 
 class ObservedNames(Struct, gc=False):

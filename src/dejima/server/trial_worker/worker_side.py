@@ -52,8 +52,6 @@ class _Worker(AdapterChannel):
                 match message:
                     case StartJob():
                         self._start_job(message)
-                    case messages.AppliedOperations(operations):
-                        self.adapter.row_cache.add_committed_operations(operations)
                     case messages.ObservedNames():
                         self.add_names(message)
                     case Attachment():
@@ -88,6 +86,7 @@ class _Worker(AdapterChannel):
         self.send_message(messages.Heartbeat(os.getpid(), self.adapter.pool.list_backend_pids()))
 
     def _start_job(self, message: StartJob) -> None:
+        self.adapter.row_cache.add_committed_operations(message.applied_operations)
         claimed_keys = self._claimed_keys
         while claimed_keys and claimed_keys[0][0] <= message.received_count:
             claimed_keys.popleft()
