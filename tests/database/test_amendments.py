@@ -133,3 +133,14 @@ def test_update_undoes_the_amendment_of_a_copied_row(open_member):
 def test_volatile_columns_follow_from_the_putback(open_member, putback, expected_volatility):
     view = open_member(SCHEMA, define_rides(on_insert=putback)).database.views["pool_ride"]
     assert view.volatile_columns == ({2: expected_volatility} if expected_volatility else {})
+
+
+@pytest.mark.parametrize("amends", [(), ("updated_at",)])
+def test_precondition_sees_earlier_steps_and_precedes_a_constraint(open_member, amends):
+    rule = RejectRule("EXISTS (SELECT 1 FROM job WHERE fare = new.fare)", "the fare is taken", "before")
+    index = "CREATE UNIQUE INDEX job_fare ON job (fare) WHERE fare > 50"
+    member = open_member(SCHEMA + index, define_rides(amends, reject=(rule,)))
+    trial = member.run_steps(
+        [Step(incoming=[build_delta(key, OLD_TIME)], origin="app") for key in (101, 102)]
+    )
+    assert [step.refusal and step.refusal.message for step in trial.steps] == [None, rule.message]

@@ -3,10 +3,12 @@
 from datetime import UTC, datetime
 
 import pytest
+from msgspec import msgpack
 
 from dejima.changes import READ
 from dejima.config.model import RejectRule
-from dejima.database.interface import Commit, Step, TrialRequest
+from dejima.database.feed import decode_batches
+from dejima.database.interface import Commit, CommittedChanges, Step, TrialRequest
 from dejima.database.postgresql.installation import uninstall_objects
 from dejima.errors import ConfigurationError
 from tests.database.members import Member, build_step, define_share
@@ -139,3 +141,9 @@ def test_feed_has_origins_and_commit_times(open_member):
         {},
     ]
     assert feed[0].time == datetime(1970, 1, 1, 0, 0, 1, 1, UTC)
+
+
+def test_feed_entry_of_format_version_1_has_no_origin():
+    entry = msgpack.encode([{"app-1-7": [["job", None, [1]]]}])
+    [commit] = decode_batches([(1, entry)], 0, [[2, {"job": ["id"]}]])
+    assert commit == CommittedChanges(1, {"app-1-7": [("job", None, {"id": 1})]}, {}, None)

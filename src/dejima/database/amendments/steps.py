@@ -1,6 +1,7 @@
 """Runs a step that this member may amend, or that carries another member's amendment."""
 
 from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
 
 from dejima.changes import RowChange
 from dejima.database.amendments.rounds import RoundRunner
@@ -26,23 +27,18 @@ _INTERMEDIATE_STATE_CODES = (
 """They may concern only a value that an amendment replaces. The refusal of a trigger is final."""
 
 
+@dataclass(eq=False)
 class AmendedStepRunner:
     """Its methods raise `StepError`."""
 
-    def __init__(
-        self,
-        peer: str,
-        executor: SqlExecutor,
-        maintainer: ViewMaintainer,
-        get_view: Callable[[str, str], SharedView],
-        check_rules: Callable[[Sequence[RejectCheck], list[RowChange]], None],
-    ) -> None:
-        self._peer = peer
-        self._executor = executor
-        self._backend = executor.backend
-        self._maintainer = maintainer
-        self._get_view = get_view
-        self._check_rules = check_rules
+    _peer: str
+    _executor: SqlExecutor
+    _maintainer: ViewMaintainer
+    _get_view: Callable[[str, str], SharedView]
+    _check_rules: Callable[[Sequence[RejectCheck], list[RowChange]], None]
+
+    def __post_init__(self) -> None:
+        self._backend = self._executor.backend
 
     def run_putbacks(self, step: Step, start: int, requests: list[Request]) -> RoundRunner:
         """Apply `step.incoming`, and add it to `requests`, which has the applied prediction, if any.
@@ -55,11 +51,15 @@ class AmendedStepRunner:
         try:
             rounds.run_rounds(separates_authors=True)
         except StepError as error:
-            if not rounds.round_number or error.code not in _INTERMEDIATE_STATE_CODES:
+            if error.code not in _INTERMEDIATE_STATE_CODES:
                 raise
             self._executor.lock_operations(start)
             self._backend.rollback_to_savepoint()
             self._backend.replay_operations(earlier)
+            if not rounds.round_number:
+                for view, changes in requests if step.replay is None and not step.statements else ():
+                    self._check_rules(view.preconditions, changes)  # Its message says more than `error`.
+                raise
             rounds = self._create_rounds(step, start, predicted)
             rounds.drop_superseded_versions()
             rounds.run_rounds(separates_authors=False)
