@@ -125,7 +125,7 @@ class PeerAssembly:
         )
         hot_keys = HotKeys(roster, clock)
         steps = StepBuilder(roster, transactions)
-        trials = AttemptTrials(locks, runner, tracker, steps)
+        trials = AttemptTrials(locks, runner, tracker, steps, history, estimator)
         large_trials = LargeTrials(roster, outbox, estimator, locks, runner, tracker)
         self._transfer = transfer = DeltaTransfer(clock, outbox, detector, groups, attempts)
         round_grants = RoundGrants(outbox)

@@ -161,9 +161,9 @@ class LockTable:
     def list_peer_lock_holders(self) -> list[LockOwner]:
         return [owner for owner in self._exclusive_owners if owner.held_locks]
 
-    def list_holders(self, owner: LockOwner) -> list[LockOwner]:
-        """Return the other holders of the locks that `owner` awaits."""
-        holders = self._holders.find_conflicts(owner.awaited_locks or {}, owner)
+    def list_holders(self, owner: LockOwner, locks: LockSet | None = None) -> list[LockOwner]:
+        """Return the other holders that conflict with `locks`, or else with those that `owner` awaits."""
+        holders = self._holders.find_conflicts(locks or owner.awaited_locks or {}, owner)
         return [holder for holder in dict.fromkeys(holders) if holder is not owner]
 
     def has_conflict(self, locks: LockSet, owner: LockOwner | None = None) -> bool:

@@ -4,6 +4,7 @@ from collections import deque
 from itertools import islice
 
 from dejima.changes import LockSet
+from dejima.database.interface import Operations
 from dejima.protocol.locks import select_missing
 from dejima.spans import have_conflict
 
@@ -18,19 +19,20 @@ class CommitHistory:
         """That of the last applied commit."""
         self.reader_count = 0
         """While it is 0, no lock set is kept, and so every older snapshot counts as stale."""
-        self._lock_sets: deque[LockSet] = deque()
+        self._lock_sets: deque[tuple[LockSet, Operations | None]] = deque()
         self._key_count = 0
 
-    def add_commit(self, locks: LockSet) -> None:
+    def add_commit(self, locks: LockSet, operations: Operations | None = None) -> None:
+        """`operations` are None unless they are all that the commit did."""
         self.position += 1
         if not self.reader_count:
             self._lock_sets.clear()
             self._key_count = 0
             return
-        self._lock_sets.appendleft(locks)
+        self._lock_sets.appendleft((locks, operations))
         self._key_count += len(locks) + 1
         while self._key_count > _MAX_KEY_COUNT:
-            self._key_count -= len(self._lock_sets.pop()) + 1
+            self._key_count -= len(self._lock_sets.pop()[0]) + 1
 
     def is_stale(self, locks: LockSet, snapshot_position: int, protected: LockSet) -> bool:
         """Return whether a commit after `snapshot_position` conflicts with `locks`.
@@ -45,4 +47,14 @@ class CommitHistory:
             locks = select_missing(locks, protected)
         if commit_count > len(self._lock_sets):
             return any(locks.values())
-        return any(have_conflict(locks, other) for other in islice(self._lock_sets, commit_count))
+        return any(have_conflict(locks, other) for other, _ in islice(self._lock_sets, commit_count))
+
+    def list_conflicting_operations(self, locks: LockSet, snapshot_position: int) -> Operations | None:
+        """Return the operations of the commits that make `locks` stale, or None if some are unknown."""
+        commit_count, result = self.position - snapshot_position, []
+        for other, operations in islice(self._lock_sets, max(commit_count, 0)):
+            if have_conflict(locks, other):
+                if operations is None:
+                    return None
+                result += operations
+        return result if commit_count <= len(self._lock_sets) else None

@@ -138,7 +138,8 @@ class Executor:
             may_rerun = batch is not None and cascade.input_count and not is_replayed
             if may_rerun and self._unbatch_sessions(participation, steps):
                 return None
-            if (run := (yield from self._trials.run_steps(participation, steps, predecessors))) is None:
+            run = yield from self._trials.run_steps(participation, steps, predecessors, may_follow)
+            if run is None:
                 continue
             if client_run is not None and is_replayed:
                 is_valid = client_run.is_replay_valid(run.results, participation.transactions)

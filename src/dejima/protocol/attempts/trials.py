@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 
 from dejima.database.interface import Refused, Step, Trial, TrialRequest
+from dejima.database.jobs import LockEstimator
+from dejima.protocol.apply.history import CommitHistory
 from dejima.protocol.apply.queue import ViewChanges
 from dejima.protocol.attempts import pipeline
 from dejima.protocol.attempts.cascade import Results
@@ -28,17 +30,28 @@ class AttemptTrials:
     _runner: TrialRunner
     _tracker: Tracker
     _steps: StepBuilder
+    _history: CommitHistory
+    _estimator: LockEstimator
 
     def run_steps(
-        self, participation: ParticipantState, steps: Steps, predecessors: pipeline.Predecessors
+        self,
+        participation: ParticipantState,
+        steps: Steps,
+        predecessors: pipeline.Predecessors,
+        may_follow: bool = False,
     ) -> Evaluation[TrialRun | None]:
-        """Return None if the caller must select the predecessors again."""
+        """Return None if the caller must select the predecessors again.
+
+        With `may_follow`, the ordered claims of a first trial select them.
+        """
+        is_first = not (predecessors or participation.held_locks or participation.awaited_locks)
         request = TrialRequest(
             [step for step in steps.values() if step is not None],
             (),
             self._locks.written_keys,
             participation.connection_id,
             participation.held_locks,
+            may_assume=may_follow and is_first and participation.origin is None,
         )
         withdrawn_steps: dict[int, Refused] = {}
         while True:
@@ -60,9 +73,23 @@ class AttemptTrials:
             self._tracker.extract_changes(request.steps, trial) if self._tracker.is_enabled else None
         )
         results = self._steps.collect_results(participation, steps, trial)
-        return TrialRun(
-            trial, results, predecessors, self._runner.is_stale(participation, trial), view_changes
-        )
+        if not trial.assumed_rows:
+            is_stale = self._runner.is_stale(participation, trial)
+            return TrialRun(trial, results, predecessors, is_stale, view_changes)
+        assumed = self._find_assumed_predecessors(participation, trial)
+        return TrialRun(trial, results, assumed or (), assumed is None, view_changes)
+
+    def _find_assumed_predecessors(
+        self, participation: ParticipantState, trial: Trial
+    ) -> pipeline.Predecessors | None:
+        """Return the attempts on top of which `trial` is valid, or None if it must run again."""
+        holders = self._locks.list_holders(participation, trial.locks)
+        predecessors = pipeline.extend_predecessors(participation, holders)
+        applied = self._history.list_conflicting_operations(trial.locks, trial.snapshot_position)
+        if predecessors is None or applied is None:
+            return None
+        base = applied + pipeline.concatenate_operations(predecessors)
+        return predecessors if self._estimator.is_valid_on_base(trial, base) else None
 
     def lock_run(self, participation: ParticipantState, run: TrialRun) -> Wait | None:
         """Like `TrialRunner.lock_trial`."""

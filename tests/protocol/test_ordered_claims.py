@@ -1,0 +1,55 @@
+"""Bookings that each claim the vehicle that has waited longest."""
+
+from random import Random
+
+import pytest
+
+from dejima.config.model import RejectRule, Share
+from dejima.simulation.network import Conditions
+from dejima.transactions import Status
+from tests.protocol.scenarios import SqlAction, create_rule_scenario
+
+RIDES = "CREATE TABLE ride (id INTEGER PRIMARY KEY, value INTEGER);"
+VEHICLES = """CREATE TABLE vehicle (id INTEGER PRIMARY KEY, free_since INTEGER, ride_id INTEGER);
+INSERT INTO vehicle WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s LIMIT 100)
+SELECT n, n / 3, NULL FROM s"""
+CLAIM = """INSERT INTO ride VALUES (new.id, new.value);
+UPDATE vehicle SET ride_id = new.id
+WHERE id = (SELECT id FROM vehicle WHERE ride_id IS NULL ORDER BY free_since, id LIMIT 1)"""
+ALL_RIDES = "SELECT id, value FROM ride"
+
+
+def book_rides(gaps_seconds, reject_condition):
+    """Check after each booking that the committed rides have exactly the first vehicles."""
+    views = {name: f"{ALL_RIDES} WHERE value = {index}" for index, name in enumerate("abc")}
+    claims = [Share(name, "entry", view, CLAIM) for name, view in views.items()]
+    scenario = create_rule_scenario(
+        d=(RIDES + VEHICLES, *claims, Share("f", "entry", ALL_RIDES)),
+        f=(RIDES, Share("f", "entry", ALL_RIDES, reject=(RejectRule(reject_condition, "no"),))),
+        **{name: (RIDES, Share(name, "entry", view)) for name, view in views.items()},
+    )
+    scenario.cluster.network.conditions = Conditions(0.0025, 0.003, is_ordered=True)
+    bookings = []
+    for index, gap_seconds in enumerate([*gaps_seconds, 2.0]):
+        action = SqlAction(f"INSERT INTO ride VALUES ({index}, {index % 3})")
+        bookings.append(scenario.submit_transaction("abc"[index % 3], action))
+        scenario.run_for(gap_seconds)
+        taken = scenario.select_rows("d", "SELECT id FROM vehicle WHERE ride_id IS NOT NULL ORDER BY id")
+        assert taken == [(number + 1,) for number in range(len(taken))]
+    return scenario, [booking.status for booking in bookings]
+
+
+def test_overlapping_claims_need_no_second_trial():
+    scenario, statuses = book_rides([0.005] * 59, "new.id < 0")
+
+    assert statuses == [Status.COMMITTED] * 60
+    assert scenario.get_counter("lock_waits") == scenario.get_counter("stale_trials") == 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_vehicle_of_a_rejected_claim_goes_to_the_next_one(seed):
+    random = Random(seed)
+
+    _, statuses = book_rides([random.expovariate(200) for _ in range(79)], "new.id % 8 = 3")
+
+    assert statuses == [Status.REJECTED if index % 8 == 3 else Status.COMMITTED for index in range(80)]
