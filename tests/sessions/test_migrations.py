@@ -74,6 +74,8 @@ def test_migration_loses_to_a_write_that_waited_for_it(cluster, connect):
     connection.execute("INSERT INTO job VALUES (1, 0)")
     connection.execute("BEGIN; CREATE TABLE stale (id int); UPDATE job SET worker = worker + 1")
     connect().pgconn.send_query(b"UPDATE job SET worker = worker + 10")
+    deadlock_check = "SELECT 1 FROM pg_stat_activity WHERE starts_with(query, 'SELECT FROM pg_locks')"
+    wait_until(lambda: cluster.query_database("a", deadlock_check))
 
     assert get_result(connection, "COMMIT") == "40001"
     assert (get_result(connection, "TABLE job"), get_result(connection, "TABLE stale")) == (

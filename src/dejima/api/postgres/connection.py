@@ -37,7 +37,7 @@ class SqlConnection(ClientConnection):
         self.on_writable: Callable[[], None] = lambda: None
         self._is_authenticated = False
         self._is_reading_paused = False
-        self._data_waiter: asyncio.Future[None] | None = None
+        self._awaits_data = False
         self.is_writable = asyncio.Event()
         self.is_writable.set()
 
@@ -118,8 +118,9 @@ class SqlConnection(ClientConnection):
 
     def data_received(self, data: bytes) -> None:
         self._buffer += data
-        if self._data_waiter is not None and not self._data_waiter.done():
-            self.task.resolve_future(self._data_waiter, None)
+        if self._awaits_data:
+            self._awaits_data = False
+            self.task.resume()
         elif len(self._buffer) > READ_AHEAD_BYTES:
             self._is_reading_paused = True
             self.transport.pause_reading()
@@ -137,9 +138,8 @@ class SqlConnection(ClientConnection):
             self.transport.resume_reading()
         if self._is_authenticated:
             self.remaining_idle_seconds = self.idle_timeout_seconds
-        self.is_busy = False
-        self._data_waiter = self.listener.loop.create_future()
-        await self._data_waiter
+        self.is_busy, self._awaits_data = False, True
+        await self.task.suspend()
         self.is_busy = self._is_authenticated
 
     async def _run(self) -> None:

@@ -1,8 +1,7 @@
 """Moves messages between a client and its backend, with flow control in both directions."""
 
-import asyncio
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 from dejima.api.postgres.connection import SqlConnection
@@ -55,22 +54,22 @@ class Channel:
         self.request = Request([], False)
         self.copy_checksum = 0
         """Of the data of the last COPY FROM STDIN."""
-        self._waiter: asyncio.Future[None] | None = None
+        self._awaits_event = False
         backend.on_event = client.on_writable = self.handle_event
 
     def handle_event(self) -> None:
         """Continue the waiting coroutine, or pass on what the server sends to an idle session."""
-        if self._waiter is not None:
-            waiter, self._waiter = self._waiter, None
-            self.client.task.resolve_future(waiter, None)
+        if self._awaits_event:
+            self._awaits_event = False
+            self.client.task.resume()
         elif self.is_idle and self.backend.is_closed:
             self.close_client()
         elif self.is_idle and self.backend.output and self.client.is_writable.is_set():
             self.client.write_data(self.backend.take_output())
 
-    def wait_for_event(self) -> asyncio.Future[None]:
-        self._waiter = self.client.listener.loop.create_future()
-        return self._waiter
+    def wait_for_event(self) -> Awaitable[None]:
+        self._awaits_event = True
+        return self.client.task.suspend()
 
     async def wait_for_reply(self, start: Callable[[Callable[[T], None]], object]) -> T:
         """Call `start` with a callback, and return the value that it receives."""

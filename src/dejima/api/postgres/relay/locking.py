@@ -10,7 +10,7 @@ from dejima.api.postgres import errors
 from dejima.api.postgres.errors import SqlError, convert_refusal
 from dejima.api.postgres.relay.channel import Channel
 from dejima.api.postgres.relay.values import OPAQUE_VALUE, ValueDecoder
-from dejima.changes import LockSet, merge_locks
+from dejima.changes import WRITE, LockSet, merge_locks
 from dejima.database.postgresql.sessions.planning import PlannedQuery, SessionPlanner
 from dejima.runtime.service import IMMEDIATE_GRANT, SessionService
 from dejima.sql import wire
@@ -53,6 +53,9 @@ class TransactionLocks:
         self.snapshot_position: int | None = None
         """Every snapshot of the transaction includes the commits up to this position."""
         self.held: LockSet = {}
+        """Until `confirm_locks`, it includes the locks of `request_row_locks` that are not yet granted."""
+        self.deferred: LockSet = {}
+        """The part of `held` that the next request will carry."""
         self.inherited: LockSet = {}
         """What earlier runs of the transaction held or requested. Taking it first prevents starvation."""
         self.age_seconds = 0.0
@@ -79,6 +82,7 @@ class TransactionLocks:
 
     def take_session(self) -> int:
         """Return the session, which the caller must commit."""
+        assert not (self.is_waiting or self.deferred)
         session_id, self.session_id = self.open_session(), None
         return session_id
 
@@ -100,32 +104,81 @@ class TransactionLocks:
             self.timeout_seconds = timeout_seconds
         return True
 
+    async def request_row_locks(self, locks: LockSet, read_position: int | None, *, waits: bool) -> None:
+        """Like `acquire_row_locks`, but leave it to `confirm_locks` to wait for the grant, unless `waits`.
+
+        If all missing locks only announce writes to rows that the transaction holds, do not even send them.
+        """
+        if self.timeout_seconds < math.inf:
+            return await self.acquire_row_locks(locks, read_position)
+        locks = self._select_missing(locks)
+        if all(mode == WRITE for mode in locks.values()):
+            self.deferred |= locks
+        elif waits:
+            await self.acquire_row_locks(locks, read_position)
+        else:
+            await self._wait_for_grant()
+            self._send_request(locks, read_position, math.inf, has_locked_rows=True)
+        merge_locks(self.held, locks)
+
+    def request_deferred_locks(self) -> None:
+        """Send the request for `deferred`, unless an earlier one is unanswered."""
+        if self.deferred and not self.is_waiting and self.error is None:
+            self._send_request({}, None, math.inf, has_locked_rows=True)
+
+    async def confirm_locks(self) -> None:
+        """Wait until all of `held` is granted."""
+        await self._wait_for_grant()
+        if self.deferred:
+            self.request_deferred_locks()
+            await self._wait_for_grant()
+
     async def acquire_row_locks(self, locks: LockSet, read_position: int | None) -> None:
         """Like `acquire_locks`, after the statement that needs them has run."""
-        self._channel.backend.awaits_row_locks = True
-        try:
-            await self.acquire_locks(locks, read_position)
-        finally:
-            self._channel.backend.awaits_row_locks = False
+        await self.acquire_locks(locks, read_position, has_locked_rows=True)
 
-    async def acquire_locks(self, locks: LockSet, read_position: int | None) -> None:
+    async def acquire_locks(
+        self, locks: LockSet, read_position: int | None, *, has_locked_rows: bool = False
+    ) -> None:
         """Wait for `locks`. With `read_position`, fail if a later commit has changed what they cover."""
-        self._planner.add_intention_locks(locks)
-        held = self.held
-        locks = {key: missing for key, mode in locks.items() if (missing := mode & ~held.get(key, 0))}
-        if locks and self.error is None:
-            self.is_waiting = not self._service.acquire_statement_locks(
-                self.open_session(), locks, read_position, self._handle_reply, self.timeout_seconds
-            )
-            if self.is_waiting:
-                inherited, self.inherited = self.inherited, locks
-                await self._wait_for_grant()
-                self.inherited = inherited
-            merge_locks(held, locks)
+        if locks := self._select_missing(locks):
+            await self._wait_for_grant()
+            self._send_request(locks, read_position, self.timeout_seconds, has_locked_rows=has_locked_rows)
+            inherited, self.inherited = self.inherited, locks
+            await self._wait_for_grant()
+            self.inherited = inherited
+            merge_locks(self.held, locks)
         if self.error is not None:
             raise self.error
 
+    def _select_missing(self, locks: LockSet) -> LockSet:
+        self._planner.add_intention_locks(locks)
+        held = self.held
+        return {key: missing for key, mode in locks.items() if (missing := mode & ~held.get(key, 0))}
+
+    def _send_request(
+        self, locks: LockSet, read_position: int | None, timeout_seconds: float, *, has_locked_rows: bool
+    ) -> None:
+        if self.deferred and timeout_seconds == math.inf:  # A timeout would lose them.
+            merge_locks(self.deferred, locks)
+            locks, self.deferred, has_locked_rows = self.deferred, {}, True
+        self.is_waiting = not self._service.acquire_statement_locks(
+            self.open_session(), locks, read_position, self._handle_reply, timeout_seconds
+        )
+        self._channel.backend.awaits_row_locks = has_locked_rows and self.is_waiting
+
     async def _wait_for_grant(self) -> None:
+        """Wait for the answer to the last request, and raise its refusal once."""
+        if self.is_waiting:
+            await self._wait_for_reply()
+        refusal, self._refusal = self._refusal, None
+        if self.error is not None:
+            raise self.error
+        if refusal is not None:
+            self.inherited = {}
+            raise convert_refusal(refusal)
+
+    async def _wait_for_reply(self) -> None:
         """Neither the peer nor the server sees a deadlock that has a wait in each, so look for one here."""
         loop = asyncio.get_running_loop()
         check_time = loop.time() + DEADLOCK_CHECK_SECONDS
@@ -138,11 +191,6 @@ class TransactionLocks:
                 self.get_position()
                 if await self._channel.run_calls(_FIND_WAITER) and self.is_waiting:
                     self._on_abort(SqlError(errors.SERIALIZATION_FAILURE, _DEADLOCK_MESSAGE))
-        if self._refusal is not None and self.error is None:
-            self.inherited = {}
-            raise convert_refusal(self._refusal)
-        if self.error is not None:
-            raise self.error
 
     async def lock_query(
         self, query: PlannedQuery, parameters: Parameters, expected_locks: LockSet, *, has_one_snapshot: bool
@@ -175,6 +223,7 @@ class TransactionLocks:
                 results[error.args[0]] = await self._run_lookup(*error.args[0])
 
     def release_locks(self) -> None:
+        self.deferred, self._channel.backend.awaits_row_locks = {}, False
         if self.session_id is not None:
             session_id, self.session_id, self.is_waiting = self.session_id, None, False
             self._service.close_session(session_id)
@@ -193,6 +242,7 @@ class TransactionLocks:
         self.has_waited |= outcome is not IMMEDIATE_GRANT
         if self.session_id is None:
             return
+        self._channel.backend.awaits_row_locks = False
         if outcome.error is not None and outcome.error.code == "conflict":
             self._on_abort(convert_refusal(outcome.error))
         else:

@@ -22,6 +22,7 @@ from dejima.api.postgres.relay.commands import (
 from dejima.api.postgres.relay.dispatch import Dispatcher, wait_for_database
 from dejima.api.postgres.relay.idempotency import RepeatedKeyError, get_responses
 from dejima.api.postgres.relay.state import NEUTRAL_SETTINGS, SessionState
+from dejima.api.postgres.relay.transaction import Transaction
 from dejima.api.tokens import WRITE_ACCESS
 from dejima.database.postgresql.sessions import calls, guard
 from dejima.database.postgresql.sessions.database import SessionDatabase
@@ -31,8 +32,8 @@ from dejima.sql import wire
 from dejima.sql.scram import Credentials
 from dejima.transactions import Status
 
-MAX_BEGIN_DELAY_SECONDS = 0.005
-"""BEGIN travels with the next statement, but now() must still be about the time of BEGIN."""
+MAX_DEFERRAL_SECONDS = 0.01
+"""BEGIN and some lock requests travel with the next statement. now() must be about the time of BEGIN."""
 RETRY_TIMEOUT_SECONDS = 30.0
 """For this long, the peer repeats a transaction that loses conflicts before the client has seen a result."""
 
@@ -105,10 +106,14 @@ class RelaySession:
 
     async def serve_queries(self) -> None:
         channel, backend, dispatcher, is_skipping = self._channel, self._backend, self._dispatcher, False
-        channel.is_idle = True
+        channel.is_idle, loop = True, self._client.listener.loop
+        timer: asyncio.TimerHandle | None = None
         try:
             while (request := await read_request(self._client, is_skipping=is_skipping)) is not None:
                 channel.is_idle, channel.request = False, request
+                if timer is not None:
+                    timer.cancel()
+                    timer = None
                 if backend.is_running or backend.is_closed:
                     await channel.wait_until_ready()
                 is_skipping = not await self._run_request(request) and not request.is_complete
@@ -117,10 +122,8 @@ class RelaySession:
                     backend.output += _READY[wire.IDLE if transaction is None else backend.status]
                 if transaction is not None:
                     transaction.end_request()
-                    if backend.has_deferred_begin:
-                        self._client.listener.loop.call_later(
-                            MAX_BEGIN_DELAY_SECONDS, self._send_deferred_begin
-                        )
+                    if backend.has_deferred_begin or transaction.locks.deferred:
+                        timer = loop.call_later(MAX_DEFERRAL_SECONDS, self._send_deferred_work, transaction)
                 await channel.flush_output()
                 if backend.output or backend.is_closed:
                     channel.handle_event()
@@ -135,7 +138,7 @@ class RelaySession:
         transaction = self._dispatcher.transaction
         if self._channel.is_relaying:
             self._backend.cancel_request()
-        elif transaction is not None and transaction.locks.is_waiting:
+        elif transaction is not None and transaction.locks.is_waiting and not self._channel.is_idle:
             transaction.abort(SqlError(errors.QUERY_CANCELED, "canceling statement due to user request"))
 
     def close(self) -> None:
@@ -145,8 +148,9 @@ class RelaySession:
             self._dispatcher.transaction.locks.release_locks()
         self._state.database.close_connection(self._backend)
 
-    def _send_deferred_begin(self) -> None:
-        if self._backend.has_deferred_begin and self._channel.is_idle:
+    def _send_deferred_work(self, transaction: Transaction) -> None:
+        transaction.locks.request_deferred_locks()
+        if self._backend.has_deferred_begin:
             self._backend.send_calls(())
 
     def _abort_transaction(self, message: str) -> bool:

@@ -266,9 +266,16 @@ class Transaction:
         else:
             position = self._get_read_position(modes, is_resumed=is_fetch or not starts_query)
             output, locks = await self._execute_query(execution, query, parameters, position)
-            if locks:
+            if locks and self._can_confirm_later(statement, query):
+                await self.locks.request_row_locks(locks, position, waits=self.is_implicit)
+            elif locks:
                 await self.locks.acquire_row_locks(locks, position)
         self._record_response(execution, output)
+
+    def _can_confirm_later(self, statement: SessionStatement, query: PlannedQuery) -> bool:
+        """Return whether the locks after `statement` follow from its captured rows alone."""
+        is_planned = query.audit_scope is None and query.plan.claim is None and statement.waits_for_locks
+        return is_planned and not self._needs_confirmation
 
     def _get_read_position(self, modes: Modes, *, is_resumed: bool = False) -> int | None:
         """Return a position that the snapshot of the next statement includes."""
@@ -416,6 +423,7 @@ class Transaction:
     async def finish_capture(self, *, rolls_back: bool) -> list[Operation]:
         """Return the operations that no subtransaction undid. With `rolls_back`, many stay compressed."""
         capture = self._backend.capture
+        self.locks.request_deferred_locks()  # The peer and the server then work at the same time.
         if rolls_back and not (self.has_savepoints or self._needs_confirmation):
             await self._channel.run_calls(ROLLBACK)
             operations = self._operations
@@ -425,6 +433,7 @@ class Transaction:
                 *([ROLLBACK] if rolls_back else []),
             )
             operations = capture.take_confirmed_operations()
+        await self.locks.confirm_locks()
         if rolls_back and len(operations) > MAX_UNPACKED_COUNT:
             return cast(list[Operation], operations)  # `Step.replay` is only measured, iterated and sliced.
         return operations.expand(MemoryBudget(capture.budget.max_bytes))
