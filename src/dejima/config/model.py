@@ -57,6 +57,8 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     chunk_rows: int = 500
     """The rows of a large transaction that a peer runs before it lets other work run."""
     idempotency_retention_seconds: int = 86_400
+    verify_interval_seconds: int = 3600
+    """The first member of each group compares its copies this often."""
     coalescing: bool = True
     """Writes that arrive together share one attempt."""
     contention_queues: bool = True
