@@ -51,6 +51,17 @@ def test_postgresql_statements_lock_the_rows_that_they_read(open_member):
     assert {sql: list_locked_shifts(member, sql) for sql in expected_ids} == expected_ids
 
 
+def test_negative_number_locks_only_its_row(open_member):
+    member = open_member(SCHEMA)
+    assert list_locked_shifts(member, "UPDATE shift SET hours = 1 WHERE id IN (-1, 3)") == [3]
+    assert list_locked_shifts(member, "SELECT (SELECT hours FROM shift WHERE id = -1)") == []
+    sql = "SELECT hours FROM shift WHERE id = -:id"
+    assert list_locked_shifts(member, Statement(sql, {"id": -2})) == [2]
+    assert list_locked_shifts(member, Statement(sql, {"id": -2.0})) == [1, 2, 3]
+    insertion = member.run_statements("INSERT INTO shift VALUES (-1, 7, 8)")
+    assert have_conflict(member.run_statements("SELECT hours FROM shift WHERE id = -1"), insertion)
+
+
 @on_sqlite
 @pytest.mark.parametrize("first_column", ["(d.id)", "d.id COLLATE BINARY", "likely(d.id)"])
 def test_uncertain_column_name_locks_the_table(open_member, first_column):

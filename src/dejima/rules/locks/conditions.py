@@ -63,12 +63,16 @@ class ConditionAnalyzer:
                 return get_referenced_term(reference, scope)
             case exp.Placeholder():
                 return Bound((Parameter(get_parameter_key(node)),))
+            case exp.Neg(this=exp.Placeholder() as placeholder):
+                return Bound((Parameter(get_parameter_key(placeholder), is_negated=True),))
             case exp.Null():
                 return NULL
             case exp.Literal() if node.is_string:
                 return Bound((Constant(node.name),))
             case exp.Literal() if node.name.isdecimal() and len(node.name) < 20:
                 return Bound((Constant(int(node.name)),))
+            case exp.Neg(this=exp.Literal(is_int=True, name=digits)) if len(digits) < 19:
+                return Bound((Constant(-int(digits)),))
             case exp.Subquery() if id(node) in self.subqueries:
                 # A new variable, because a filter must not reach a query of which only the first row counts.
                 columns = self.subqueries[id(node)].columns

@@ -22,6 +22,7 @@ class Parameter(NamedTuple):
     key: str | int
     is_list: bool = False
     """It stands for the elements of a list or of a PostgreSQL array."""
+    is_negated: bool = False
 
 
 class Constant(NamedTuple):

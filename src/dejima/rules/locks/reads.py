@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from itertools import product
-from math import prod
+from math import nan, prod
 from types import MappingProxyType
 from typing import Any, NamedTuple, NoReturn
 
@@ -68,7 +68,7 @@ class ReadPlan:
                 dialect == "sqlite" or access.table.domains[access.prefix.columns[0]].name == "integer"
             )
             match access.bounds:
-                case [Bound(values=(Parameter(parameter, False),))] if is_integer:
+                case [Bound(values=(Parameter(parameter, False, False),))] if is_integer:
                     self._point_reads.append((access.prefix.name, parameter, access.mode, access))
                 case _:
                     self._general_accesses.append(access)
@@ -127,7 +127,10 @@ class ReadPlan:
         """Return the values of `bound` except NULL, which equals nothing and is in no lock key."""
         values = []
         for item in bound.values:
-            if isinstance(item, Parameter):
+            if isinstance(item, Parameter) and item.is_negated:
+                value = parameters[item.key]
+                values.append(-value if type(value) is int else nan)  # No lock key can hold NaN.
+            elif isinstance(item, Parameter):
                 values += _list_elements(parameters[item.key]) if item.is_list else [parameters[item.key]]
             elif isinstance(item, Constant):
                 values.append(item.value)
