@@ -28,6 +28,9 @@ from dejima.rules.views.images import Branch, JoinedTable
 from dejima.rules.views.plan import Dependency
 from dejima.sql.text import quote_name
 
+_MAX_UNINTERRUPTED_COUNT = 1000
+"""This many operations take a few milliseconds."""
+
 _Lookup = tuple[SharedView, tuple[str, ...], Row]
 """A view, some of its key columns and their values."""
 
@@ -155,7 +158,7 @@ class ViewMaintainer:
                 joined_operations.setdefault(table, []).append(operation)
             if table in self._finders:
                 _add_pending(self._finders[table], old, new, pending)
-            if not are_distinct_rows:
+            if count > _MAX_UNINTERRUPTED_COUNT:
                 yield_if_due()
         if joined_operations:
             budget = MemoryBudget(self._max_bytes)
@@ -171,7 +174,8 @@ class ViewMaintainer:
 
     def _merge_operations(self, operations: Sequence[Operation]) -> Sequence[Operation]:
         """Return the first and the last image of each row, so that no view sees an intermediate state."""
-        if self._are_ascending_updates(operations):
+        are_one_sided = not (any(map(itemgetter(1), operations)) and any(map(itemgetter(2), operations)))
+        if are_one_sided or self._are_ascending_updates(operations):
             return operations
         merged: list[Operation] = []
         indexes: defaultdict[str, dict[object, int]] = defaultdict(dict)

@@ -56,7 +56,7 @@ class FinalChangeAnalysis:
                 continue
             tables |= view.base_tables
             for statement in putback.list_statements():
-                tables |= executor.compile_rule(statement.sql).lock_plan.tables
+                tables |= executor.planner.compile_statement(statement.sql).tables
         for table, view_count in view_counts.items():
             tables |= executor.planner.find_side_effect_tables(table)
             if view_count > 1 or executor.backend.catalog.tables[table].has_conflict_clause:

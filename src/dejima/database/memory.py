@@ -3,8 +3,15 @@
 from collections.abc import Iterable, Sequence
 from typing import Any
 
+from msgspec.msgpack import encode
+
 from dejima.changes import Row
-from dejima.database.refusals import TRANSACTION_TOO_LARGE, StepError, estimate_row_bytes
+from dejima.database.refusals import (
+    TRANSACTION_TOO_LARGE,
+    VALUE_OVERHEAD_BYTES,
+    StepError,
+    estimate_row_bytes,
+)
 from dejima.transactions import Status
 
 _ROW_OVERHEAD_BYTES = 64
@@ -23,6 +30,14 @@ class MemoryBudget:
         for row in rows:
             if row:
                 self.byte_count += _ROW_OVERHEAD_BYTES + estimate_row_bytes(row)
+        if self.byte_count > self.max_bytes:
+            raise self.build_error()
+
+    def add_operation(self, operation: tuple[str, Row | None, Row | None]) -> None:
+        """Like `add_rows` for its images, with their encoded size as a quicker measure of the values."""
+        _, old, new = operation
+        image_bytes = _ROW_OVERHEAD_BYTES + VALUE_OVERHEAD_BYTES * len(old or new or ())
+        self.byte_count += len(encode(operation)) + (2 * image_bytes if old and new else image_bytes)
         if self.byte_count > self.max_bytes:
             raise self.build_error()
 

@@ -62,6 +62,8 @@ class PartialInputAnalysis:
         self, sources: Sequence[SharedView], changes: ViewChanges
     ) -> dict[str, tuple[str, ...]] | None:
         """Return `Accepted.awaited_groups` for a step that has input for `sources` and makes `changes`."""
+        if not self._writers:
+            return None
         awaited: dict[str, tuple[str, ...]] = {}
         for target in changes:
             for source in sources:

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from functools import cache, lru_cache, partial
+from operator import itemgetter
 from typing import Any
 
 from dejima.changes import Row, RowChange, create_key_update_marker
@@ -18,6 +19,8 @@ ViewChanges = dict[SharedView, list[RowChange]]
 GroupChanges = dict[str, list[RowChange]]
 ProjectImage = Callable[[Row, SharedView], tuple[Row, Row]]
 _Columns = list[ImageColumn]
+
+_get_before, _get_after = itemgetter(2), itemgetter(3)
 
 _EXPRESSION_CACHE_SIZE = 512
 _MAX_CACHED_VALUE_LENGTH = 256
@@ -187,6 +190,8 @@ def _add_membership_change(target: Projection, image: Row, is_insertion: bool, c
 
 def merge_changes(view: SharedView, changes: Sequence[RowChange]) -> list[RowChange]:
     """Combine a deletion and an insertion of one key. Raise `StepError` if an inserted key is not unique."""
+    if view.plan.has_unique_key and not (any(map(_get_before, changes)) and any(map(_get_after, changes))):
+        return list(changes)
     deleted = {key: before for _, key, before, after in changes if before and not after}
     replaced_keys = set()
     merged = []

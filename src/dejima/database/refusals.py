@@ -10,7 +10,7 @@ TRANSACTION_TOO_LARGE = "transaction_too_large"
 FOREIGN_KEY_VIOLATION = ("foreign_key_violation", "a foreign key constraint is violated")
 STATEMENT_TIMEOUT_SECONDS = 5.0
 MAX_RESULT_BYTES = 64 * 2**20
-_VALUE_OVERHEAD_BYTES = 32
+VALUE_OVERHEAD_BYTES = 32
 
 
 class StepError(DejimaError):
@@ -37,7 +37,7 @@ def build_view_write_error() -> StepError:
 
 
 def estimate_row_bytes(row: Row) -> int:
-    byte_count = _VALUE_OVERHEAD_BYTES * len(row)
+    byte_count = VALUE_OVERHEAD_BYTES * len(row)
     for value in row:
         if type(value) is str or type(value) is bytes:
             byte_count += len(value)

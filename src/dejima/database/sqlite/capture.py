@@ -78,12 +78,12 @@ class Capture:
                 old = _share_values(old, previous_images[0])
                 new = _share_values(new, old or previous_images[1])
         try:
-            self._budget.add_rows((old, new))
+            self._budget.add_operation(operation := (name, old, new))
         except StepError as error:
             self.limit_error, self.unread_row = error, None
             self._connection.interrupt()
         else:
-            self.operations.append((name, old, new))
+            self.operations.append(operation)
 
     def _read_images(self, update: Any, table: StoredTable) -> tuple[Row | None, Row | None]:
         if not table.has_virtual_columns:

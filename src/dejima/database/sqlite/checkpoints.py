@@ -52,7 +52,7 @@ class Checkpointer:
 
     def prepare_write(self) -> bool:
         """Return whether a write transaction may begin now."""
-        return self._pass is not None or self._acquire_lock()
+        return self._has_lock or self._pass is not None or self._acquire_lock()
 
     def advance_checkpoint(self) -> None:
         """Start or continue a checkpoint, if one is due. Raise the `apsw.Error` of a failed one."""
