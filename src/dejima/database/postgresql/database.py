@@ -309,6 +309,9 @@ class PostgresqlDatabase(Engine):
                 return self.store.read_results(idempotency_keys, self.pool.use_connection)
             waiting.sleep(RETRY_INTERVAL_SECONDS)
 
+    def get_outside_version(self) -> str:
+        return self.pool.monitor.get_outside_version()
+
     def get_problem(self) -> str:
         return self.store.problem or self.pool.monitor.problem
 

@@ -3,6 +3,8 @@
 Definitions are compared without names of indexes and constraints, so that maintenance changes nothing.
 """
 
+import time
+import zlib
 from collections.abc import Collection, Iterable, Sequence
 
 from msgspec import json
@@ -79,6 +81,7 @@ _TRIGGER_FUNCTIONS_SQL = """SELECT DISTINCT format('%s.%I()', pronamespace::regn
 FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
 WHERE tgrelid = ANY ($1::oid[]) AND NOT tgisinternal AND has_schema_privilege(pronamespace, 'USAGE')"""
 _ENUM_VERSION_SQL = "SELECT sum(xmin::text::bigint) FROM pg_enum"
+_UNGUARDED_INTERVAL_SECONDS = 60
 _END_REPLAY_CALL = build_settings_call({REPLAY_FLAG: "off"}, is_local=True)
 _LOCK_TIMEOUT_CALL = build_call("SELECT set_config('lock_timeout', '20ms', true)")
 
@@ -100,6 +103,9 @@ class SchemaMonitor:
         self.notice_count = self.checked_notice_count = 0
         """The number of times that `sentinel_sql` has sent its notice, now and before the last check."""
         self._tables = {table.oid: table for table in schema.tables.values()}
+        self._unguarded_oids = {each.root for each in schema.guarded_relations if not each.is_owned}
+        """Only an owner's triggers can refuse a write under session_replication_role = replica."""
+        self._start_time = time.monotonic()
         label_oids = _format_array(oid for (oid,) in connection.fetch_rows("SELECT oid FROM pg_enum"))
         self._parameters = _format_array(self._tables), label_oids, json.encode(function_names).decode()
         self._definitions = set(connection.fetch_rows(_DEFINITIONS_SQL, *self._parameters))
@@ -116,6 +122,13 @@ class SchemaMonitor:
         operands = [*(f"'{oid}'::regclass" for oid in (*self._tables, *partitions)), *self._trigger_calls]
         conditions = "".join(f" AND {operand} IS NULL" for operand in operands)
         return f"SELECT WHERE NOT {OWN_SCHEMA}.dejima_report_planning(){conditions}"
+
+    def get_outside_version(self) -> str:
+        """Implement `Database.get_outside_version`. An unguarded table may change at any time."""
+        oids = {oid for oid, table in self._tables.items() if table.name in self.shared_tables}
+        definitions = sorted(row for row in self._definitions if row[1] and row[0] in (0, *oids))
+        unguarded_seconds = time.monotonic() - self._start_time if oids & self._unguarded_oids else 0.0
+        return f"{zlib.crc32(json.encode(definitions))} {unguarded_seconds // _UNGUARDED_INTERVAL_SECONDS}"
 
     def handle_notice(self, notice: pq.abc.PGresult) -> None:
         self.notice_count += notice.error_field(pq.DiagnosticField.SQLSTATE) == PLANNING_NOTICE
@@ -143,7 +156,7 @@ class SchemaMonitor:
                 changes.append(f"{kind} of table {self._tables[oid].name}" if oid else kind)
             else:
                 self.tables_with_new_checks.add(self._tables[oid].name)
-        remedy = "undo that or restart the peer, and run `dejima verify` if shared rows may have changed"
+        remedy = "undo that or restart the peer"
         self.problem = f"another connection changed {changes[0]}: {remedy}" if changes else ""
         self.checked_notice_count, self.sentinel_sql = notice_count, self._build_sentinel_sql()
 
