@@ -142,6 +142,16 @@ class Reconfiguration:
         self.is_active = True
         self._activate_if_stalled()
 
+    def record_comparison(self, name: str, *, are_copies_equal: bool) -> None:
+        """Suspend the group `name` if its copies differ, and otherwise repeat the switch that resumes it."""
+        stage, proposal = self.records[name].stage, self.proposals.get(name)
+        if stage is Stage.STARTED and not are_copies_equal:
+            self._groups.set_stage(name, Stage.SUSPENDED)
+        elif not (stage is Stage.SUSPENDED and are_copies_equal and proposal and proposal.is_refused()):
+            return
+        self._negotiator.restart_proposal(name)
+        self.is_active = True
+
     def get_settled_files(self) -> Files | None:
         """Return the installed files, or None if the peer could not install others right away."""
         return self._installer.files if self._can_install() and not self._installer.pending else None

@@ -36,7 +36,7 @@ def _describe_refusal(proposal: Proposal, receiver: CopyReceiver | None) -> str:
     if proposal.differences is None:
         return "locating the differences between the copies"
     lines = [
-        "the copies differ" if offer.stage is Stage.INITIAL else "the copies would differ",
+        "the copies differ" if offer.stage in (Stage.INITIAL, Stage.SUSPENDED) else "the copies would differ",
         *proposal.differences,
     ]
     if receiver is not None and receiver.writer.refused_keys:
@@ -46,4 +46,6 @@ def _describe_refusal(proposal: Proposal, receiver: CopyReceiver | None) -> str:
         lines.append("to repair rows through the running peers, run `dejima reconfigure` before and after")
     if offer.stage is Stage.JOINING and not offer.takes_rows:
         lines.append("to replace this member's rows with the group's, set replace_rows = true in its shares")
+    if offer.stage is Stage.SUSPENDED:
+        lines.append("undo the change or resynchronize the member that made it, and run `dejima reconfigure`")
     return "\n  ".join(lines)
