@@ -9,18 +9,22 @@ from dejima.database.postgresql.schema import MemberSchema
 from dejima.errors import ConfigurationError
 
 SCHEMA = """CREATE TABLE zone (id int);
-CREATE TABLE ride (at timestamptz, day date, age int, name text);
+CREATE TABLE ride (at timestamptz, day date, age int, name text, random int, "user" text);
 CREATE FUNCTION is_future(timestamptz) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 > now()';
 CREATE FUNCTION is_open(timestamptz) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN is_future($1); END';
 CREATE FUNCTION is_zone(int) RETURNS bool RETURN $1 IN (SELECT id FROM zone);
-CREATE FUNCTION is_even(int) RETURNS bool RETURN $1 % 2 = 0;"""
+CREATE FUNCTION is_even(int) RETURNS bool LANGUAGE plpgsql
+    AS 'DECLARE zone int := $1; BEGIN RETURN zone % 2 = 0; END';"""
 LASTING_CONDITIONS = (
     *("at <= now()", "now() + interval '1 day' > at OR age > 1", "NOT at > CURRENT_TIMESTAMP(3)"),
     *("day <= CURRENT_DATE - 18", "age(day) >= interval '18 years'", "now() - at >= interval '0'"),
     *("age <= extract(year FROM now()) + 1", "day <= (now() AT TIME ZONE 'UTC')::date", "is_even(age)"),
     *("age(at, day) < interval '1 day'", "name IN ('now', 'today')", "age < date_part('year', now())"),
+    *("CASE WHEN age > 0 THEN at <= now() ELSE true END", "(at <= now()) IS NOT FALSE", "random > 0"),
+    'name <> "user"',
 )
 EXPIRING_CONDITIONS = (
+    *("name = session_user", "at > pg_postmaster_start_time()", "(at <= now()) IS NOT TRUE"),
     *("now() - at < interval '1s'", "age(at) < interval '1 day'", "NOT at < now()", "day <> CURRENT_DATE"),
     *("at::time <= now()::time", "age <= extract(hour FROM now())", "tstzrange(now(), NULL) @> at"),
     *("CASE WHEN at < now() THEN age > 0 END", "at BETWEEN now() AND 'infinity'", "name = current_user"),

@@ -32,6 +32,7 @@ class AccessGraph:
         self._opaque_functions: set[str] = set()
         self._uncaptured_notifiers: set[str] = set()
         self._changing_functions = {each.proname for each in functions if reads_changing_input(each.body)}
+        self._querying_functions: set[str] = set()
         self._procedural_functions: set[str] = set()
         """Their accesses are not just those of their SQL statements."""
         for relation in relations:
@@ -46,6 +47,8 @@ class AccessGraph:
         has_handler = re.search(r"\bexception\s+(when|--|/\*)", function.body, re.IGNORECASE) is not None
         if has_handler or declared_tables is not None or not is_readable or "variable_conflict" in words:
             self._procedural_functions.add(function.proname)
+        if declared_tables or not {"from", "insert", "table", "update"}.isdisjoint(words):
+            self._querying_functions.add(function.proname)
         if (function.hides_notify_schema and "pg_notify" in words) or ". pg_notify" in " ".join(words):
             self._uncaptured_notifiers.add(function.proname)
         edges = self._edges.setdefault(("function", function.proname), set())
@@ -107,11 +110,15 @@ class AccessGraph:
 
     def is_unstable(self, function_name: str) -> bool:
         """Return whether the function's result can depend on a table, the time or the session."""
-        nodes = self._find_reachable_nodes([function_name])
-        return any(
-            kind != "function" or name in self._changing_functions or name in self._opaque_functions
-            for kind, name in nodes
-        )
+        pending, found = [function_name], set()
+        while pending:
+            found.add(name := pending.pop())
+            edges = self._edges["function", name]
+            has_table = name in self._querying_functions and any(kind != "function" for kind, _ in edges)
+            if has_table or name in self._changing_functions or name in self._opaque_functions:
+                return True
+            pending += [other for kind, other in edges if kind == "function" and other not in found]
+        return False
 
     def find_relations(self, sql: str) -> set[str]:
         """Return the tables and views that `sql` or the functions that it calls may name."""
