@@ -106,8 +106,10 @@ class SqliteBackend:
             installation.check_encoding(connection, tables, config.file)
         install_guards(connection, [*tables, *PROTOCOL_TABLES], config.name)
         self.schema = SchemaWatcher(connection, {*tables, *self.catalog.views})
-        self._data_version: int | None = None
+        self._data_version = connection.data_version() - self.store.commit_count
         """Changes when another connection commits."""
+        self.outside_commit_count = 0
+        """How often a trial has found `_data_version` changed."""
 
     def reload_state(self) -> None:
         self.connection.pragma("writable_schema", "RESET")
@@ -164,6 +166,7 @@ class SqliteBackend:
             if (version := self.connection.data_version() - self.store.commit_count) != self._data_version:
                 self.schema.check_schema()
                 self._data_version = version
+                self.outside_commit_count += 1
         except apsw.Error as error:
             raise translate_error(error, self.connection.filename, is_client_sql=False) from None
         if self.schema.problem:

@@ -117,6 +117,9 @@ class SqliteDatabase(Engine):
         except BlockedWriteError:
             return True
 
+    def get_outside_version(self) -> str:
+        return f"{self._sqlite.schema.version} {self._sqlite.outside_commit_count}"
+
     def get_problem(self) -> str:
         if self._sqlite.store.is_locked:
             return "another connection holds the write lock of the SQLite database"

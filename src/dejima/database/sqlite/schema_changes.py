@@ -18,12 +18,12 @@ class SchemaWatcher:
         """A write may now fail although the catalog shows no constraint on it."""
         self._connection = connection
         self._names = names
-        self._version = connection.pragma("schema_version")
+        self.version = connection.pragma("schema_version")
         self._definitions = self._read_definitions()
 
     def check_schema(self) -> None:
         """Update the attributes. A change that was undone leaves no trace, and neither does a plain index."""
-        if (version := self._connection.pragma("schema_version")) == self._version:
+        if (version := self._connection.pragma("schema_version")) == self.version:
             return
         definitions = self._read_definitions()
         changed_names, self.has_new_index_expression = set(), False
@@ -35,7 +35,7 @@ class SchemaWatcher:
                 self.has_new_index_expression |= bool(index.where_sql) or None in index.columns
         names = ", ".join(sorted(changed_names))
         self.problem = names and f"another connection changed the definition of {names}: restart the peer"
-        self._version = version
+        self.version = version
 
     def _read_definitions(self) -> set[tuple[str, str]]:
         rows = self._connection.execute(
