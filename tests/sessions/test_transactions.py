@@ -17,7 +17,7 @@ def list_payloads(connection):
 
 
 @pytest.mark.parametrize("effect", ["SELECT 1", "NOTIFY events"])
-def test_change_that_returns_to_its_session_commits(cluster, connect, effect):
+def test_hazard_43_change_that_returns_to_its_session_commits(cluster, connect, effect):
     connection = connect()
     with connection.transaction():
         connection.execute("SELECT value FROM item WHERE id = %s FOR UPDATE", [1])
@@ -153,7 +153,7 @@ def test_held_cursor_cannot_write_after_the_vote(cluster, connect):
 
 
 @pytest.mark.parametrize("phase", ["vote", "commit"])
-def test_backend_that_ends_during_its_commit_leaves_the_change_once(cluster, connect, phase):
+def test_hazard_49_backend_that_ends_during_its_commit_leaves_the_change_once(cluster, connect, phase):
     connection = connect()
     process_id = connection.info.backend_pid
     connection.execute(f"BEGIN; {INCREMENT}; INSERT INTO note VALUES (1)")
