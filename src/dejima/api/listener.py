@@ -131,6 +131,7 @@ class Listener:
         self._index = index
         self.context = context
         self.is_closed = False
+        self.is_accepting = True
         self.connections: set[ClientConnection] = set()
         self.authenticated_connections: set[ClientConnection] = set()
         context.reload_listeners.append(self._check_tokens)
@@ -174,11 +175,16 @@ class Listener:
     def get_port(self) -> int:
         return int(self._servers[0].sockets[0].getsockname()[1])
 
+    def stop_accepting(self) -> None:
+        """Each HTTP connection then closes after its next request."""
+        self.is_accepting = False
+        for server in self._servers:
+            server.close()
+
     async def close(self) -> None:
         """Stop accepting, let running requests finish within the drain timeout, and close connections."""
         self.is_closed = True
-        for server in self._servers:
-            server.close()
+        self.stop_accepting()
         self._sweep_timer.cancel()
         deadline = self.loop.time() + limits.DRAIN_TIMEOUT_SECONDS
         while self._close_idle_connections() and self.loop.time() < deadline:

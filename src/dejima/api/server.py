@@ -3,6 +3,7 @@
 import asyncio
 import ipaddress
 from functools import partial
+from socket import socket
 
 from dejima.api.context import ApiContext, RelayContext
 from dejima.api.http.connection import HttpConnection
@@ -21,24 +22,32 @@ class ClientApis:
 
     async def start(self, launch: PeerLaunch) -> None:
         """Bind the ports. With `http_workers`, the caller has `worker_sockets` served."""
-        tls_context = self.context.certificate.tls_context
         http_address = parse_client_address(launch, launch.http_address)
         sql_address = parse_client_address(launch, launch.sql_address) if launch.sql_address else None
         self.http_sockets = await open_listening_sockets(*http_address)
         sql_sockets = await open_listening_sockets(*sql_address) if sql_address else []
         self.worker_sockets = self.http_sockets + (sql_sockets if launch.has_sql_workers else [])
-        context = self.context
-        if not launch.http_workers:
-            create_http_connection = partial(HttpConnection, self.router.handle_request)
-            self.listeners.append(
-                await Listener(context).start(create_http_connection, self.http_sockets, tls_context)
-            )
-        if sql_sockets and not launch.has_sql_workers:
+        own_http_sockets = [] if launch.http_workers else self.http_sockets
+        await self._serve_sockets(own_http_sockets, [] if launch.has_sql_workers else sql_sockets)
+
+    async def serve_worker_sockets(self) -> list[Listener]:
+        """Also accept the workers' connections in this process, until the returned listeners stop."""
+        sockets, count = [each.dup() for each in self.worker_sockets], len(self.http_sockets)
+        return await self._serve_sockets(sockets[:count], sockets[count:])
+
+    async def _serve_sockets(self, http_sockets: list[socket], sql_sockets: list[socket]) -> list[Listener]:
+        context, first_index = self.context, len(self.listeners)
+        if http_sockets:
+            create_connection = partial(HttpConnection, self.router.handle_request)
+            tls_context = context.certificate.tls_context
+            self.listeners.append(await Listener(context).start(create_connection, http_sockets, tls_context))
+        if sql_sockets:
             from dejima.api.postgres.server import SqlServer  # Its modules take 2 MB.
 
             relay_context = RelayContext(context.service, context.queries, context.monitor.record_outcome)
             create_sql_connection = SqlServer(context, relay_context).create_connection
             self.listeners.append(await Listener(context).start(create_sql_connection, sql_sockets))
+        return self.listeners[first_index:]
 
     async def close(self) -> None:
         """Stop accepting requests and wait for the running ones. The peer must keep running meanwhile."""

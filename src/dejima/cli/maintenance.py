@@ -81,10 +81,12 @@ def uninstall_peer(
 ) -> None:
     """Remove a stopped peer from its database, and erase its log and mirror. The member's rows stay."""
     from dejima.server import maintenance
-    from dejima.tools.endpoints import find_latest_launch
+    from dejima.tools.endpoints import find_latest_launch, list_other_replicas
 
     launch = find_latest_launch(directory, name, data_directory, must_be_stopped=True)
     cause = maintenance.uninstall_peer(launch)
+    for standby in () if cause else list_other_replicas(directory, launch, data_directory):
+        cause = maintenance.uninstall_peer(standby) or cause
     typer.echo(f"The database of {name} accepts direct writes again.")
     if cause:
         typer.echo(f"The log and the mirror were kept: {cause}\nTo erase them, repeat this command.")

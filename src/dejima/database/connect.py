@@ -22,11 +22,17 @@ def get_dialect(database_url: str) -> str:
 
 
 def open_database(
-    alliance: Alliance, peer_config: PeerConfig, database_url: str, *, durable: bool = True
+    alliance: Alliance,
+    peer_config: PeerConfig,
+    database_url: str,
+    *,
+    durable: bool = True,
+    is_standby: bool = False,
 ) -> Database:
     """Open the database, run schema.sql if it is empty, install the guards and compile the shares.
 
-    `durable=False` turns fsync off. A wrong URL, schema or rule raises `ConfigurationError`.
+    `durable=False` turns fsync off. A wrong URL, schema or rule raises `ConfigurationError`. With
+    `is_standby`, a PostgreSQL database is neither locked nor changed until `take_over`.
     """
     if database_url.startswith(_SQLITE_PREFIX):
         from dejima.database.sqlite.database import open_sqlite_database
@@ -38,7 +44,9 @@ def open_database(
             raise ConfigurationError(peer_config.file, "database", cause, fix)
         from dejima.database.postgresql.database import open_postgresql_database
 
-        return open_postgresql_database(alliance, peer_config, database_url, durable=durable)
+        return open_postgresql_database(
+            alliance, peer_config, database_url, durable=durable, is_standby=is_standby
+        )
     cause = "the URL has an unsupported scheme"
     raise ConfigurationError(
         peer_config.file, "database", cause, 'write "sqlite:///FILE" or "postgresql://USER@HOST/NAME"'

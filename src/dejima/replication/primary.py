@@ -143,7 +143,9 @@ class Primary(Replicator[StandbyLink]):
 
     async def authorize_repair(self, index: int, next_sequence: int) -> None:
         """Return if this replica may overwrite the log of a standby that has just begun to follow it."""
-        if self._was_promoted_alone and not self.is_vouched() and next_sequence > self.local.next_sequence:
+        # Unless this replica may write alone, one more frame is a first frame that it had not synced.
+        max_sequence = self.local.next_sequence + (self._min_copy_count > 1)
+        if self._was_promoted_alone and not self.is_vouched() and next_sequence > max_sequence:
             # If this disk is old, that standby has the best remaining copy.
             raise MirrorUnavailableError(
                 f"replica {index} keeps its longer log until this one is vouched for"

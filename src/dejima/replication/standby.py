@@ -157,6 +157,8 @@ class StandbyServer(MirrorServer):
                 self.is_verified = self.has_met_primary = True
                 self._store.start_following(retention_time)
             case _:
+                if connection is self._connection:
+                    self.silent_tick_count = 0
                 self.is_verified &= not isinstance(request, RetainSegments)
                 return super()._handle_request(connection, request)
         connection.send_frame(msgpack.encode(self.describe_state()))

@@ -127,7 +127,7 @@ class PeerStorage:
             return None
         return MirrorReplicator(self.local, self.mirror, self._database_path, report_failure)
 
-    async def start_writer(self, recovery: Recovery, replicator: Replicator[Any] | None) -> LogWriter:
+    async def start_writer(self, recovery: Recovery, replicator: Replicator[Any] | None = None) -> LogWriter:
         """Begin a timeline in the log and then in the database, whose state thus stays one of the log."""
         state, database = recovery.state, recovery.database
         create_header = None
@@ -188,7 +188,7 @@ class PeerStorage:
 
             with closing(Connection(url)) as connection:
                 end_other_writers(connection)
-        database = open_database(alliance, config, url)
+        database = open_database(alliance, config, url, is_standby=self._is_standby)
         for warning in database.list_schema_warnings():
             logger.warning("schema_warning", extra={"cause": warning})
         unmanaged_tables = database.get_catalog().unmanaged_tables

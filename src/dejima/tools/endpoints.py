@@ -49,6 +49,17 @@ def find_latest_launch(
     return read_generated_file(RunDirectory(directory).get_launch_file(replica), PeerLaunch)
 
 
+def list_other_replicas(directory: Path, launch: PeerLaunch, data_directory: Path | None) -> list[PeerLaunch]:
+    """Return the launches of a cluster's other replicas of the same peer on this host."""
+    if is_deployment(directory) or data_directory is not None:
+        return []
+    from dejima.tools.replicas import list_database_urls
+
+    urls = list_database_urls(launch.name, read_manifest(directory).peers[launch.name])
+    files = [RunDirectory(directory).get_launch_file(replica) for replica, url in urls.items() if url]
+    return [other for file in files if (other := read_generated_file(file, PeerLaunch)) != launch]
+
+
 def find_own_peer_launch(directory: Path, name: str, data_directory: Path | None) -> PeerLaunch:
     """Refuse the peer of another user: it could not open the files that this process creates."""
     launch = find_latest_launch(directory, name, data_directory, must_be_stopped=True)

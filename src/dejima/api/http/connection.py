@@ -275,7 +275,8 @@ class HttpConnection(ClientConnection, Responder):
             request = requests.popleft()
             if isinstance(request, Request):
                 self.is_busy = True
-                self._is_keep_alive, self._is_chunked = request.is_keep_alive, request.is_http_1_1
+                self._is_keep_alive = request.is_keep_alive and self.listener.is_accepting
+                self._is_chunked = request.is_http_1_1
                 self._omits_body, self._running_token = request.method == b"HEAD", request.token
                 if not requests:
                     self._request_bytes = len(request.body) + len(self._body)

@@ -4,7 +4,6 @@ from collections.abc import Iterable
 
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.installation import WRITER_LOCK_KEY
-from dejima.database.postgresql.queries import OWN_SCHEMA
 
 _TERMINATE_SQL = f"""SELECT pg_terminate_backend(pid) FROM pg_stat_activity
 WHERE datname = current_database() AND usename = session_user AND pid <> pg_backend_pid()
@@ -14,8 +13,8 @@ WHERE datname = current_database() AND usename = session_user AND pid <> pg_back
             OR mode NOT IN ('AccessShareLock', 'ShareUpdateExclusiveLock')
                 AND relation IN (SELECT tgrelid FROM pg_trigger WHERE tgname ~ '^dejima_')))"""
 """A SQL session's backend has its client's application_name, so only its locks identify it."""
-_CATALOG_VERSION_SQL = f"""
-WITH namespaces AS (SELECT oid, xmin FROM pg_namespace WHERE nspname !~ '^(pg_|{OWN_SCHEMA}$)'),
+_CATALOG_VERSION_SQL = """
+WITH namespaces AS (SELECT oid, xmin FROM pg_namespace WHERE nspname !~ '^(pg|dejima)_'),
     relations AS (SELECT oid, xmin FROM pg_class
         WHERE oid >= 16384 AND relnamespace IN (SELECT oid FROM namespaces))
 SELECT count(*), sum(hashtext(xmin::text)) FROM (
@@ -28,6 +27,7 @@ SELECT count(*), sum(hashtext(xmin::text)) FROM (
     UNION ALL SELECT xmin FROM pg_sequence WHERE seqrelid IN (SELECT oid FROM relations)
     UNION ALL SELECT xmin FROM pg_constraint WHERE connamespace IN (SELECT oid FROM namespaces)
     UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384 AND pronamespace IN (SELECT oid FROM namespaces)
+        AND proname !~ '^dejima_'
     UNION ALL SELECT xmin FROM pg_type WHERE oid >= 16384 AND typnamespace IN (SELECT oid FROM namespaces)
     UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_cast
     UNION ALL SELECT xmin FROM pg_enum UNION ALL SELECT xmin FROM pg_inherits

@@ -29,6 +29,7 @@ from dejima.server.workers.process import start_worker_process
 from dejima.server.workers.shared_memory import SharedCounters
 
 MAX_FAILED_START_COUNT = 3
+START_CHECK_SECONDS = 0.05
 
 logger = logging.getLogger(__name__)
 
@@ -59,6 +60,8 @@ class WorkerPool:
         self._tasks = [
             asyncio.create_task(self._supervise_worker(index)) for index in range(launch.http_workers)
         ]
+        if launch.replica_count > 1:
+            self._tasks.append(asyncio.create_task(self._serve_until_started()))
         apis.context.forward_cancellation = lambda key: self._broadcast_message(Cancellation(0, key))
         driver.poll_listeners.append(self._handle_poll)
         driver.schedule_poll()
@@ -142,6 +145,14 @@ class WorkerPool:
     def _send_credentials(self, channel: ChannelToWorker) -> None:
         socket_count = len(self._apis.http_sockets)
         channel.send_urgent_message(Credentials(self._launch, channel.worker_index, socket_count))
+
+    async def _serve_until_started(self) -> None:
+        """A worker takes longer to start than the rest of a promotion."""
+        listeners = await self._apis.serve_worker_sockets()
+        while not (self._is_draining or any(channel.started.is_set() for channel in self._channels)):
+            await asyncio.sleep(START_CHECK_SECONDS)
+        for listener in listeners:
+            listener.stop_accepting()
 
     async def _supervise_worker(self, index: int) -> None:
         failed_start_count = 0

@@ -29,7 +29,8 @@ class ReplicaSet:
         self.promotion_listeners: list[Callable[[ReplicaProcess], None]] = []
         self._cluster = cluster
         self._scheduler = cluster.scheduler
-        self._epoch = 0
+        self.epoch = 0
+        """Of the latest primary that has started to serve."""
         self._known_epochs: defaultdict[str, int] = defaultdict(int)
         """By node, the latest epoch of this peer that its transport has seen."""
         self._release_times: dict[frozenset[str], float] = {}
@@ -77,8 +78,8 @@ class ReplicaSet:
 
     def announce_primary(self, replica: ReplicaProcess) -> None:
         assert replica.primary is not None
-        if replica.primary.epoch > self._epoch:
-            self._epoch = replica.primary.epoch
+        if replica.primary.epoch > self.epoch:
+            self.epoch = replica.primary.epoch
             self._cluster.peers[self.name] = self._cluster.processes[self.name] = replica
         for name in self._cluster.processes:
             delay = self._get_hold_time(replica, name) + self.random.random() ** 3 * _MAX_ANNOUNCEMENT_DELAY
