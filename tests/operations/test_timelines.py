@@ -116,8 +116,11 @@ def test_mirror_that_is_found_after_fenced_starts_restores_the_peer(start_allian
     cluster.stop_node("a")
 
     parts["mirror"].restore_copy(mirror)
+    for _ in range(2):
+        with pytest.raises(DejimaError, match="only old rows of the unmanaged tables note"):
+            cluster.start_node("a")
+    assert cluster.query_database("a", "SELECT 1 FROM sqlite_schema WHERE name = 'note'") == []
+    cluster.query_database("a", "ALTER TABLE note_dejima_outdated RENAME TO note")
     cluster.start_node("a")
 
     assert cluster.query_rows("a", "SELECT value FROM item WHERE id = 1") == [(1,)]
-    [warning] = [entry for entry in cluster.read_log("a") if entry["event"] == "exempt_tables_outdated"]
-    assert warning["cause"].endswith("note")

@@ -35,6 +35,7 @@ from dejima.storage.log import Log
 from dejima.storage.mirror import RETAINED_SEGMENT_COUNT_WITHOUT_SNAPSHOT, DirectoryMirror, read_definitions
 from dejima.storage.recovery import Recovery, recover_database
 from dejima.storage.replay import compute_table_versions, list_altered_tables, list_live_transactions
+from dejima.storage.unmanaged_tables import mark_outdated_tables
 
 RETRY_SECONDS = 0.2
 
@@ -96,13 +97,15 @@ class PeerStorage:
             self.check_installation()
         standbys = primary.list_snapshot_sources() if primary else []
         recovery = recover_database(
-            self.local, self.mirror, self._database_path, self._open_database, follower, standbys
+            self.local,
+            self.mirror,
+            self._database_path,
+            self._open_database,
+            follower,
+            standbys,
+            partial(mark_outdated_tables, self._launch.peer),
         )
         self._ends_other_writers = False
-        unmanaged_tables = self.managed_database.adapter.get_catalog().unmanaged_tables
-        if recovery.is_restored and (tables := ", ".join(sorted(unmanaged_tables))):
-            cause = f"the log has no writes to exempt tables; restore these from your own backup: {tables}"
-            logger.warning("exempt_tables_outdated", extra={"cause": cause})
         state = recovery.state
         upgrade_peer_state(state, self._launch.alliance)
         self.managed_database.read_time = recovery.clock.read_time

@@ -18,6 +18,7 @@ from dejima.storage.log import list_segments, reconcile_copies
 from dejima.storage.mirror import SQLITE_SIDECAR_SUFFIXES, compute_schema_digest
 from dejima.storage.replay import adopt_header, check_ancestor, read_current_records, replay_segments
 from dejima.storage.retention_clock import RetentionClock
+from dejima.storage.unmanaged_tables import refuse_outdated_tables
 
 logger = logging.getLogger(__name__)
 
@@ -40,13 +41,16 @@ def recover_database(
     open_database: Callable[[], CommitStore],
     follower: LogFollower | None = None,
     standbys: Sequence[Mirror] = (),
+    prepare_snapshot: Callable[[Path], None] = lambda path: None,
 ) -> Recovery:
     """Repair whichever part is old, empty or corrupt. A crash at any point loses nothing.
 
     `database_path` is None unless the database is a SQLite file. Raises `LogGapError` if the log continues
     neither the database nor a snapshot. A promoted standby passes its `follower` of `local`, and the other
-    `standbys`, whose databases serve as snapshots.
+    `standbys`, whose databases serve as snapshots. `prepare_snapshot` edits a snapshot before it is used.
     """
+    if database_path is not None and follower is None:
+        refuse_outdated_tables(database_path)
     mirror_frame_lag = _reconcile_logs(local, mirror) if mirror is not None else 0
     state = follower.recover_state() if follower else recover_state(read_current_records(local))
     has_log = bool(list_segments(local))
@@ -59,7 +63,9 @@ def recover_database(
         # The operator of a fenced peer restores a backup on purpose, before resynchronizing.
         if database_path is None or (state.identity.fence_reason and not (is_missing or state.position)):
             raise
-        _restore_database(standbys if mirror is None else [mirror], database_path, str(error))
+        _restore_database(
+            standbys if mirror is None else [mirror], database_path, prepare_snapshot, str(error)
+        )
         recovery = _open_and_replay(open_database, mirror or local, state)._replace(is_restored=True)
     try:
         refresh_snapshot(mirror, database_path, mirror_frame_lag)
@@ -113,14 +119,22 @@ def _open_and_replay(
     return Recovery(database, state, clock)
 
 
-def _restore_database(mirrors: Sequence[Mirror], database_path: Path, cause: str) -> None:
+def _restore_database(
+    mirrors: Sequence[Mirror], database_path: Path, prepare_snapshot: Callable[[Path], None], cause: str
+) -> None:
     if (mirror := next((each for each in mirrors if each.describe_snapshot() is not None), None)) is None:
         raise LogGapError(
             f"{cause}. No mirror has a usable snapshot: "
             "attach the mirror, or restore a newer backup of the database"
         )
-    replace_database(database_path, mirror.fetch_snapshot)
+
+    def write_copy(path: Path) -> None:
+        mirror.fetch_snapshot(path)
+        prepare_snapshot(path)
+
+    replace_database(database_path, write_copy)
     logger.warning("database_restored", extra={"cause": cause})
+    refuse_outdated_tables(database_path)
 
 
 def replace_database(database_path: Path, write_copy: Callable[[Path], object]) -> None:
