@@ -45,7 +45,7 @@ class ChunkList:
         self.chunks: list[bytes] = []
         self.row_count = self.encoded_byte_count = 0
         self.rows_per_chunk = rows_per_chunk
-        self.on_chunk: Callable[[], None] = lambda: None
+        self.on_chunk: Callable[[], None] | None = None  # A default lambda could not be pickled.
         self._known_chunks = {} if known_chunks is None else known_chunks
         self._max_chunk_bytes = max_chunk_bytes
         self._byte_count = 0
@@ -82,7 +82,8 @@ class ChunkList:
             raise StepError(TRANSACTION_TOO_LARGE, message, status=Status.INVALID)
         self.row_count += row_count
         self.encoded_byte_count += len(encoded)
-        self.on_chunk()
+        if self.on_chunk is not None:
+            self.on_chunk()
 
     def move_full_chunks(self, rows: list[Any]) -> None:
         """Take whole chunks from the start of `rows`. The last row stays, because it may be incomplete."""
