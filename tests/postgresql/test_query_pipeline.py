@@ -10,8 +10,9 @@ import uvloop
 
 from dejima.api.queries import QueryExecutor
 from dejima.database.postgresql import query_pipeline
+from dejima.database.postgresql.connection import decode_rows
 from dejima.transactions import Refusal, Statement
-from tests.database.members import Member, define_share
+from tests.database.members import Member, build_step, define_share
 
 SCHEMA = "CREATE TABLE cab (id int PRIMARY KEY, fare int); INSERT INTO cab VALUES (1, 10), (2, 20), (3, 0);"
 FARE_SQL = "SELECT fare FROM pool_cab WHERE id = :value"
@@ -155,3 +156,20 @@ def test_query_runs_again_if_the_rules_changed_meanwhile(client):
     client.service.rules_version += 1
     assert client.collect_outcomes([future]) == [[(10,)]]
     assert client.executor.counts.thread_count == thread_count + 1
+
+
+def test_row_past_the_result_limit_is_refused_before_it_is_decoded(client, monkeypatch):
+    def decode_short_rows(command, result):
+        assert all(len(result.get_value(index, 0) or b"") < 1_000_000 for index in range(result.ntuples))
+        return decode_rows(command, result)
+
+    monkeypatch.setattr("dejima.database.postgresql.connection.decode_rows", decode_short_rows)
+    sql = "SELECT repeat(repeat('x', 1000), n) FROM unnest(ARRAY[0, CAST(:value AS int)]) AS n"
+    client.repeat_until_pipelined(sql, 0)
+
+    assert client.run_queries(sql, 70_000) == ["result_too_large"]
+    assert client.run_queries(sql, 0) == [[("",), ("",)]]
+    steps = [build_step(Statement(sql, {"value": value})) for value in (0, 70_000, 0)]
+    client.member.run_steps(steps)  # It loses its connection, so the protocol would repeat it.
+    codes = [step.refusal and step.refusal.code for step in client.member.run_steps(steps).steps]
+    assert codes == [None, "result_too_large", None]

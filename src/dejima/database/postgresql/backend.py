@@ -24,6 +24,7 @@ from dejima.database.postgresql.errors import (
     build_busy_error,
     translate_error,
 )
+from dejima.database.postgresql.input_limit import OversizedRowError, OversizedStatements
 from dejima.database.postgresql.pool import RunnerPool
 from dejima.database.postgresql.reader import PostgresqlReader
 from dejima.database.postgresql.scans import open_scan_transaction
@@ -78,6 +79,7 @@ class PostgresqlBackend:
         self._peer = peer
         self._schema = schema
         self._pool = pool
+        self._oversized = OversizedStatements()
         self._deferred = DeferredConstraints(
             schema.tables, checks_all_deferrable=schema.may_defer_constraints
         )
@@ -271,10 +273,14 @@ class PostgresqlBackend:
     ) -> tuple[StatementResult, list[ViewWrite]]:
         state = _get_state()
         state.remaining_statement_count -= 1
+        self._oversized.check_statement((statement.sql, parameters))
         try:
             command, rows, row_count, view_writes = state.execute_query(
                 statement, parameters, collect_result_rows
             )
+        except OversizedRowError:
+            self._oversized.add_statement((statement.sql, parameters))
+            raise
         except StorageError as error:
             raise self._translate_error(error, is_client_sql=True) from None
         return build_result(command, rows, row_count), view_writes

@@ -16,6 +16,7 @@ from psycopg.rows import namedtuple_row
 from dejima.changes import Row
 from dejima.database import waiting
 from dejima.database.postgresql.errors import INDETERMINATE_DATATYPE, ServerError
+from dejima.database.postgresql.input_limit import InputLimit, OversizedRowError
 from dejima.database.postgresql.values import (
     ARRAY_OIDS,
     TEXT_OID,
@@ -24,7 +25,7 @@ from dejima.database.postgresql.values import (
     encode_parameters,
     get_decoder,
 )
-from dejima.database.refusals import StepError
+from dejima.database.refusals import MAX_RESULT_BYTES, StepError
 from dejima.errors import DatabaseUnavailableError
 from dejima.sql.text import quote_text
 
@@ -60,7 +61,7 @@ _SESSION_SETTINGS = {
     "tcp_keepalives_count": "5",
 }
 _MAX_COMMAND_COUNT = 2048
-_CHUNK_ROW_COUNT = 64
+_BYTEA_OID = psycopg.postgres.types["bytea"].oid
 _WAIT_INTERVAL_SECONDS = 0.02
 _CANCEL_INTERVAL_SECONDS = 0.1
 _TIME_LITERAL_PATTERN = re.compile(r"'[^']*\b(now|today|tomorrow|yesterday)\b(?!\s*\()[^']*'", re.IGNORECASE)
@@ -132,6 +133,8 @@ class Connection:
         self._command_numbers = count()
         self._unread_sync_count = 0
         self._row_count = 0
+        self._limit: InputLimit | None = None
+        """A longer message of the running round trip closes the connection."""
         self._queued_error: ServerError | None = None
         if self.libpq.server_version >= 17_00_00:
             self.queue.append(build_call("SET transaction_timeout = 0"))
@@ -250,7 +253,8 @@ class Connection:
         """Return the rows and the row count of the next call. `collect_rows` gets the rows as they arrive."""
         try:
             if collect_rows and command.decoders:
-                self.libpq.set_chunked_rows_mode(_CHUNK_ROW_COUNT)
+                self.libpq.set_single_row_mode()
+                self._limit = InputLimit(MAX_RESULT_BYTES * (2 if _BYTEA_OID in command.type_oids else 1))
                 return collect_rows(self._stream_rows(command)), self._row_count
             rows: list[Row] = []
             while (result := self._read_result()) is not None:
@@ -274,7 +278,7 @@ class Connection:
     def send_queue(self) -> None:
         """Send the queued calls without waiting for their results."""
         libpq = self.libpq
-        self.send_time = time.monotonic()
+        self.send_time, self._limit = time.monotonic(), None
         try:
             for command, arguments in self.queue:
                 if command.array_indexes:
@@ -301,8 +305,11 @@ class Connection:
         try:
             if not blocks:
                 libpq.consume_input()
+                limit = InputLimit(MAX_RESULT_BYTES)
             while self._unread_sync_count:
                 if not blocks and libpq.is_busy():
+                    if limit.is_exceeded():
+                        raise psycopg.OperationalError("a row exceeds the limit of a result")
                     return False
                 if (result := self._skip_result()) is None:
                     continue
@@ -332,11 +339,16 @@ class Connection:
         return result
 
     def _wait_for_server(self, *, needs_write: bool) -> None:
+        if self._limit is not None and self._limit.is_exceeded():
+            self.close()
+            raise OversizedRowError
         if waiting.wait_for_socket(self.libpq.socket, _WAIT_INTERVAL_SECONDS, needs_write=needs_write):
             self.libpq.consume_input()
         elif self._cancel_time > self.send_time:
             self.cancel_command()
         self.on_wait(time.monotonic() - self.send_time)
+        if self._limit is not None:
+            self._limit = InputLimit(self._limit.max_message_bytes)
 
     def _discard_results(self, remaining_sync_count: int = 0) -> None:
         while self._unread_sync_count > remaining_sync_count:
