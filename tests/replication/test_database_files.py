@@ -136,7 +136,7 @@ def test_offline_commands_act_on_the_last_primary(cluster, tmp_path):
     cluster.stop_all_nodes()
     assert str(get_path(cluster, primary).parent) in run_peer_command("uninstall").stdout
     run_script(get_path(cluster, primary), INCREMENT.format(1))
-    assert "fenced" in run_command("cluster", "up", cluster.directory).stderr
+    assert "uninstalled" in run_command("cluster", "up", cluster.directory).stderr
     assert cluster.query_database(primary, "SELECT value FROM item WHERE id = 1") == [(2,)]
 
 
