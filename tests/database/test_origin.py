@@ -145,5 +145,5 @@ def test_feed_has_origins_and_commit_times(open_member):
 
 def test_feed_entry_of_format_version_1_has_no_origin():
     entry = msgpack.encode([{"app-1-7": [["job", None, [1]]]}])
-    [commit] = decode_batches([(1, entry)], 0, [[2, {"job": ["id"]}]])
+    [commit] = decode_batches([(1, entry)], 0, [[2, {"job": ["id"]}]], frozenset())
     assert commit == CommittedChanges(1, {"app-1-7": [("job", None, {"id": 1})]}, {}, None)

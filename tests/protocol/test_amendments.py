@@ -285,3 +285,16 @@ def test_members_behind_a_refusal_agree_on_one_generated_value(topology):
     outcome = run_write(scenario, "UPDATE entry SET value = 120 WHERE id = 1")
     assert outcome.amendments[0].amended_by == {"value": "d", "stamp": "b"}
     assert read_common_rows(scenario) == [(100, 0)]
+
+
+@pytest.mark.parametrize(("limit", "value"), [("MAX_AMENDED_ROW_COUNT", 2), ("MAX_AMENDED_BYTES", 45)])
+def test_size_limit_applies_only_to_amended_transactions(monkeypatch, limit, value):
+    monkeypatch.setattr(f"dejima.database.amendments.steps.{limit}", value)
+    scenario = create_scenario("ab bc", b=CAP)
+    for _ in range(2):  # The second write has its round in advance.
+        assert (
+            run_write(scenario, "UPDATE entry SET value = 120, note = 1").error.code
+            == "transaction_too_large"
+        )
+    assert run_write(scenario, "UPDATE entry SET value = 70").status is Status.COMMITTED
+    assert run_write(scenario, "UPDATE entry SET value = 120 WHERE id < 3").status is Status.COMMITTED

@@ -1,7 +1,8 @@
 """Runs the putbacks of one step round by round, and derives what its groups must be told next."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import groupby
+from typing import TypeVar
 
 from dejima.changes import Row, RowChange, is_key_update_marker
 from dejima.database.amendments.cells import (
@@ -29,7 +30,10 @@ from dejima.database.projections import ViewChanges
 from dejima.database.putbacks import build_before_image_error, build_mismatch_error, run_putbacks
 from dejima.database.refusals import StepError
 from dejima.database.shares import SharedView
+from dejima.database.waiting import yield_if_due
 from dejima.rules.putbacks.triggers import Volatility
+
+T = TypeVar("T")
 
 
 class RoundRunner:
@@ -64,6 +68,7 @@ class RoundRunner:
             self.add_version(view, RowVersion(*change), is_sent=False)
 
     def add_version(self, view: SharedView, version: RowVersion, *, is_sent: bool) -> None:
+        yield_if_due()
         _, key, before, after, round_number, _ = version
         if before is after and not round_number:
             if not is_sent:
@@ -75,15 +80,18 @@ class RoundRunner:
         (row.sent if is_sent else row.received).append(version)
         self.round_number = max(self.round_number, round_number)
 
+    def iterate_rows(self) -> Iterator[SharedRow]:
+        return _interleave_events(self.rows.values())
+
     def list_requests(self) -> list[Request]:
         requests: dict[SharedView, list[RowChange]] = {}
-        for row in self.rows.values():
+        for row in self.iterate_rows():
             for version in row.received:
                 requests.setdefault(row.view, []).append(version[:4])
         return list(requests.items())
 
     def drop_superseded_versions(self) -> None:
-        for row in self.rows.values():
+        for row in self.iterate_rows():
             row.record_requested_values()
             last = max(version.round_number for version in row.sent + row.received)
             last_received = max((version.round_number for version in row.received), default=0)
@@ -95,19 +103,22 @@ class RoundRunner:
         self._follow_writes(None)
         for row_id, change in self._predicted.items():
             self._amendments.own.add_cells(self._list_deviations(self.rows[row_id], change[3]))
-        numbers = {each.round_number for row in self.rows.values() for each in row.sent + row.received}
+        numbers = {each.round_number for row in self.iterate_rows() for each in row.sent + row.received}
         for number in sorted(numbers):
             inputs = [
                 (row, each)
-                for row in self.rows.values()
+                for row in self.iterate_rows()
                 for each in row.received
                 if each.round_number == number and (number or (row.view, row.key) not in self._predicted)
             ]
-            for row in self.rows.values() if number else ():
+            for row in self.iterate_rows() if number else ():
                 for version in row.sent + row.received:
                     if version.round_number == number:
                         self._amendments.add_version(row, version)
-            assignments = [_list_assignments(*each, separates_authors=separates_authors) for each in inputs]
+            assignments = [
+                _list_assignments(*each, separates_authors=separates_authors)
+                for each in _interleave_events(inputs)
+            ]
             for author in sorted({author or "" for each in assignments for author in each}):
                 pairs = zip(inputs, assignments, strict=True)
                 writes = [(*each, by_author[author]) for each, by_author in pairs if author in by_author]
@@ -131,7 +142,7 @@ class RoundRunner:
             deferred = _find_dependent_rows([row for row, _, _ in writes])
             targets = [
                 (row, target)
-                for row, version, indexes in writes
+                for row, version, indexes in _interleave_events(writes)
                 if row not in deferred
                 and (target := self._build_target(row, version, indexes)) != row.current
             ]
@@ -144,14 +155,14 @@ class RoundRunner:
                 run_putbacks(combine_key_updates(requests, self.markers), self._executor, earlier)
                 self._backend.run_deferred_triggers()
                 self._follow_writes(author)
-            for row, target in targets:
+            for row, target in _interleave_events(targets):
                 self._amendments.own.add_cells(self._list_deviations(row, target))
             writes = [write for write in writes if write[0] in deferred]
 
     def _build_target(self, row: SharedRow, version: RowVersion, indexes: Sequence[int]) -> Row | None:
-        assigned = {index for index in indexes if not self._amendments.is_overruled(row, version, index)}
         if row.current is None or version.after is None:
             return row.current if self._amendments.is_overruled(row, version, WHOLE_ROW) else version.after
+        assigned = {index for index in indexes if not self._amendments.is_overruled(row, version, index)}
         pairs = enumerate(zip(row.current, version.after, strict=True))
         return tuple(requested if index in assigned else current for index, (current, requested) in pairs)
 
@@ -167,22 +178,22 @@ class RoundRunner:
         self._executor.lock_operations(self._operation_count)
         self._operation_count = len(self._backend.operations)
         self.changes = self._maintainer.compute_changes(self._backend.operations[self._start :])
-        images = {row: row.before for row in self.rows.values()}
+        images = {row: row.before for row in self.iterate_rows()}
         for view, changes in self.changes.items():
-            for _, key, before, after in changes:
+            for _, key, before, after in _interleave_events(changes):
                 if before is not after:
                     row = self.rows.setdefault((view, key), SharedRow(view, key, before, before))
                     if row.before != before:
                         raise build_before_image_error(view, key)
                     images[row] = after
-        for row, image in images.items():
+        for row, image in _interleave_events(images.items()):
             row.record_write(image, author)
 
     def _restore_generated_values(self, round_number: int) -> None:
         """Undo the generation of a value for a column that is already amended, or was already sent."""
         cells = [
             (row.view, version.after, index)
-            for row in self.rows.values()
+            for row in self.iterate_rows()
             for index in row.view.volatile_columns
             if row.current and (version := row.find_version(round_number)) and version.after
             if row.current[index] != version.after[index]
@@ -190,7 +201,7 @@ class RoundRunner:
         ]
         if cells:
             overwrite_cells(cells, self._executor, self._start)
-            authors = {row: row.authors.copy() for row in self.rows.values()}
+            authors = {row: row.authors.copy() for row in self.iterate_rows()}
             self._follow_writes(None)
             for row, row_authors in authors.items():
                 row.authors = row_authors
@@ -212,7 +223,7 @@ class RoundRunner:
 
     def _check_round(self, round_number: int) -> None:
         """Check PutGet for the inputs of a round. A sent version that fails it is withdrawn."""
-        for row in self.rows.values():
+        for row in self.iterate_rows():
             amended = row.view.putback.amended_columns if self._step.origin else ()
             for version in row.received:
                 if version.round_number == round_number and any(
@@ -231,11 +242,11 @@ class RoundRunner:
     def _attribute_cells(self) -> None:
         """Give each amended value its author in every view, and refuse the step if it needs a round."""
         cells = self._amendments.agreed
-        for row in self.rows.values():
+        for row in self.iterate_rows():
             row.record_requested_values()
         new_cells = [
             cell
-            for row in self.rows.values()
+            for row in self.iterate_rows()
             if row.received
             for cell in self._list_deviations(
                 row, max(row.received, key=lambda each: each.round_number).after
@@ -245,7 +256,7 @@ class RoundRunner:
         if new_cells:
             self._enter_granted_round([self.rows[cell.view, cell.key] for cell in new_cells])
             cells.add_cells(new_cells)
-        for row in self.rows.values() if self.round_number else ():
+        for row in self.iterate_rows() if self.round_number else ():
             for index in range(len(row.current or ())):
                 columns, is_changed = list_base_columns(row.view, index), row.has_changed(index)
                 if found := cells.find_cell(row.view, row.key, columns, accepts_any_row=is_changed):
@@ -288,14 +299,14 @@ class RoundRunner:
         """
         if contradicted := [
             row
-            for row in self.rows.values()
+            for row in self.iterate_rows()
             if any(
                 each.round_number == self.round_number and each.after != row.current for each in row.received
             )
         ]:
             self._enter_granted_round(contradicted)
         deltas: dict[str, dict[RowChange, None]] = {}
-        for row in self.rows.values():
+        for row in self.iterate_rows():
             last_number = last.round_number if (last := row.find_version()) else -1
             outdated = [
                 version
@@ -313,6 +324,13 @@ class RoundRunner:
         for view, changes in self.changes.items():
             deltas.get(view.group, {}).update(dict.fromkeys(filter(is_key_update_marker, changes)))
         return {group: list(changes) for group, changes in deltas.items()}
+
+
+def _interleave_events(items: Iterable[T]) -> Iterator[T]:
+    """Yield `items`, and let the event loop run in between."""
+    for item in items:
+        yield_if_due()
+        yield item
 
 
 def _list_assignments(

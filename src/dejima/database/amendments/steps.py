@@ -1,21 +1,26 @@
 """Runs a step that this member may amend, or that carries another member's amendment."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
+
+from msgspec import msgpack
 
 from dejima.changes import RowChange
 from dejima.database.amendments.rounds import RoundRunner
 from dejima.database.amendments.rows import SharedRow
-from dejima.database.amendments.versions import WHOLE_ROW, decode_version
+from dejima.database.amendments.versions import EARLY_ROUND, WHOLE_ROW, decode_version
 from dejima.database.deltas import ViewMaintainer
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import PUTBACK_MISMATCH, Accepted, Step
 from dejima.database.key_updates import Request
 from dejima.database.projections import add_group_changes
-from dejima.database.refusals import FOREIGN_KEY_VIOLATION, StepError
+from dejima.database.refusals import FOREIGN_KEY_VIOLATION, TRANSACTION_TOO_LARGE, StepError
 from dejima.database.row_rules import RejectCheck
 from dejima.database.shares import SharedView
-from dejima.transactions import AmendedRow
+from dejima.transactions import AmendedRow, Status
+
+MAX_AMENDED_ROW_COUNT, MAX_AMENDED_BYTES = 50_000, 16 << 20
+"""Of one group's changes in an amended step. They are not divided into chunks."""
 
 _INTERMEDIATE_STATE_CODES = (
     PUTBACK_MISMATCH,
@@ -45,6 +50,8 @@ class AmendedStepRunner:
 
         If the tables cannot hold the rows before their amendment, they get the final rows at once.
         """
+        if step.granted_round > EARLY_ROUND:
+            _check_sizes(changes for _, changes in step.incoming)
         predicted, earlier = requests.copy(), self._backend.operations[start:]
         rounds = self._create_rounds(step, start, predicted)
         requests[:] = rounds.list_requests()
@@ -75,12 +82,12 @@ class AmendedStepRunner:
 
     def complete_result(self, step: Step, rounds: RoundRunner, result: Accepted, *, is_origin: bool) -> None:
         """Evaluate the `reject` rules, and give `result` its changes."""
-        for row in rounds.rows.values():
+        for row in rounds.iterate_rows():
             for evaluation in self._list_evaluations(step, row, row.view.reject_checks, is_origin):
                 self._evaluate_rule(*evaluation)
         if evaluations := [
             evaluation
-            for row in rounds.rows.values()
+            for row in rounds.iterate_rows()
             for evaluation in self._list_evaluations(step, row, row.view.preconditions, is_origin)
         ]:
             self._backend.rollback_to_savepoint()
@@ -89,8 +96,9 @@ class AmendedStepRunner:
                 self._evaluate_rule(*evaluation)
             self._backend.replay_operations(result.operations[len(result.client_operations) :])
         result.changes, result.net_changes = rounds.collect_deltas(), add_group_changes(rounds.changes, {})
+        _check_sizes(result.net_changes.values())
         if is_origin:
-            result.amended_rows = tuple(_describe_row(row) for row in rounds.rows.values() if row.authors)
+            result.amended_rows = tuple(_describe_row(row) for row in rounds.iterate_rows() if row.authors)
 
     def _list_evaluations(
         self, step: Step, row: SharedRow, checks: Sequence[RejectCheck], is_origin: bool
@@ -107,6 +115,14 @@ class AmendedStepRunner:
         if self._backend.origin_readers:
             self._backend.set_origin(author)
         self._check_rules([check], [change])
+
+
+def _check_sizes(deltas: Iterable[Sequence[RowChange]]) -> None:
+    for changes in deltas:
+        if len(changes) > MAX_AMENDED_ROW_COUNT or len(msgpack.encode(changes)) > MAX_AMENDED_BYTES:
+            limits = f"max_amended_row_count={MAX_AMENDED_ROW_COUNT} or max_amended_bytes={MAX_AMENDED_BYTES}"
+            message = f"a group's changes in an amended transaction exceed {limits}; divide the transaction"
+            raise StepError(TRANSACTION_TOO_LARGE, message, status=Status.INVALID)
 
 
 def _describe_row(row: SharedRow) -> AmendedRow:
