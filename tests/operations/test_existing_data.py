@@ -1,6 +1,7 @@
 """The tools that bring a member with its own schema and rows into a group."""
 
 import json
+from pathlib import Path
 from uuid import uuid4
 
 import psycopg
@@ -10,8 +11,11 @@ from dejima.tools.check import check_alliance
 from dejima.tools.cluster import start_nodes, stop_cluster
 from dejima.tools.postgresql import get_database_url
 from tests.operations.test_reconfigure import wait_until_serving
-from tests.support.alliances import create_item_alliance
+from tests.support.alliances import create_item_alliance, create_note_alliance
 from tests.support.clusters import RunningCluster, run_command, wait_until
+from tests.support.deployments import allocate_address
+from tests.support.manual import run_page
+from tests.support.storage import PostgresqlPart
 
 PRIVATE_SCHEMA = """
 CREATE TABLE trip (id INTEGER PRIMARY KEY, item_id INTEGER REFERENCES item ON DELETE CASCADE);
@@ -33,6 +37,30 @@ def alliance(request):
     alliance.schemas["a"] += PRIVATE_SCHEMA + TRIGGERS[request.param]
     alliance.peers["a"] |= {"database": "postgresql"} if request.param == "postgresql" else {}
     return alliance
+
+
+def test_manual_leads_from_differing_databases_to_an_alliance_and_out_again(postgresql_url, tmp_path):
+    run_page("existing-data.md", tmp_path / "city", FLEET_URL=postgresql_url)
+    assert "dejima_" not in PostgresqlPart(postgresql_url).save_copy(tmp_path / "dump").read_text()
+    files = [path for path in tmp_path.glob("city/.run/*/fleet*/**/*") if path.is_file()]
+    assert files and not [path for path in files if b"Dalia" in path.read_bytes()]
+
+
+def test_uninstall_applies_the_log_and_erases_it_at_a_mirror_process(start_alliance, tmp_path):
+    cluster = start_alliance(create_note_alliance("ab", mirror=allocate_address()))
+    run_command("peer", "backup", cluster.directory, "a", tmp_path)
+    cluster.commit_transaction("a", "INSERT INTO note VALUES (1, 'only in the log')")
+    for name in ("a", "a.mirror"):
+        cluster.stop_node(name)
+    run_command("peer", "restore", cluster.directory, "a", tmp_path)
+    assert "mirror" in run_command("peer", "uninstall", cluster.directory, "a").stderr
+    cluster.start_node("a.mirror")
+    assert "are erased" in run_command("peer", "uninstall", cluster.directory, "a").stdout
+
+    files = filter(Path.is_file, cluster.directory.rglob("*"))
+    assert [path.name for path in files if b"only in the log" in path.read_bytes()] == ["database.db"]
+    assert cluster.query_database("a", "DELETE FROM note RETURNING id") == [(1,)]
+    assert cluster.query_database("a", "SELECT name FROM sqlite_schema ORDER BY 1") == [("item",), ("note",)]
 
 
 def test_check_names_the_private_tables_of_an_incoming_deletion(alliance, tmp_path):

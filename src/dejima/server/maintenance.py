@@ -25,7 +25,6 @@ from dejima.server.process import get_directory_owner
 from dejima.server.sweeps import remove_database_copies
 from dejima.storage.backup import BackupManifest, create_backup, restore_backup
 from dejima.storage.directory import LogDirectory
-from dejima.storage.interface import MirrorUnavailableError
 from dejima.storage.segments import CorruptLogError
 
 MIN_POSITION_GAP = 10**10
@@ -100,7 +99,7 @@ def uninstall_peer(launch: PeerLaunch) -> str:
                 storage.recover_database().database.close()
             elif isinstance(storage.mirror, RemoteMirror):
                 storage.mirror.connect()
-        except (LogGapError, CorruptLogError, MirrorUnavailableError, ConfigurationError) as error:
+        except (LogGapError, CorruptLogError, ConfigurationError) as error:
             cause = str(error)
         _remove_objects(launch)
         if not cause and (next_sequence := storage.local.describe_log().next_sequence):
