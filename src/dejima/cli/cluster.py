@@ -46,6 +46,15 @@ def start_node(directory: AllianceDirectory, name: NodeName) -> None:
     typer.echo(f"Started {name} with pid {entry.pid}. Its log is {entry.log_file}")
 
 
+@app.command("stop")
+def stop_node(directory: AllianceDirectory, name: NodeName) -> None:
+    """Stop one node, and return when it has exited. Its data stays."""
+    from dejima.tools import cluster
+
+    cluster.stop_node(directory, name)
+    typer.echo(f"Stopped {name}.")
+
+
 @app.command("down")
 def stop_cluster(directory: AllianceDirectory) -> None:
     """Stop the nodes that run on this machine. Their data stays."""

@@ -1,12 +1,16 @@
 """Starts and stops the nodes of an alliance directory as background processes."""
 
+import json
 import signal
 from collections.abc import Collection
+from contextlib import suppress
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from dejima.config.alliance import list_nodes
 from dejima.config.document import suggest_name
-from dejima.config.launch import PeerLaunch
+from dejima.config.launch import Launch, PeerLaunch
 from dejima.config.model import Alliance
 from dejima.config.peer import load_peer
 from dejima.tools.alliance_cache import load_cached_alliance
@@ -161,7 +165,9 @@ def _write_launches(directory: Path, alliance: Alliance, plan: Plan, names: list
     manifest = read_manifest(directory) if is_partial else create_manifest(directory, plan)
     entries = manifest.nodes
     for name in names:
-        launch = factory.create_launch(name)
+        launch = _keep_known_groups(
+            factory.create_launch(name), alliance, run_directory.get_launch_file(name)
+        )
         write_generated_file(run_directory.get_launch_file(name), launch, durable=False)
         Path(launch.data_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
         entries[name].data_directory = launch.data_directory
@@ -173,6 +179,16 @@ def _write_launches(directory: Path, alliance: Alliance, plan: Plan, names: list
             manifest.peers[name].mirror = launch.mirror
     _write_manifest(run_directory, manifest)
     return manifest
+
+
+def _keep_known_groups(launch: Launch, alliance: Alliance, previous_file: Path) -> Launch:
+    """A peer that leaves a group must consent to its new definition, even if it is no longer a nearby one."""
+    if isinstance(launch, PeerLaunch) and len(launch.alliance.groups) < len(alliance.groups):
+        with suppress(FileNotFoundError, ValueError):  # A power loss may have left the file empty.
+            names = {*launch.alliance.groups, *json.loads(previous_file.read_bytes())["alliance"]["groups"]}
+            groups = {name: group for name, group in alliance.groups.items() if name in names}
+            return replace(launch, alliance=replace(launch.alliance, groups=launch.alliance.groups | groups))
+    return launch
 
 
 def _write_manifest(run_directory: RunDirectory, manifest: Manifest) -> None:
