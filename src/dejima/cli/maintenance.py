@@ -52,7 +52,7 @@ def resynchronize_peer(
         bool, typer.Option("--lost-secret", help="Accept that repeated idempotency keys run again.")
     ] = False,
 ) -> None:
-    """Let a stopped peer that lost its log and mirror rebuild its shared tables from its neighbors."""
+    """Let a stopped peer that is fenced, or whose copies differ, take its neighbors' shared rows."""
     from dejima.server import maintenance
     from dejima.tools.endpoints import find_own_peer_launch
 
@@ -61,10 +61,9 @@ def resynchronize_peer(
     )
     applied_time = datetime.fromtimestamp(state.applied_time, UTC).isoformat(timespec="seconds")
     start = f"position {state.position} ({applied_time})" if state.applied_time else "its first start"
-    typer.echo(
-        f"Lost: the private writes of {name} from {start} until the failure.\n"
-        f"Start {name}. It is ready once its shared tables equal those of its neighbors."
-    )
+    if not state.is_complete:
+        typer.echo(f"Lost: the private writes of {name} from {start} until the failure.")
+    typer.echo(f"Start {name}. It is ready once its shared tables equal those of its neighbors.")
 
 
 def switch_primary(directory: AllianceDirectory, name: NodeName) -> None:

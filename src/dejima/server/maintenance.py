@@ -18,6 +18,7 @@ from dejima.database.sqlite.schema import PROTOCOL_TABLES
 from dejima.database.timelines import read_history, write_history
 from dejima.errors import ConfigurationError, DejimaError, LogGapError
 from dejima.protocol.membership.resynchronization import create_resynchronization_log
+from dejima.protocol.messages import Stage
 from dejima.runtime.mirror_client import RemoteMirror
 from dejima.runtime.tls import TlsIdentity
 from dejima.server.peer_storage import PeerStorage
@@ -36,6 +37,8 @@ class SurvivingState(NamedTuple):
     position: int
     applied_time: float
     """0.0 if the database has no commit."""
+    is_complete: bool
+    """The peer has lost no commit, but its copies differ from those of a group."""
 
 
 def back_up_peer(launch: PeerLaunch, backup_directory: Path) -> BackupManifest:
@@ -52,7 +55,7 @@ def prepare_resynchronization(launch: PeerLaunch, *, may_lose_keys: bool = False
     """Replace the log of a stopped peer that has lost data, so that its next start repairs its copies."""
     with ExitStack() as resources:
         storage = resources.enter_context(closing(PeerStorage(launch, TlsIdentity(launch))))
-        database = _open_surviving_database(launch, storage, resources)
+        database, is_complete = _open_surviving_database(launch, storage, resources)
         position, applied_time = database.get_applied_position(), database.get_applied_time()
         storage.history = read_history(database).begin_timeline(position)
         write_history(database, storage.history)
@@ -69,22 +72,27 @@ def prepare_resynchronization(launch: PeerLaunch, *, may_lose_keys: bool = False
             *create_resynchronization_log(next_position, may_lose_keys=may_lose_keys),
         ]
         storage.local.install_segment(first_sequence, [msgpack.encode([records])])
-        return SurvivingState(position, applied_time and applied_time + storage.history.clock_offset)
+        return SurvivingState(
+            position, applied_time and applied_time + storage.history.clock_offset, is_complete
+        )
 
 
-def _open_surviving_database(launch: PeerLaunch, storage: PeerStorage, resources: ExitStack) -> CommitStore:
-    """Recover as much as the log and the mirror hold. Refuse if that may be everything."""
+def _open_surviving_database(
+    launch: PeerLaunch, storage: PeerStorage, resources: ExitStack
+) -> tuple[CommitStore, bool]:
+    """Return the recovered database, and whether it has all commits. Refuse a peer that needs no repair."""
     try:
         recovery = storage.recover_database()
     except (LogGapError, CorruptLogError):
-        return resources.enter_context(closing(storage.managed_database.open_handle()))
+        return resources.enter_context(closing(storage.managed_database.open_handle())), False
     resources.enter_context(closing(recovery.database))
-    if not (recovery.state.identity.fence_reason or recovery.state.is_log_stale):
+    is_complete = not (recovery.state.identity.fence_reason or recovery.state.is_log_stale)
+    if is_complete and all(each.stage is not Stage.SUSPENDED for each in recovery.state.groups.values()):
         raise DejimaError(
             f"{launch.name} is not fenced, and resynchronizing would discard its log; "
             "start it, and repeat this command only if `dejima status` reports it as fenced"
         )
-    return recovery.database
+    return recovery.database, is_complete
 
 
 def uninstall_peer(launch: PeerLaunch) -> str:
