@@ -297,6 +297,8 @@ class Database(CommitStore, Protocol):
         """Roll back those that are prepared. After a `StorageError`, `check_server` does that."""
 
     def get_catalog(self) -> "Catalog": ...
+    def get_outside_version(self) -> str:
+        """Return, without waiting, a value that changes when a write may have bypassed the peer."""
 
     def get_problem(self) -> str:
         """Return, without waiting, why the database now takes no writes or applies no commits, or ""."""

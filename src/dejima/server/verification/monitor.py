@@ -1,0 +1,83 @@
+"""Compares a peer's copies with its neighbors' unasked, and stops a group whose copies differ.
+
+The guards cannot refuse an administrator who switches them off, or who changes the schema while the peer is
+stopped. A comparison follows each sign of that. A periodic one also finds what leaves no sign.
+"""
+
+import asyncio
+import logging
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from dejima.config.launch import PeerLaunch
+from dejima.config.model import Group
+from dejima.database.managed import ManagedDatabase
+from dejima.protocol.messages import Stage
+from dejima.protocol.peer import Peer
+from dejima.runtime.driver import Driver
+from dejima.server.service import DATABASE_CHECK_SECONDS, RunningPeer
+
+PAUSE_FACTOR = 50
+"""After a comparison, the monitor pauses this many times as long as the comparison took."""
+_FREE_SECONDS = 2.0
+"""So much of a comparison does not lengthen the pause if the monitor was idle before it."""
+
+logger = logging.getLogger(__name__)
+
+
+class CopyMonitor:
+    def __init__(
+        self, launch: PeerLaunch, peer: Peer, database: ManagedDatabase, service: RunningPeer, driver: Driver
+    ) -> None:
+        self._name = launch.name
+        self._interval_seconds = launch.alliance.settings.verify_interval_seconds
+        self._version_file = Path(launch.data_directory, "verified")
+        """Has the outside version that the last complete comparison covered, and was written at its end."""
+        self._reconfiguration = peer.reconfiguration
+        self._database = database
+        self._service = service
+        self._driver = driver
+        if not self._version_file.exists():
+            self._version_file.write_text(database.adapter.get_outside_version())
+        self._version = self._version_file.read_text()
+        self._verified_time = self._version_file.stat().st_mtime
+
+    async def watch_copies(self) -> None:
+        """Run the comparisons that are due, until canceled."""
+        free_seconds = _FREE_SECONDS
+        while True:
+            await asyncio.sleep(DATABASE_CHECK_SECONDS)
+            start_time = time.monotonic()
+            if self._service.is_ready():
+                await self._compare_due_groups()
+            free_seconds += DATABASE_CHECK_SECONDS / PAUSE_FACTOR - (time.monotonic() - start_time)
+            await asyncio.sleep(-PAUSE_FACTOR * min(free_seconds, 0))
+            free_seconds = min(max(free_seconds, 0), _FREE_SECONDS)
+
+    async def _compare_due_groups(self) -> None:
+        version = self._database.adapter.get_outside_version()
+        if version == self._version and abs(time.time() - self._verified_time) < self._interval_seconds:
+            return
+        comparisons = [
+            self._compare_group(name, record.definition)
+            for name, record in self._reconfiguration.records.items()
+            if record.stage in (Stage.STARTED, Stage.SUSPENDED)
+            and (version != self._version or min(record.definition.members) == self._name)
+        ]
+        if all(await asyncio.gather(*comparisons)):
+            self._version, self._verified_time = version, time.time()
+            with suppress(OSError):  # The next start then repeats the comparison.
+                self._version_file.write_text(version)
+
+    async def _compare_group(self, name: str, group: Group) -> bool:
+        """Stop or resume the group `name` as its copies require. Return False if they are still unknown."""
+        reports = await self._service.verify_groups({name: group})
+        tables = [report.table for report in reports if report.differences]
+        if not tables and any(report.error for report in reports):
+            return False
+        if tables:
+            logger.error("copies_differ", extra={"cause": f"{name} takes no writes: {', '.join(tables)}"})
+        self._reconfiguration.record_comparison(name, are_copies_equal=not tables)
+        self._driver.schedule_poll()
+        return True
