@@ -28,6 +28,7 @@ from dejima.server.reloads import Activation
 from dejima.server.scans import ChildScanRunner
 from dejima.server.service import RunningPeer
 from dejima.server.sweeps import run_sweeps
+from dejima.server.verification.monitor import CopyMonitor
 from dejima.server.workers.pool import WorkerPool
 
 
@@ -86,6 +87,8 @@ async def start_peer(
     resources.callback(asyncio.create_task(service.watch_database()).cancel)
     sweeps = run_sweeps(launch, driver, recovery.clock.read_time, service.is_ready)
     resources.callback(asyncio.create_task(sweeps).cancel)
+    monitor = CopyMonitor(launch, peer, managed_database, service, driver)
+    resources.callback(asyncio.create_task(monitor.watch_copies()).cancel)
     storage.open_listeners.append(service.defer_reads)
     apis = ClientApis(service, launch)
     if primary is not None:

@@ -1,0 +1,51 @@
+"""A change of shared rows that no guard can refuse is found without an operator, and stops its group."""
+
+from tests.support.alliances import create_item_alliance
+from tests.support.clusters import run_command, wait_until
+
+INCREMENT = "UPDATE item SET value = value + 1 WHERE id = 1"
+PARTITIONED_SCHEMA = """CREATE TABLE item (id int PRIMARY KEY, value bigint) PARTITION BY LIST (id);
+CREATE TABLE item_7 PARTITION OF item FOR VALUES IN (7); CREATE TABLE others PARTITION OF item DEFAULT;
+INSERT INTO item SELECT generate_series(1, 10), 0; CREATE TABLE note (id int)"""
+
+
+def wait_until_stopped(cluster, peer):
+    wait_until(lambda: "(id=7)" in cluster.get_status(peer)["groups"]["ab"])
+    for origin in "ab":
+        assert cluster.submit_transaction(origin, INCREMENT)["error"]["code"] == "group_not_started"
+
+
+def test_write_without_triggers_stops_the_group_until_it_is_undone(start_alliance):
+    cluster = start_alliance(create_item_alliance("ab"))
+    cluster.corrupt_database("b", "UPDATE item SET value = 5 WHERE id = 7")
+    wait_until_stopped(cluster, "b")
+
+    cluster.corrupt_database("b", "UPDATE item SET value = 0 WHERE id = 7")
+    assert run_command("reconfigure", cluster.directory).returncode == 0
+    cluster.commit_when_available("a", INCREMENT)
+
+
+def test_periodic_comparison_finds_a_write_to_the_file_of_a_stopped_peer(start_alliance):
+    cluster = start_alliance(create_item_alliance("ab", verify_interval_seconds=3))
+    cluster.stop_node("a")
+    cluster.corrupt_database("a", "DELETE FROM item WHERE id = 7")
+    cluster.start_node("a")
+    wait_until_stopped(cluster, "a")
+
+
+def test_partition_dropped_at_a_stopped_peer_stops_the_group_until_it_is_resynchronized(start_alliance):
+    alliance = create_item_alliance("ab")
+    alliance.peers["b"]["database"], alliance.schemas["b"] = "postgresql", PARTITIONED_SCHEMA
+    cluster = start_alliance(alliance)
+    cluster.stop_node("b")
+    with cluster.connect_database("b") as connection:
+        connection.execute("DROP TABLE item_7")
+    cluster.start_node("b")
+    wait_until_stopped(cluster, "b")
+    cluster.commit_transaction("b", "INSERT INTO note VALUES (1)")
+
+    cluster.stop_node("b")
+    assert run_command("peer", "resynchronize", cluster.directory, "b").stdout.startswith("Start b")
+    cluster.start_node("b")
+    cluster.commit_when_available("a", INCREMENT)
+    assert cluster.query_rows("b", "SELECT count(*) FROM item, note") == [(10,)]
