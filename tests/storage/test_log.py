@@ -10,7 +10,7 @@ from dejima.errors import StorageError
 from dejima.storage import files
 from dejima.storage.directory import LogDirectory
 from dejima.storage.log import Log, decode_records, reconcile_copies
-from dejima.storage.segments import CorruptLogError
+from dejima.storage.segments import MAX_COPIED_BYTES, CorruptLogError
 
 
 @contextmanager
@@ -176,3 +176,14 @@ def test_failed_recycling_fails_the_next_checkpoint_and_leaves_no_gap(tmp_path, 
         with pytest.raises(StorageError, match="Input/output error"):
             log.write_frames()
     assert local.get_segment_path(1).exists()
+
+
+def test_payload_that_is_written_apart_from_its_header_is_read_again(tmp_path):
+    record = "x" * MAX_COPIED_BYTES
+    with closing(LogDirectory(tmp_path, "node")) as local:
+        log = Log(local)
+        log.append_checkpoint([record])
+        log.append_records([record, "last"])
+        log.write_frames()
+    with closing(LogDirectory(tmp_path, "node")) as local:
+        assert decode_records(local.read_segment(1), str) == [record, record, "last"]

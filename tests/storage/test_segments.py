@@ -13,7 +13,9 @@ PAYLOADS = [b"checkpoint", b"second" * 9, b"third", b"last" * 20]
 
 def encode_segment(payloads):
     encoder = SegmentEncoder(7)
-    return encoder.encode_header() + b"".join(map(encoder.encode_frame, payloads))
+    return encoder.encode_header() + b"".join(
+        part for each in payloads for part in encoder.encode_frame(each)
+    )
 
 
 def decode_payloads(data):

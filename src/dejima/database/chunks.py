@@ -27,6 +27,8 @@ MAX_CHUNK_BYTES = 512 << 10
 MAX_UNPACKED_COUNT = 4000
 """Of the operations in an `OperationLog`."""
 
+_BYTES_PER_COUNTED_ROW = 256
+
 _decode_operations = msgpack.Decoder(list[Operation]).decode
 _split_rows = msgpack.Decoder(list[Raw]).decode
 _decode_changes = msgpack.Decoder(list[RowChange]).decode
@@ -181,8 +183,11 @@ def unpack_changes(chunk: bytes) -> list[RowChange]:
 
 
 def create_packed_change(chunks: Sequence[bytes], row_count: int) -> RowChange:
-    """Return a change of no table that stands for the changes in `chunks`."""
-    return "", (row_count,), None, tuple(chunks)
+    """Return a change of no table that stands for the changes in `chunks`.
+
+    Its key is the row count by which timeouts grow. A wide row counts as several.
+    """
+    return "", (max(row_count, sum(map(len, chunks)) // _BYTES_PER_COUNTED_ROW),), None, tuple(chunks)
 
 
 def get_chunks(changes: Sequence[RowChange]) -> tuple[bytes, ...]:

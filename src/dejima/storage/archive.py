@@ -14,6 +14,8 @@ from dejima.storage.segments import CorruptLogError, decode_segment
 MIN_FREE_BYTES = 1 << 30
 """Below this, the oldest segments are deleted early: a full disk would stop the node."""
 
+_READ_BYTES = 1 << 20
+
 logger = logging.getLogger(__name__)
 
 
@@ -64,8 +66,9 @@ class SegmentArchive:
             self._error = error
 
     def _add_segment(self, path: Path, byte_count: int, now: float, on_added: Callable[[], None]) -> None:
-        with path.open("rb") as file:
-            self._staging_path.write_bytes(gzip.compress(file.read(byte_count), compresslevel=1))
+        with path.open("rb") as file, gzip.open(self._staging_path, "wb", compresslevel=1) as archive:
+            for offset in range(0, byte_count, _READ_BYTES):
+                archive.write(file.read(min(_READ_BYTES, byte_count - offset)))
         archived_path = self._paths.setdefault(int(path.stem), self._directory / f"{path.stem}-{now:.0f}.gz")
         replace_file(self._staging_path, archived_path)
         on_added()

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, wait
 from contextlib import contextmanager
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from threading import Lock
 
@@ -94,7 +95,7 @@ class LogDirectory:
         tail = self._tail
         offset = tail.end_offset
         try:
-            write_fully(self._tail_descriptor, tail.encode_frame(frame.payload), offset)
+            _write_parts(self._tail_descriptor, tail.encode_frame(frame.payload), offset)
         except OSError as error:
             raise self._create_write_error(error) from error
         if 2 * tail.end_offset > self._tail_capacity:
@@ -183,15 +184,15 @@ class LogDirectory:
 
     def _write_segment(self, first_sequence: int, payloads: list[bytes]) -> Iterator[WriteStep]:
         encoder = SegmentEncoder(first_sequence)
-        data = b"".join([encoder.encode_header(), *map(encoder.encode_frame, payloads)])
+        parts = [encoder.encode_header(), *chain.from_iterable(map(encoder.encode_frame, payloads))]
         # Twice the checkpoint keeps checkpoints to about half of all bytes written, at worst.
-        capacity = max(self._next_capacity, 2 * len(payloads[0]), len(data))
+        capacity = max(self._next_capacity, 2 * len(payloads[0]), encoder.end_offset)
         spare, self._next_spare = self._next_spare, None
         if not (spare and spare.done()) or spare.exception() or spare.result().stat().st_size < capacity:
             spare = self._spares.request_spare(capacity, spare)
             yield spare
         with open_descriptor(spare.result(), os.O_WRONLY) as descriptor:
-            write_fully(descriptor, data, 0)
+            _write_parts(descriptor, parts, 0)
             yield descriptor
         spare.result().replace(self.get_segment_path(first_sequence))
         with open_descriptor(self._path, os.O_RDONLY) as descriptor:
@@ -256,6 +257,12 @@ class LogDirectory:
 
 def read_segment_file(path: Path) -> list[bytes]:
     return decode_segment(path.read_bytes(), str(path))[0]
+
+
+def _write_parts(descriptor: int, parts: list[bytes], offset: int) -> None:
+    for part in parts:
+        write_fully(descriptor, part, offset)
+        offset += len(part)
 
 
 def _evict_from_page_cache(path: Path) -> None:

@@ -14,6 +14,8 @@ from msgspec import Struct
 from dejima.errors import FormatVersionError, StorageError
 
 FORMAT_VERSION = 1
+MAX_COPIED_BYTES = 1 << 20
+"""A larger payload gets a write of its own, instead of being copied behind its header."""
 
 _MAGIC = b"DEJIMLOG"
 _HEADER = struct.Struct("<8sIQ8s")  # magic, format version, first sequence number, marker
@@ -47,13 +49,13 @@ class SegmentEncoder:
         header = _HEADER.pack(_MAGIC, FORMAT_VERSION, self.first_sequence, self._marker)
         return header + _CHECKSUM.pack(crc32(header))
 
-    def encode_frame(self, payload: bytes) -> bytes:
-        """Return the bytes that belong at `end_offset`, and advance it. `payload` must not be empty."""
+    def encode_frame(self, payload: bytes) -> list[bytes]:
+        """Return the parts that belong at `end_offset`, and advance it. `payload` must not be empty."""
         self._checksum = crc32(payload, self._checksum)
-        frame = _FRAME_HEADER.pack(self._marker, len(payload), self._checksum) + payload
-        self.end_offset += len(frame)
+        header = _FRAME_HEADER.pack(self._marker, len(payload), self._checksum)
+        self.end_offset += len(header) + len(payload)
         self.next_sequence += 1
-        return frame
+        return [header + payload] if len(payload) <= MAX_COPIED_BYTES else [header, payload]
 
     def consume_frame(self, data: bytes) -> bytes | None:
         """Return the payload at `end_offset` of the file contents `data` and advance, if it is valid."""
