@@ -121,8 +121,14 @@ def test_sessions_of_a_replaced_primary_block_no_write_and_commit_no_read(cluste
 
 def test_switchover_fails_no_write_and_libpq_finds_the_new_primary(cluster):
     former_primary = wait_until_in_sync(cluster)
-    with write_continuously(cluster):
+    with (
+        write_continuously(cluster),
+        closing(psycopg.connect(cluster.manifest.nodes[former_primary].sql_url)) as session,
+    ):
+        session.execute(INCREMENT.format(6))
         assert "is now the primary" in run_command("peer", "switchover", cluster.directory, "a").stdout
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            session.commit()
 
     assert wait_until_in_sync(cluster) != former_primary
     with pytest.raises(psycopg.OperationalError, match="not_primary"):

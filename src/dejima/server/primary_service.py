@@ -4,6 +4,8 @@ import asyncio
 from functools import partial
 from typing import Any
 
+from msgspec.structs import replace
+
 from dejima.protocol.interface import Captured, PeerStatus, ReplyCallback
 from dejima.replication.confirmations import confirm_outcome
 from dejima.replication.primary import Primary
@@ -46,7 +48,7 @@ class PrimaryService(RunningPeer):
         self, session_id: int, captured: Captured | None, idempotency_key: str | None, reply: ReplyCallback
     ) -> None:
         reply = partial(confirm_outcome, self._primary, reply, self._pending)
-        super().commit_session(session_id, captured, idempotency_key, reply)
+        super().commit_session(session_id, captured, idempotency_key, partial(self._request_retry, reply))
 
     def is_ready(self) -> bool:
         return self._primary.is_available and super().is_ready()
@@ -57,6 +59,14 @@ class PrimaryService(RunningPeer):
         if not self._primary.is_available:
             status.state = "standbys_unavailable"
         return status
+
+    def _request_retry(self, reply: ReplyCallback, outcome: Outcome) -> None:
+        """Drivers repeat a conflict, and a standby is about to accept the transaction."""
+        if (error := outcome.error) and (error.code, error.peer) == ("draining", self.name):
+            outcome = Outcome(
+                Status.OVERLOADED, error=replace(error, status=Status.OVERLOADED, code="conflict")
+            )
+        reply(outcome)
 
     def _check_admission(self, idempotency_key: str | None) -> Refusal | None:
         return super()._check_admission(idempotency_key) if self._primary.is_available else self._refusal

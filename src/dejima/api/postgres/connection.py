@@ -21,6 +21,7 @@ MAX_STARTUP_MESSAGE_BYTES = 10_000
 READ_AHEAD_BYTES = 256 * 1024
 REVOCATION_MESSAGE = "the token was revoked"
 _COPY_DATA = ord("d")
+_READY_IN_TRANSACTION = b"Z\0\0\0\5T"
 
 logger = logging.getLogger(__name__)
 
@@ -35,7 +36,7 @@ class SqlConnection(ClientConnection):
         self.max_message_bytes = MAX_STARTUP_MESSAGE_BYTES
         self.idle_timeout_seconds: float = limits.IDLE_TIMEOUT_SECONDS
         self.on_writable: Callable[[], None] = lambda: None
-        self._is_authenticated = False
+        self._is_authenticated = self._is_in_transaction = False
         self._is_reading_paused = False
         self._awaits_data = False
         self.is_writable = asyncio.Event()
@@ -97,6 +98,16 @@ class SqlConnection(ClientConnection):
             raise FatalError(errors.PROTOCOL_VIOLATION, "unencrypted data follows the TLS request")
         self.transport.write(b"S")
         await self.upgrade_to_tls(tls_context)
+
+    def write_data(self, data: bytes) -> None:
+        self._is_in_transaction = data.endswith(_READY_IN_TRANSACTION)
+        super().write_data(data)
+
+    def close_if_idle(self) -> None:
+        if self._is_in_transaction and not self.is_busy:
+            message = "the peer is stopping or switching to a standby; repeat the transaction"
+            self.write_data(FatalError(errors.SERIALIZATION_FAILURE, message).encode_response())
+        super().close_if_idle()
 
     def check_token(self) -> None:
         if self.token and self.listener.context.tokens.get_access(self.token) < self.access:
