@@ -38,6 +38,8 @@ captured operation, and any other is `amendment_conflict`. The same operation ke
   amender sent the old value of an amended column, and the write committed without the first amendment. Two of the first 54 simulated
   layouts with amendments showed it. Now a value without an author never replaces one with an author, and the member that has both asks for a round.
 - The same gap let two members amend `updated_at` without knowing of each other (seed 851). The lower name now wins at every member.
+- In a batch, a step copied a value that was then amended in an earlier step. Its second run differed from the row that had come back, and the
+  fallback for constraints stored that stale row: a serializability violation in about one seed of 400. The fallback now needs every sent version to hold.
 - Another seed refused a delegated write with `too_many_amendments`. Its host asked for a round for a step that it had not yet shared, which ends as a local refusal.
 
 ## `dejima_origin()` on PostgreSQL

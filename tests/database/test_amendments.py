@@ -118,14 +118,17 @@ def test_update_undoes_the_amendment_of_a_copied_row(open_member):
 @pytest.mark.parametrize(
     ("putback", "expected_volatility"),
     [
-        ("INSERT INTO job VALUES (new.id - 100, new.fare, CURRENT_TIMESTAMP)", Volatility.GENERATED),
+        (
+            "INSERT INTO job VALUES (new.id - 100, new.fare, CURRENT_TIMESTAMP)",
+            Volatility.UNREPEATABLE | Volatility.GENERATED,
+        ),
         (
             "INSERT INTO job (changed, job_no) SELECT coalesce(new.updated_at, CURRENT_TIMESTAMP), 1",
-            Volatility.VOLATILE,
+            Volatility.UNREPEATABLE,
         ),
         (
             "UPDATE job SET changed = CASE WHEN new.fare > 0 THEN CURRENT_TIMESTAMP END, fare = 1",
-            Volatility.VOLATILE,
+            Volatility.UNREPEATABLE,
         ),
         ("UPDATE job SET fare = (SELECT job_no FROM job ORDER BY random() LIMIT 1)", None),
     ],

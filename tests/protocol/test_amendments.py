@@ -298,3 +298,17 @@ def test_size_limit_applies_only_to_amended_transactions(monkeypatch, limit, val
         )
     assert run_write(scenario, "UPDATE entry SET value = 70").status is Status.COMMITTED
     assert run_write(scenario, "UPDATE entry SET value = 120 WHERE id < 3").status is Status.COMMITTED
+
+
+def test_later_step_of_a_batch_reads_the_amended_value():
+    scenario = create_scenario("ab", b=define_amender(value="min(new.value, 100)", stamp="new.stamp + 1"))
+    statements = [
+        "UPDATE entry SET value = value + 30 WHERE id = 1",
+        "UPDATE entry SET note = (SELECT value FROM entry WHERE id = 1) WHERE id = 2",
+    ]
+    for _ in range(2):  # Only statements that have run before are coalesced.
+        for sql in statements:
+            scenario.submit_transaction("a", SqlAction(sql))
+        scenario.wait_until_idle()
+    assert scenario.get_counter("coalesced_writes")
+    assert read_common_rows(scenario, "SELECT note FROM entry WHERE id = 2") in ([(80,)], [(100,)])

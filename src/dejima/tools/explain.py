@@ -97,7 +97,7 @@ def _describe_share(engine: Engine, view: SharedView) -> Iterator[str]:
     if putback.amended_columns:
         yield "amends:"
     for index in putback.amended_columns:
-        is_generated = view.volatile_columns.get(index) is Volatility.GENERATED
+        is_generated = Volatility.GENERATED in view.volatile_columns.get(index, Volatility.NONE)
         action = "replaces the generated one" if is_generated else "must be accepted as it is"
         yield f"  {view.plan.columns[index]}; a value that another member has amended {action}"
     for message in sorted(check.message for check in view.origin_checks):

@@ -62,7 +62,8 @@ class RoundRunner:
         self._backend = executor.backend
         self._maintainer = maintainer
         self._amendments = KnownAmendments(peer)
-        self._withdrawn: set[RowChange] = set()
+        self.withdrawn: set[RowChange] = set()
+        """The sent changes that this trial no longer makes."""
         self._predicted = {(view, change[1]): change for view, changes in predicted for change in changes}
         for (view, _), change in self._predicted.items():
             self.add_version(view, RowVersion(*change), is_sent=False)
@@ -96,7 +97,7 @@ class RoundRunner:
             last = max(version.round_number for version in row.sent + row.received)
             last_received = max((version.round_number for version in row.received), default=0)
             row.received = [version for version in row.received if version.round_number == last_received]
-            row.sent = [version for version in row.sent if version.round_number == last]
+            row.sent = [version for version in row.sent if version.round_number in (0, last)]
 
     def run_rounds(self, *, separates_authors: bool) -> None:
         """With `separates_authors`, a row gets one putback for each member that set some of its values."""
@@ -207,11 +208,14 @@ class RoundRunner:
                 row.authors = row_authors
 
     def _is_final(self, row: SharedRow, version: RowVersion, index: int, round_number: int) -> bool:
+        volatility = row.view.volatile_columns[index]
         if version.round_number == round_number and version not in row.received:
+            if self._step.statements or Volatility.UNREPEATABLE not in volatility:
+                return False  # An earlier step of the batch may have changed what the value derives from.
             return version.authors.get(index) == self._peer or not self._amendments.is_overruled(
                 row, version, index
             )
-        is_generated = row.view.volatile_columns[index] is Volatility.GENERATED
+        is_generated = Volatility.GENERATED in volatility
         is_settled = index in version.authors or not self._step.origin
         is_amendable = index in row.view.putback.amended_columns
         return (
@@ -237,7 +241,7 @@ class RoundRunner:
                     or not self._amendments.is_overruled(row, version, index)
                     for index in list_differences(row.current, version.after)
                 ):
-                    self._withdrawn.add(encode_version(version))
+                    self.withdrawn.add(encode_version(version))
 
     def _attribute_cells(self) -> None:
         """Give each amended value its author in every view, and refuse the step if it needs a round."""
@@ -314,13 +318,13 @@ class RoundRunner:
                 if version.round_number == last_number and version.after != row.current
             ]
             if last_number == self.round_number:
-                self._withdrawn.update(map(encode_version, outdated))
+                self.withdrawn.update(map(encode_version, outdated))
             if outdated or (last is None and row.current != row.before):
                 version = RowVersion(*row.get_change(), self.round_number, row.authors)
                 deltas.setdefault(row.view.group, {})[encode_version(version)] = None
         predicted = [(view.group, [change]) for (view, _), change in self._predicted.items()]
         for group, known in (*predicted, *self._step.incoming, *self._step.sent):
-            deltas.setdefault(group, {}).update({each: None for each in known if each not in self._withdrawn})
+            deltas.setdefault(group, {}).update({each: None for each in known if each not in self.withdrawn})
         for view, changes in self.changes.items():
             deltas.get(view.group, {}).update(dict.fromkeys(filter(is_key_update_marker, changes)))
         return {group: list(changes) for group, changes in deltas.items()}

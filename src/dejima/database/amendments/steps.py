@@ -58,7 +58,7 @@ class AmendedStepRunner:
         try:
             rounds.run_rounds(separates_authors=True)
         except StepError as error:
-            if error.code not in _INTERMEDIATE_STATE_CODES:
+            if error.code not in _INTERMEDIATE_STATE_CODES or rounds.withdrawn:
                 raise
             self._executor.lock_operations(start)
             self._backend.rollback_to_savepoint()

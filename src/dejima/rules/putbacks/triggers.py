@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Iterable, Iterator
-from enum import IntEnum
+from enum import Flag
 
 from dejima.rules.views.plan import ViewPlan
 from dejima.sql.catalog import Catalog, Table
@@ -25,14 +25,14 @@ def find_overwritten_columns(plan: ViewPlan, catalog: Catalog) -> Iterator[tuple
                 yield table, column
 
 
-class Volatility(IntEnum):
-    """How the value that a putback stores in a column can vary for one incoming row and database state."""
+class Volatility(Flag):
+    """Properties of the value that a putback stores in a column."""
 
     NONE = 0
-    VOLATILE = 1
-    """It can depend on the time, on a random or sequence value, or on the origin."""
+    UNREPEATABLE = 1
+    """It can depend on the time, or on a random or sequence value, but not on other rows."""
     GENERATED = 2
-    """It is just such a value, or the column's own value plus a constant."""
+    """It is just such a value, the origin, or the column's own value plus a constant."""
 
 
 def find_volatility(table: Table, column: str, statements: Iterable[str], dialect: str) -> Volatility:
@@ -42,15 +42,17 @@ def find_volatility(table: Table, column: str, statements: Iterable[str], dialec
     for sql in (*(trigger.sql or trigger.source for trigger in table.triggers), *statements):
         words = _list_words(sql, dialect)
         if f"moddatetime ( '{name}' )" in " ".join(words):
-            return Volatility.GENERATED
+            return Volatility.UNREPEATABLE | Volatility.GENERATED
         values += (value for target, value in _list_assignments(words, table) if target == name)
     for value in values:
-        if re.fullmatch(rf"(\w+ \. )?{re.escape(name)} \+ \d+", " ".join(value)):
-            return Volatility.GENERATED
-        if ("dejima_origin" in value or not _CHANGING_VALUES.isdisjoint(value)) and "select" not in value:
-            reads_input = any(word == name or word.startswith(":new_") for word in value)
-            volatility = max(volatility, Volatility.VOLATILE if reads_input else Volatility.GENERATED)
-    return volatility
+        is_changing = not _CHANGING_VALUES.isdisjoint(value)
+        reads_input = any(word == name or word.startswith(":new_") for word in value)
+        is_increment = re.fullmatch(rf"(\w+ \. )?{re.escape(name)} \+ \d+", " ".join(value))
+        if is_changing:
+            volatility |= Volatility.UNREPEATABLE
+        if is_increment or ((is_changing or "dejima_origin" in value) and not reads_input):
+            volatility |= Volatility.GENERATED
+    return Volatility.NONE if any("select" in value for value in values) else volatility
 
 
 def _list_words(sql: str, dialect: str) -> list[str]:
