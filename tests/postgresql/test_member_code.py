@@ -1,12 +1,13 @@
 """Functions and schema changes whose effects the peer cannot derive from the text of a statement."""
 
 from contextlib import ExitStack, closing
+from random import Random
 
 import psycopg
 import pytest
 
 from dejima.database.interface import Commit, Step
-from tests.database.members import Member, build_step, have_conflict
+from tests.database.members import Member, build_step, define_share, have_conflict
 from tests.database.test_postgresql import CAB_SCHEMA, CAB_SHARE, INCREMENT, define_trigger
 
 
@@ -39,17 +40,20 @@ def member(create_postgresql_database):
     schema = f"""{CAB_SCHEMA} CREATE TABLE cache (id int); CREATE TABLE note (id int PRIMARY KEY, n int);
     INSERT INTO note VALUES (1), (2); CREATE EXTENSION tablefunc; CREATE EXTENSION "uuid-ossp";
     CREATE FUNCTION add_fare(int, int) RETURNS int STABLE RETURN $1 + (SELECT fare FROM cab WHERE id = $2);
-    CREATE AGGREGATE sum_fare(int) (SFUNC = add_fare, STYPE = int, INITCOND = 0);"""
+    CREATE AGGREGATE sum_fare(int) (SFUNC = add_fare, STYPE = int, INITCOND = 0);
+    CREATE OPERATOR + (FUNCTION = add_fare, LEFTARG = int, RIGHTARG = int);
+    CREATE FUNCTION cab_fare(note) RETURNS int STABLE RETURN add_fare(0, $1.id);"""
     schema += "".join(define_function(*item) for item in FUNCTIONS.items())
     options = {"exempt_tables": ("cache",), "function_tables": dict.fromkeys([*FUNCTIONS, "sum_fare"], ())}
     with closing(Member(create_postgresql_database(), schema, CAB_SHARE, **options)) as member:
         yield member
 
 
+INDIRECT_CALLS = ("sum_fare(1)", "0 OPERATOR(public.+) 1", "note.cab_fare FROM note WHERE id = 1")
 CROSSTAB = "* FROM crosstab('SELECT id, 1, fare FROM cab') AS fares (id int, fare int)"
 
 
-@pytest.mark.parametrize("call", [*(f"{name}()" for name in READS), "sum_fare(1)", CROSSTAB])
+@pytest.mark.parametrize("call", [*(f"{name}()" for name in READS), *INDIRECT_CALLS, CROSSTAB])
 def test_hazard_60_server_reports_the_reads_that_no_plan_has(member, call):
     trial = member.run_statements(f"SELECT {call}")
     assert trial.steps[0].refusal is None
@@ -175,6 +179,36 @@ def test_new_check_applies_to_updates_of_cached_rows(open_member):
     connection.execute("ALTER TABLE cab ADD CHECK (fare < 50)")
     member.database.check_server()
     assert member.run_incoming(update).steps[0].refusal.code == "check_violation"
+
+
+def test_new_index_applies_to_incoming_values(postgresql_url):
+    schema = "CREATE TABLE note (id int PRIMARY KEY, body text); INSERT INTO note VALUES (1, '')"
+    share = define_share("g.t", "id, body:text", "SELECT * FROM note")
+    update = "g", [("t", (1,), (1, ""), (1, Random(0).randbytes(2000).hex()))]
+    with closing(Member(postgresql_url, schema, share)) as member:
+        assert member.run_incoming(update).operations
+        with psycopg.connect(postgresql_url, autocommit=True) as connection:
+            connection.execute("CREATE INDEX CONCURRENTLY ON note (body)")
+        member.database.check_server()
+        assert "index row" in member.run_incoming(update).steps[0].refusal.detail
+
+
+def test_read_only_server_refuses_writes_until_it_takes_them_again(open_member):
+    member, _ = open_member(CAB_SCHEMA)
+    for setting, expected_code in (("on", "storage_failure"), ("off", None)):
+        member.database.apply_connection.change_settings({"default_transaction_read_only": setting})
+        member.database.check_server()
+        assert getattr(member.get_refusal(INCREMENT), "code", None) == expected_code
+
+
+def test_asynchronous_commit_is_flushed_before_its_confirmation(open_member):
+    member, connection = open_member(CAB_SCHEMA)
+    assert member.database.apply_connection.fetch_rows("SHOW synchronous_commit") == [("off",)]
+    member.commit_statements(INCREMENT)
+    [(location,)] = connection.execute("SELECT pg_current_wal_insert_lsn()")
+    assert member.database.needs_sync
+    member.database.sync_commits()
+    assert connection.execute("SELECT pg_current_wal_flush_lsn() >= %s", [location]).fetchone() == (True,)
 
 
 @pytest.mark.parametrize("value", ["nextval('free')", "nextval('cab_n_seq')", "DEFAULT"])

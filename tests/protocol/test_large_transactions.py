@@ -264,3 +264,11 @@ def test_members_change_a_group_while_writes_run_in_chunks(seed):
     trace = []
     assert reconfiguration.run_seed(seed, trace.append)["reconfiguration.changes"]
     assert any("ChunkReply" in line for line in trace)
+
+
+@pytest.mark.parametrize("max_changed_rows", [11, ROW_COUNT - 1])
+def test_write_that_exceeds_a_limit_after_some_chunks_changes_nothing(max_changed_rows):
+    scenario = create_scenario("ab", max_changed_rows=max_changed_rows)
+    assert scenario.wait_for_status(scenario.submit_transaction("a", UPDATE)) is Status.INVALID
+    scenario.run_for(1.0)
+    assert count_updated_rows(scenario, "ab") == [0, 0]

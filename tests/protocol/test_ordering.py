@@ -20,14 +20,23 @@ def test_hazard_12_peers_expose_unrelated_commits_in_one_order():
 
 
 def test_hazard_13_floor_resolves_a_cycle_of_lock_wait_and_apply_wait():
-    scenario = LayoutScenario("ab:0 bc:0 ac:1 cd:2", settings=Settings(pipelining=False))
+    check_wait_cycle(Settings(pipelining=False))
+
+
+def test_hazard_13_pipelined_attempt_does_not_wait_for_the_lock():
+    check_wait_cycle(Settings())
+
+
+def check_wait_cycle(settings):
+    scenario = LayoutScenario("ab:0 bc:0 ac:1 cd:2", settings=settings)
     long_path = scenario.hold_messages(Delta, sender="b", receiver="c")
     undecided = scenario.submit_transaction("a", UpdateItem(0), UpdateItem(10))
     scenario.wait_for_message(Vote, sender="c", vote_type=VoteType.YES)
     decided = scenario.submit_transaction("c", CopyItem(20, source_id=0))
     scenario.wait_for_message(Decision, sender="c")
     scenario.release_messages(long_path)
-    scenario.wait_for_message(Vote, sender="c", vote_type=VoteType.BLOCKED)
+    if not settings.pipelining:
+        scenario.wait_for_message(Vote, sender="c", vote_type=VoteType.BLOCKED)
 
     scenario.heal_and_check()
     assert decided.status is undecided.status is Status.COMMITTED

@@ -29,6 +29,14 @@ def test_hazard_01_vote_that_lacks_a_changed_group_does_not_commit():
 
 @send_partial_inputs
 def test_hazard_02_echo_does_not_sustain_a_withdrawn_change():
+    check_withdrawn_change(expects_echo=True)
+
+
+def test_hazard_02_change_that_a_late_input_may_withdraw_is_withheld():
+    check_withdrawn_change(expects_echo=False)
+
+
+def check_withdrawn_change(*, expects_echo):
     schema = """
         CREATE TABLE cell (id INTEGER PRIMARY KEY, x INTEGER, y INTEGER, alarm INTEGER);
         INSERT INTO cell VALUES (1, 0, 0, 0)"""
@@ -46,13 +54,14 @@ def test_hazard_02_echo_does_not_sustain_a_withdrawn_change():
     )
     scenario.hold_messages(Delta, group="late")
     transaction = scenario.submit_transaction("a", SqlAction("UPDATE cell SET x = 1, y = 1"))
-    scenario.wait_for_message(Delta, group="echo")
+    scenario.wait_for_message(Delta, group="echo" if expects_echo else "early")
     scenario.run_for(0.02)
 
     scenario.heal_and_check()
     assert transaction.status is Status.COMMITTED
     assert scenario.select_rows("b", "SELECT x, y, alarm FROM cell") == [(1, 1, 0)]
     assert scenario.select_rows("c", "SELECT alarm FROM cell") == [(0,)]
+    assert bool(scenario.list_messages(Delta, group="echo")) == expects_echo
 
 
 def test_hazard_03_peer_applies_the_revision_that_the_decision_names():
