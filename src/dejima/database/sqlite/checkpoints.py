@@ -47,6 +47,7 @@ class Checkpointer:
         self._next_time = 0.0
         self.needs_truncation = False
         """Whether to checkpoint a log of any length, until the file could be emptied of its old pages."""
+        self.has_truncated = False
         self._has_lock = self._index.lock_checkpoints()
         connection.wal_autocheckpoint(0)
 
@@ -126,7 +127,7 @@ class Checkpointer:
         with closing(open_connection(self._filename, apsw.SQLITE_OPEN_READWRITE)) as connection:
             connection.set_busy_timeout(_TRUNCATION_TIMEOUT_MS)
             is_blocked, *_ = connection.pragma("wal_checkpoint", "TRUNCATE", schema="main")
-        self.needs_truncation = bool(is_blocked)
+        self.needs_truncation, self.has_truncated = bool(is_blocked), not is_blocked
 
     def _copy_last_pages(self) -> None:
         self._has_lock = False

@@ -223,6 +223,13 @@ class SqliteStore:
             if self._connection.in_transaction:
                 self._execute("ROLLBACK")
 
+    def take_truncation(self) -> bool:
+        """Return whether the log was truncated since the last call. That changes `data_version` too."""
+        if self._checkpointer is None:
+            return False
+        has_truncated, self._checkpointer.has_truncated = self._checkpointer.has_truncated, False
+        return has_truncated
+
     def advance_checkpoint(self) -> None:
         try:
             if self._checkpointer:
