@@ -15,6 +15,7 @@ from tempfile import TemporaryDirectory
 
 from msgspec.structs import replace
 
+from benchmarks.members import read_server_usage
 from dejima.bench.benchmarks import create_workload, generate_directory
 from dejima.bench.parameters import ChainParameters, DatabaseKind, GimletParameters, KeyDistribution, Profile
 from dejima.bench.workload import SHARED_CLASSES, LatencyClass, Shard
@@ -22,7 +23,6 @@ from dejima.config.alliance import load_alliance
 from dejima.config.peer import load_peer
 from dejima.database.connect import open_database
 from dejima.database.interface import Commit, Step
-from dejima.database.postgresql.database import PostgresqlDatabase
 from dejima.tools import postgresql
 from dejima.transactions import Statement
 
@@ -180,16 +180,6 @@ def print_report(stopwatch, write_count, is_detailed):
 
 def create_postgresql_database(directory, name):
     return postgresql.select_unix_socket(postgresql.create_database(directory, name))
-
-
-def read_server_usage(database):
-    usage = Counter()
-    if isinstance(database, PostgresqlDatabase):
-        for connection in (database.trial_connection, database.apply_connection):
-            statistics = Path(f"/proc/{connection.libpq.backend_pid}/schedstat").read_text()
-            usage["server CPU us"] += int(statistics.split()[0]) / 1000
-            usage["round trips"] += connection.round_trip_count
-    return usage
 
 
 def main():

@@ -10,7 +10,7 @@ from contextlib import closing
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from benchmarks.engine import read_server_usage
+from benchmarks.members import read_server_usage
 from dejima.database.interface import Step
 from dejima.tools import postgresql
 from tests.database.members import Member, build_step, define_share

@@ -1,8 +1,12 @@
 """A member with one shared table, for the benchmarks of the database engine."""
 
+from collections import Counter
+from pathlib import Path
+
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Settings, Share, SharedTable
 from dejima.database.connect import open_database
 from dejima.database.interface import Commit
+from dejima.database.postgresql.database import PostgresqlDatabase
 
 
 def select_numbers(count, columns):
@@ -24,3 +28,13 @@ def open_member(url, schema_sql, view, **putbacks):
 def apply_trial(database, trial, position):
     assert trial.steps[0].refusal is None, trial.steps[0].refusal
     database.apply_commits([Commit(str(position), trial.operations, [])], position, 0.0)
+
+
+def read_server_usage(database):
+    usage = Counter()
+    if isinstance(database, PostgresqlDatabase):
+        for connection in (database.trial_connection, database.apply_connection):
+            statistics = Path(f"/proc/{connection.libpq.backend_pid}/schedstat").read_text()
+            usage["server CPU us"] += int(statistics.split()[0]) / 1000
+            usage["round trips"] += connection.round_trip_count
+    return usage
