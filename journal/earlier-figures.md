@@ -143,3 +143,18 @@ the busiest machine 99% occupied. At equal p99, the rate per machine is below 84
 while 20 of the 1,000 machines lost power and returned.
 
 At 965c93e on CPython 3.14, 15 machines did no better: at 20 writes/s per machine, six alliances had standard p99s of 86 to 161 ms, with up to 21% steal time.
+
+## Reconfiguration
+
+One run with SQLite members that share 500,000 rows, and one client that pauses 5 ms between writes, on 8 shared cores at a load average of 15 to 18:
+
+| Change | Command | Slowest write |
+|---|---|---|
+| None | | 30 ms |
+| Join | 38 s | 140 ms |
+| Change a view | 4.4 s | 158 ms |
+| `ADD COLUMN` | 1.8 s | 165 ms |
+| `RENAME COLUMN` | 5.0 s | 3,319 ms |
+| Evict | 1.2 s | 52 ms |
+
+Every write committed, except those between the stop of the evicted member and the switch.
