@@ -3,10 +3,10 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
 
+from dejima.database.managed import ManagedDatabase
 from dejima.database.sqlite.direct_changes import export_tables, read_schema_version
 from dejima.errors import StorageError
 from dejima.replication.messages import REQUEST_TIMEOUT_SECONDS, BeginUpload
@@ -23,41 +23,56 @@ logger = logging.getLogger(__name__)
 class DirectChangeCopier:
     """Uses its own connections, so that the standbys stay in sync during a copy."""
 
-    def __init__(self, primary: Primary, path: Path, get_exempt_tables: Callable[[], tuple[str, ...]]):
+    def __init__(self, primary: Primary, path: Path, database: ManagedDatabase) -> None:
         self._primary = primary
         self._path = path
         self._export_path = Path(f"{path}.exempt")
-        self._get_exempt_tables = get_exempt_tables
+        self._database = database
         self._lock = asyncio.Lock()
         self._export_seconds = 0.0
+        self._checked_stamps: dict[StandbyLink, object] = {}
         self._copied_versions: dict[StandbyLink, object] = {}
 
     async def watch_database(self) -> None:
         while True:
             await asyncio.sleep(max(CHECK_INTERVAL_SECONDS, self._export_seconds / MAX_EXPORT_TIME_FRACTION))
-            await self.copy_changes()
+            if any(self._get_stamp(link) != self._checked_stamps.get(link) for link in self._list_links()):
+                await self.copy_changes()
 
     async def copy_changes(self) -> None:
         """Return once each streaming standby has the changes that precede this call, or has failed."""
         async with self._lock:
             with suppress(StorageError):  # The peer's own connection reports a locked or corrupt database.
-                await self._copy_to_standbys(self._get_exempt_tables())
+                await self._copy_to_standbys()
             self._export_path.unlink(missing_ok=True)
 
-    async def _copy_to_standbys(self, tables: tuple[str, ...]) -> None:
+    def _list_links(self) -> list[StandbyLink]:
+        return [link for link in self._primary.links if link.is_streaming]
+
+    def _get_stamp(self, link: StandbyLink) -> object:
+        """Return a value that changes when the standby may need a copy. It costs no read."""
+        adapter = self._database.adapter
+        return link.connection_count, adapter, adapter.get_outside_version()
+
+    async def _copy_to_standbys(self) -> None:
+        stamps = {link: self._get_stamp(link) for link in self._list_links()}
+        unmanaged_tables = self._database.adapter.get_catalog().unmanaged_tables
+        tables = (*sorted(unmanaged_tables), *self._database.config.exempt_tables)
         schema_version = await asyncio.to_thread(read_schema_version, self._path)
         start_time = time.monotonic()
         digest = b""
         if tables:
             digest = await asyncio.to_thread(export_tables, self._path, tables, self._export_path)
         self._export_seconds = time.monotonic() - start_time
-        for link in self._primary.links:
+        for link, stamp in stamps.items():
             version = link.connection_count, schema_version, digest
-            if link.is_streaming and version != self._copied_versions.get(link):
-                try:
-                    self._copied_versions[link] = await self._copy_to_standby(link.index, tables) and version
-                except (MirrorUnavailableError, StorageError, OSError) as error:
-                    logger.warning("direct_changes_not_copied", extra={"cause": str(error)})
+            try:
+                if version == self._copied_versions.get(link) or await self._copy_to_standby(
+                    link.index, tables
+                ):
+                    self._copied_versions[link], self._checked_stamps[link] = version, stamp
+            except (MirrorUnavailableError, StorageError, OSError) as error:
+                logger.warning("direct_changes_not_copied", extra={"cause": str(error)})
 
     async def _copy_to_standby(self, index: int, tables: tuple[str, ...]) -> bool:
         """Return False if the standby has yet to apply a migration."""

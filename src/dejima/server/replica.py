@@ -14,7 +14,6 @@ from msgspec import msgpack
 from dejima.api.standby import start_standby_api
 from dejima.config.launch import Launch, PeerLaunch
 from dejima.database.connect import get_sqlite_path
-from dejima.database.managed import ManagedDatabase
 from dejima.protocol.witness_messages import ReplicaConfiguration, ReplicaReply
 from dejima.replication.configuration_digests import ConfigurationDigests
 from dejima.replication.direct_changes import DirectChangeCopier
@@ -99,9 +98,7 @@ async def _run_primary(process: NodeProcess, primary: Primary, storage: PeerStor
     drain_clients = process.drain
     assert drain_clients is not None
     if primary.database_path is not None:
-        copier = DirectChangeCopier(
-            primary, primary.database_path, partial(_list_unlogged_tables, storage.managed_database)
-        )
+        copier = DirectChangeCopier(primary, primary.database_path, storage.managed_database)
         primary.start_task(copier.watch_database())
 
         async def drain() -> None:
@@ -151,10 +148,6 @@ async def _run_standby(
             timeout_seconds,
         )
         return await election.wait_for_promotion(), election.former_primary
-
-
-def _list_unlogged_tables(database: ManagedDatabase) -> tuple[str, ...]:
-    return (*sorted(database.adapter.get_catalog().unmanaged_tables), *database.config.exempt_tables)
 
 
 def _get_launch(process: NodeProcess) -> PeerLaunch:

@@ -63,9 +63,10 @@ def recover_database(
         # The operator of a fenced peer restores a backup on purpose, before resynchronizing.
         if database_path is None or (state.identity.fence_reason and not (is_missing or state.position)):
             raise
-        _restore_database(
-            standbys if mirror is None else [mirror], database_path, prepare_snapshot, str(error)
-        )
+        if mirror is None:  # A standby has the unmanaged tables too.
+            _restore_database(standbys, database_path, lambda path: None, str(error))
+        else:
+            _restore_database([mirror], database_path, prepare_snapshot, str(error))
         recovery = _open_and_replay(open_database, mirror or local, state)._replace(is_restored=True)
     try:
         refresh_snapshot(mirror, database_path, mirror_frame_lag)
