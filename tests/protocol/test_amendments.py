@@ -312,3 +312,10 @@ def test_later_step_of_a_batch_reads_the_amended_value():
         scenario.wait_until_idle()
     assert scenario.get_counter("coalesced_writes")
     assert read_common_rows(scenario, "SELECT note FROM entry WHERE id = 2") in ([(80,)], [(100,)])
+
+
+@pytest.mark.parametrize("topology", [*TOPOLOGIES, "ab bd dc"])
+def test_capped_value_still_counts_as_a_change_of_the_client(topology):
+    rule = define_rejecter("dejima_origin() = 'a' AND new.value <> old.value")
+    scenario = create_scenario(topology, b=CAP, c=rule)
+    assert run_write(scenario, "UPDATE entry SET value = 120 WHERE id = 1").error.code == "rule_rejected"

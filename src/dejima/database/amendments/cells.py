@@ -15,6 +15,8 @@ class AmendedCell(NamedTuple):
     column_index: int
     value: Any
     author: str
+    is_override: bool
+    """The client's write had changed the value too."""
 
 
 def get_key_space(view: SharedView) -> object:
@@ -81,7 +83,7 @@ class KnownAmendments:
 
     def add_version(self, row: SharedRow, version: RowVersion) -> None:
         self.agreed.add_cells(
-            AmendedCell(row.view, row.key, index, version.after[index], author)
+            AmendedCell(row.view, row.key, index, version.after[index], author, index in version.overridden)
             for index, author in version.authors.items()
             if version.after and index != WHOLE_ROW and not self.is_superseded(row, version, index)
         )

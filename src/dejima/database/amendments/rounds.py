@@ -70,7 +70,7 @@ class RoundRunner:
 
     def add_version(self, view: SharedView, version: RowVersion, *, is_sent: bool) -> None:
         yield_if_due()
-        _, key, before, after, round_number, _ = version
+        _, key, before, after, round_number, *_ = version
         if before is after and not round_number:
             if not is_sent:
                 self.markers.setdefault(view, []).append(version[:4])
@@ -170,7 +170,8 @@ class RoundRunner:
     def _list_deviations(self, row: SharedRow, requested: Row | None) -> Iterator[AmendedCell]:
         for index in row.view.putback.amended_columns:
             if row.current and requested and row.current[index] != requested[index]:
-                yield AmendedCell(row.view, row.key, index, row.current[index], self._peer)
+                is_override = row.before is not None and row.replaced_values.get(index) != row.before[index]
+                yield AmendedCell(row.view, row.key, index, row.current[index], self._peer, is_override)
 
     def _follow_writes(self, author: str | None) -> None:
         """Bring `changes` and `rows` up to date with the operations, whose new ones are due to `author`."""
@@ -265,6 +266,7 @@ class RoundRunner:
                 columns, is_changed = list_base_columns(row.view, index), row.has_changed(index)
                 if found := cells.find_cell(row.view, row.key, columns, accepts_any_row=is_changed):
                     row.authors[index] = found.author
+                    row.overridden += (index,) * found.is_override
 
     def _enter_granted_round(self, rows: Sequence[SharedRow]) -> None:
         """Begin a round in which this member supersedes the inputs of `rows`, or ask for one."""
@@ -320,7 +322,7 @@ class RoundRunner:
             if last_number == self.round_number:
                 self.withdrawn.update(map(encode_version, outdated))
             if outdated or (last is None and row.current != row.before):
-                version = RowVersion(*row.get_change(), self.round_number, row.authors)
+                version = RowVersion(*row.get_change(), self.round_number, row.authors, row.overridden)
                 deltas.setdefault(row.view.group, {})[encode_version(version)] = None
         predicted = [(view.group, [change]) for (view, _), change in self._predicted.items()]
         for group, known in (*predicted, *self._step.incoming, *self._step.sent):

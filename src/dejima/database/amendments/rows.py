@@ -25,7 +25,8 @@ class SharedRow:
     received: list[RowVersion] = field(default_factory=list)
     sent: list[RowVersion] = field(default_factory=list)
     authors: dict[int, str] = field(default_factory=dict)
-    """As in `RowVersion`, for `current`."""
+    overridden: tuple[int, ...] = ()
+    """Both are as in `RowVersion`, for `current`."""
     replaced_values: dict[int, Any] = field(default_factory=dict)
     """By column index, what this member held or was told before an amendment."""
 
@@ -63,8 +64,11 @@ class SharedRow:
         table, before, final = self.view.table, self.before, self.current
         authors = {index: author for index, author in self.authors.items() if final and index != WHOLE_ROW}
         replaced = dict(enumerate(before or ())) | self.replaced_values
+        # Where the client's value is unknown, the final one stands for it. Else an amendment would hide it.
+        unknown = [index for index in self.overridden if before and replaced[index] == before[index]]
         first = final and tuple(
-            replaced.get(index, value) if index in authors else value for index, value in enumerate(final)
+            replaced.get(index, value) if index in authors and index not in unknown else value
+            for index, value in enumerate(final)
         )
         if first != before:
             yield self.authors.get(WHOLE_ROW), (table, self.key, before, first)

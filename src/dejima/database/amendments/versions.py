@@ -18,7 +18,7 @@ WHOLE_ROW = -1
 
 _AMENDED_TABLE = "*"
 
-_decode_authors = msgpack.Decoder(dict[int, str]).decode
+_decode_authors = msgpack.Decoder(tuple[dict[int, str], tuple[int, ...]]).decode
 
 
 class RowVersion(NamedTuple):
@@ -30,14 +30,16 @@ class RowVersion(NamedTuple):
     round_number: int = 0
     authors: Mapping[int, str] = {}
     """By column index, the member whose amendment set the value. The client's write set all others."""
+    overridden: tuple[int, ...] = ()
+    """The columns of `authors` that the client's write had changed too."""
 
 
 def encode_version(version: RowVersion) -> RowChange:
     """Return a change of no table, or an ordinary one for round 0. In a delta, the former come first."""
-    table, key, before, after, round_number, authors = version
+    table, key, before, after, round_number, authors, overridden = version
     if not round_number:
         return table, key, before, after
-    header = table, round_number, msgpack.encode(dict(sorted(authors.items())))
+    header = table, round_number, msgpack.encode((dict(sorted(authors.items())), overridden))
     return _AMENDED_TABLE, header + key, before, after
 
 
@@ -45,7 +47,7 @@ def decode_version(change: RowChange) -> RowVersion:
     table, key, before, after = change
     if table != _AMENDED_TABLE:
         return RowVersion(table, key, before, after)
-    return RowVersion(key[0], key[3:], before, after, key[1], _decode_authors(key[2]))
+    return RowVersion(key[0], key[3:], before, after, key[1], *_decode_authors(key[2]))
 
 
 def has_amendment(incoming: Iterable[tuple[str, Sequence[RowChange]]]) -> bool:
