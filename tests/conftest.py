@@ -25,6 +25,7 @@ SLOWEST_FILES = (
     "tests/bench/test_runs.py",
     "tests/database/test_view_deltas.py",
     "tests/examples/test_libraries.py",
+    "tests/frameworks/test_frameworks.py",
     "tests/history/test_commands.py",
     "tests/operations/test_reconfigure.py",
     "tests/protocol/test_mutations.py",

@@ -69,19 +69,17 @@ def test_ddl_without_effect_logs_nothing(cluster, connect):
     assert cluster.get_status("a")["position"] == position
 
 
-def test_migration_loses_to_a_write_that_waited_for_it(cluster, connect):
+def test_migration_precedes_a_write_that_waited_for_it(cluster, connect):
     connection = connect()
     connection.execute("INSERT INTO job VALUES (1, 0)")
     connection.execute("BEGIN; CREATE TABLE stale (id int); UPDATE job SET worker = worker + 1")
-    connect().pgconn.send_query(b"UPDATE job SET worker = worker + 10")
-    deadlock_check = "SELECT 1 FROM pg_stat_activity WHERE starts_with(query, 'SELECT FROM pg_locks')"
-    wait_until(lambda: cluster.query_database("a", deadlock_check))
-
-    assert get_result(connection, "COMMIT") == "40001"
-    assert (get_result(connection, "TABLE job"), get_result(connection, "TABLE stale")) == (
-        [(1, 10)],
-        "42P01",
-    )
+    with ThreadPoolExecutor() as pool:
+        write = pool.submit(cluster.commit_transaction, "a", "UPDATE job SET worker = worker * 10")
+        wait_until(lambda: cluster.get_status("a")["lock_waits"])
+        connection.execute("SELECT pg_sleep(0.4)")
+        assert get_result(connection, "COMMIT") == "COMMIT"
+        write.result()
+    assert (get_result(connection, "TABLE job"), get_result(connection, "TABLE stale")) == ([(1, 10)], [])
 
 
 def test_idle_reader_does_not_block_a_migration(cluster, connect):

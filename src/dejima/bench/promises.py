@@ -7,6 +7,7 @@ from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
 
+from dejima.bench import unmanaged_notes
 from dejima.bench.benchmarks import find_violations, list_counter_columns, list_increments
 from dejima.bench.gimlet.participants import read_participants
 from dejima.bench.history import History, format_clock_name
@@ -56,6 +57,11 @@ def check_histories(
     violations = [f"{promise}: {message}" for promise, message in anomalies if promise != WARNING]
     violations += [f"progress: {message}" for message in check_progress(histories[-1])]
     violations += [f"refusal: {message}" for history in histories for message in check_refusals(history)]
+    samples = (sample for history in histories for sample in history.read_samples())
+    if mixed_writes := [sample for sample in samples if unmanaged_notes.PARAMETER in sample.parameters]:
+        messages = unmanaged_notes.check_unmanaged_notes(ClusterReader(directory), mixed_writes)
+        violations += [f"P2: {message}" for message in messages]
+        evidence_counts["writes_with_unmanaged_rows"] = len(mixed_writes)
     participants = read_participants(parameters, ClusterReader(directory), region_index)
     violations += [
         f"final state: {message}"
@@ -113,7 +119,7 @@ def run_random_faults(
     directory: Path | None,
 ) -> Report:
     """Run `load` on a new cluster until `fault_count` faults have been repaired, and check its history."""
-    with create_cluster(parameters, directory, has_mirror_processes=True) as cluster:
+    with create_cluster(parameters, directory, is_for_history=True) as cluster:
         cluster.insert_proxy(cluster.linked_nodes)
         start_all_nodes(cluster)
         history_directory = cluster.directory / "history"

@@ -62,13 +62,13 @@ def run_benchmark(
 
 @contextmanager
 def create_cluster(
-    parameters: Parameters, directory: Path | None, *, has_mirror_processes: bool = False
+    parameters: Parameters, directory: Path | None, *, is_for_history: bool = False
 ) -> Iterator[LocalCluster]:
     """Generate an alliance in `directory`, by default a temporary one, and stop its nodes at the end."""
     with tempfile.TemporaryDirectory(prefix="dejima-bench-") as temporary_directory:
         directory = (directory or Path(temporary_directory)).resolve()
         generate_directory(parameters, directory)
-        if has_mirror_processes:
+        if is_for_history:
             add_mirror_processes(directory)
         with closing(LocalCluster(directory)) as cluster:
             yield cluster

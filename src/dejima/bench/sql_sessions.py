@@ -3,6 +3,7 @@
 import asyncio
 import random
 import re
+import secrets
 import ssl
 import time
 from collections.abc import AsyncIterator, Callable
@@ -11,6 +12,7 @@ from functools import cache
 
 import asyncpg
 
+from dejima.bench import unmanaged_notes
 from dejima.bench.connections import CONNECT_TIMEOUT_SECONDS, RECONNECT_DELAY_SECONDS
 from dejima.bench.responses import ErrorBody, Response, Result
 from dejima.bench.workload import LatencyClass, Operation
@@ -39,8 +41,10 @@ class SessionPool:
         """`size` is fixed, because the SCRAM exchange of a new connection stalls the load generator.
 
         `notifying_fraction` of the writes also send a NOTIFY, so that they commit in their own backend.
+        As many others write the table of `dejima.bench.unmanaged_notes`, if the member has it.
         """
         self._notifying_fraction = notifying_fraction
+        self._unmanaged_fraction = 0.0
         self._url = url
         self._tls_context = tls_context
         self._size = size
@@ -53,6 +57,10 @@ class SessionPool:
         """Open the initial connections, or raise one of `CLIENT_ERRORS`."""
         for _ in range(self._size):
             self._idle.append(await self._open_connection())
+        if self._notifying_fraction and await self._idle[0].fetchval(
+            f"SELECT to_regclass('{unmanaged_notes.TABLE}')::text"
+        ):
+            self._unmanaged_fraction = self._notifying_fraction
 
     def start_operation(
         self, operation: Operation, key: str | None, reply: Callable[[Response], None]
@@ -130,6 +138,8 @@ class SessionPool:
         """Repeat the transaction after a lost connection, and until the timeout after SQLSTATE 40001."""
         deadline = time.monotonic() + self._timeout_seconds
         conflict_count, has_lost_commit = 0, False
+        if self._unmanaged_fraction and random.random() < self._unmanaged_fraction:
+            operation.parameters[unmanaged_notes.PARAMETER] = secrets.randbits(62)
         while True:
             response = await self._attempt_transaction(operation, key)
             if response is None:
@@ -165,7 +175,9 @@ class SessionPool:
                 if not all(tag.endswith(" 1") for tag in command_tags):
                     message = f"{command_tags=} differ from expected_row_count=1"
                     return Response(status=Status.REJECTED, error=ErrorBody("row_count", message))
-                if random.random() < self._notifying_fraction:
+                if note_id := operation.parameters.get(unmanaged_notes.PARAMETER):
+                    await connection.execute(unmanaged_notes.INSERT_SQL, note_id)
+                elif random.random() < self._notifying_fraction:
                     await connection.execute("NOTIFY activity")
                 unknown_outcome = Response(status=Status.PENDING)
                 if (command_tag := await connection.execute("COMMIT")) != "COMMIT":

@@ -99,15 +99,21 @@ def _format_share(peer: PeerConfig, share: Share) -> str:
 
 def _check_peer(space: ScratchSpace, max_bytes: int | None, peer: PeerConfig) -> _PeerResult:
     """Install the rules of `peer` on a scratch database, and export its initial shared tables."""
-    result = _PeerResult()
+    result, unmanaged_warnings = _PeerResult(), list[str]()
     try:
         if peer.database and peer.database.startswith(("postgresql://", "postgres://")):
-            from dejima.database.postgresql.prerequisites import list_prerequisite_errors
+            from dejima.database.postgresql.prerequisites import (
+                list_prerequisite_errors,
+                list_unmanaged_table_warnings,
+            )
 
             if errors := list(map(str, list_prerequisite_errors(peer))):
                 return _PeerResult(errors)
+            unmanaged_warnings += list_unmanaged_table_warnings(peer.database)
         database, has_rows = space.open_copy(peer, max_bytes)
         with closing(database):
+            if database.get_catalog().unmanaged_tables:
+                result.warnings += [(warning, peer.name) for warning in unmanaged_warnings]
             result.warnings += [(warning, peer.name) for warning in database.list_schema_warnings()]
             result.table_lines += [
                 (line, peer.name) for line in _describe_tables(peer, database.get_catalog())

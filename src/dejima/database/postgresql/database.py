@@ -99,9 +99,7 @@ class PostgresqlDatabase(Engine):
         self._checked_copies = CheckedCopyRunner(
             self._config.name, self._copies, self._executor, self.backend, self._predictor
         )
-        self.sessions = SessionDatabase(
-            config.name, self, self.backend, self.pool, schema, self._run_in_session
-        )
+        self.sessions = SessionDatabase(config, self, self.backend, self.pool, schema, self._run_in_session)
         self.session_host: SessionHost = self.sessions
         self.blockers.abort_session = lambda process_id: self.session_host.abort_session(process_id)
 
@@ -115,7 +113,9 @@ class PostgresqlDatabase(Engine):
         with suppress(DejimaError, psycopg.Error):
             takeover.end_other_writers(self.store.connection, self.pool.list_backend_pids())
             if self.has_current_schema():
-                _install_schema(self._url, self.store.connection, self._config)
+                installation.lock_database(self.store.connection)
+                with self.store.connection.open_session() as session:
+                    installation.install_objects(session, self.schema, self._config.name)
                 self.store.load_state()
                 return self.has_current_schema()
         return False
@@ -346,8 +346,7 @@ class PostgresqlDatabase(Engine):
         return set(self.store.prepared.transaction_ids)
 
     def discard_prepared(self, transaction_ids: Collection[str]) -> None:
-        if not self.store.prepared.transaction_ids.isdisjoint(transaction_ids):
-            self.store.prepared.transaction_ids.difference_update(transaction_ids)
+        if self.store.prepared.discard_transactions(transaction_ids):
             with self.pool.use_connection() as connection:
                 self.store.prepared.roll_back_discarded(connection)
 

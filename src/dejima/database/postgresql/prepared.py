@@ -5,6 +5,8 @@ position is known, so it inserts a marker, and the transaction that stores the p
 """
 
 import logging
+from collections import deque
+from collections.abc import Iterable
 
 from dejima.database.postgresql.connection import Connection, build_call
 from dejima.database.postgresql.queries import OWN_SCHEMA
@@ -23,6 +25,9 @@ INSERT_MARKER_SQL = f"INSERT INTO {MARKERS_TABLE} VALUES ($1) RETURNING {_PREFIX
 _PREPARED_SQL = f"""SELECT substr(gid, length({_PREFIX}) + 1), gid FROM pg_catalog.pg_prepared_xacts
 WHERE database = current_database() AND starts_with(gid, {_PREFIX}) AND owner = current_user"""
 
+_OLDER_SQL = f"{_PREPARED_SQL} AND age(transaction) > age($1::text::xid)"
+_MAX_DISCARDED_COUNT = 4096
+
 logger = logging.getLogger(__name__)
 
 
@@ -33,6 +38,15 @@ class PreparedTransactions:
         markers = connection.fetch_rows(f"SELECT transaction_id FROM {MARKERS_TABLE}")
         self.transaction_ids = {row[0] for row in (*markers, *connection.fetch_rows(_PREPARED_SQL))}
         """Those that may be prepared or committed in the server, and may still get a position."""
+        self._discarded_ids: deque[str] = deque(maxlen=_MAX_DISCARDED_COUNT)
+        [(self._first_xid,)] = connection.fetch_rows("SELECT pg_current_xact_id()::xid::text")
+
+    def discard_transactions(self, transaction_ids: Iterable[str]) -> bool:
+        """Leave `transaction_ids` to `roll_back_discarded`. Return whether any of them may be prepared."""
+        discarded_ids = self.transaction_ids.intersection(transaction_ids)
+        self.transaction_ids -= discarded_ids
+        self._discarded_ids += discarded_ids
+        return bool(discarded_ids)
 
     def commit_transaction(self, connection: Connection, transaction_id: str) -> bool:
         """Return whether the server has the transaction's rows. One that was restored may have lost them."""
@@ -42,11 +56,18 @@ class PreparedTransactions:
             return True
         if connection.fetch_rows(f"SELECT 1 FROM {MARKERS_TABLE} WHERE transaction_id = $1", transaction_id):
             return True
-        logger.warning("session_commit_failed", extra={"cause": "the server has lost a prepared transaction"})
+        cause = f"the server has lost transaction {transaction_id}, so only its managed rows are committed"
+        logger.error("prepared_transaction_lost", extra={"cause": cause})
         return False
 
     def roll_back_discarded(self, connection: Connection) -> None:
-        """Roll back each of the peer's prepared transactions that is not among `transaction_ids`."""
-        for transaction_id, identifier in connection.fetch_rows(_PREPARED_SQL):
-            if transaction_id not in self.transaction_ids:
+        """Also roll back what a predecessor's backend prepared too late, but nothing of a successor."""
+        rows = connection.fetch_rows(_PREPARED_SQL)
+        older_rows = connection.fetch_rows(_OLDER_SQL, self._first_xid) if rows else []
+        for transaction_id, identifier in rows:
+            is_orphan = (
+                transaction_id,
+                identifier,
+            ) in older_rows and transaction_id not in self.transaction_ids
+            if is_orphan or transaction_id in self._discarded_ids:
                 connection.execute_command(*build_call(f"ROLLBACK PREPARED {quote_text(identifier)}"))

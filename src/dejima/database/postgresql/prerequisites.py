@@ -6,6 +6,7 @@ from contextlib import closing
 from dejima.config.model import PeerConfig
 from dejima.database.postgresql.connection import Connection, Session
 from dejima.database.postgresql.queries import OWN_SCHEMA, RELATIONS
+from dejima.database.postgresql.schema import MemberSchema
 from dejima.errors import ConfigurationError
 
 _MIN_SERVER_VERSION = 15_00_00
@@ -57,6 +58,15 @@ def list_prerequisite_errors(config: PeerConfig) -> Iterator[ConfigurationError]
                 yield from _list_role_errors(session, config)
 
 
+def list_unmanaged_table_warnings(url: str) -> Iterator[str]:
+    with closing(Connection(url)) as connection:
+        if connection.fetch_rows("SELECT current_setting('max_prepared_transactions')") == [("0",)]:
+            yield (
+                "the server has max_prepared_transactions=0, so a transaction cannot write both managed and "
+                "unmanaged tables: set it to max_connections, or manage the tables of such transactions"
+            )
+
+
 def _keeps_backend(connection: Connection, url: str) -> bool:
     """A pooler lends an idle client's backend to another, so the two share one or the first gets another."""
     query = "SELECT pg_backend_pid()"
@@ -72,6 +82,8 @@ def _keeps_backend(connection: Connection, url: str) -> bool:
 
 def _list_role_errors(session: Session, config: PeerConfig) -> Iterator[ConfigurationError]:
     unmanaged_tables = [list(config.exempt_tables)]
+    if config.managed_tables != "all":
+        unmanaged_tables = [list(MemberSchema(session, config).catalog.unmanaged_tables)]
     if grants := [sql for (sql,) in session.execute(_GRANTS_SQL, unmanaged_tables)]:
         fix = "\n    ".join(["run as an administrator:", *grants])
         yield ConfigurationError(config.file, "database", "the role lacks privileges", fix)

@@ -7,7 +7,7 @@ from functools import partial
 
 from dejima.api.context import RelayContext
 from dejima.api.postgres import errors
-from dejima.api.postgres.errors import SqlError, check_outcome
+from dejima.api.postgres.errors import FatalError, SqlError, check_outcome
 from dejima.api.postgres.relay.channel import BackendLostError, Channel
 from dejima.api.postgres.relay.commit_locks import acquire_commit_locks
 from dejima.api.postgres.relay.migration import Migration
@@ -15,14 +15,23 @@ from dejima.api.postgres.relay.state import SessionState
 from dejima.api.postgres.relay.transaction import Transaction
 from dejima.database.postgresql.sessions import calls
 from dejima.database.postgresql.sessions.guard import build_unsupported_error
+from dejima.database.postgresql.sessions.runner import PREPARE_REFUSED
 from dejima.protocol.interface import Captured, ReplyCallback
 from dejima.sql import wire
-from dejima.transactions import Outcome
+from dejima.transactions import Outcome, Refusal
 
 _REPLAY_MESSAGE = (
     "the transaction's rows are committed, but its notifications, settings, held cursors and temporary "
     "tables were rolled back"
 )
+
+
+def _build_prepare_error(table: str, refusal: Refusal) -> Exception:
+    return build_unsupported_error(
+        f"a transaction that uses the unmanaged table {table} and also writes managed tables or has an "
+        f"idempotency key needs PREPARE TRANSACTION, but the server answers: {refusal.message}. "
+        f"Add {table} to managed_tables and remove it from exempt_tables, or {refusal.detail}"
+    )
 
 
 class Committer:
@@ -51,20 +60,25 @@ class Committer:
             )
         if transaction.migration is not None:
             return await self._commit_migration(transaction, transaction.migration)
-        if self._state.database.deferred_sql:
+        if (
+            transaction.has_effect
+            and not transaction.exempt_table
+            and (await transaction.get_modes()).is_serializable
+        ):
+            for (name,) in await self._channel.run_calls(calls.FIND_UNMANAGED_READ):
+                transaction.exempt_table = (name or b"").decode(self._backend.codec, "replace")
+        if self._state.database.deferred_sql or transaction.exempt_table:
             await transaction.run_deferred_work()
         if transaction.exempt_table:
-            raise build_unsupported_error(
-                f"a transaction that writes the exempt table {transaction.exempt_table} cannot also write "
-                "managed tables or have an idempotency key; use two transactions, or let the peer manage it"
-            )
+            raise build_unsupported_error(f"exempt table {transaction.exempt_table} needs its own commit")
         await self._commit_operations(transaction)
 
     async def _commit_operations(self, transaction: Transaction) -> None:
         """Unless the transaction did more than change rows, it rolls back and becomes an ordinary step."""
         key, locks, transcript = self._state.key.value, transaction.locks, transaction.transcript
-        stays_open = transaction.has_effect or transaction.holds_locks
+        stays_open = transaction.has_effect or transaction.holds_locks or bool(transaction.exempt_table)
         work = transcript.build_work() if key else Captured([], [])
+        work.needs_prepare, self._backend.has_prepared = bool(transaction.exempt_table), False
         if stays_open:
             work.connection_id = self._backend.process_id
             if (await transaction.get_modes()).has_one_snapshot:
@@ -81,13 +95,22 @@ class Committer:
             partial(self._context.service.commit_session, locks.take_session(), work, key or None)
         )
         was_replayed = stays_open and await self._reclaim_backend()
-        check_outcome(outcome)
+        if outcome.error is not None and outcome.error.code == PREPARE_REFUSED:
+            raise _build_prepare_error(transaction.exempt_table, outcome.error)
+        try:
+            check_outcome(outcome)
+        except SqlError as error:
+            if self._backend.has_prepared and transaction.has_effect:  # The backend has kept its settings.
+                raise FatalError(error.sqlstate, str(error)) from None
+            raise
         if key:
             transcript.check_results(outcome.results)
         if was_replayed and transaction.has_effect:
             raise SqlError(errors.TRANSACTION_RESOLUTION_UNKNOWN, _REPLAY_MESSAGE, "status=committed")
 
     async def _commit_migration(self, transaction: Transaction, migration: Migration) -> None:
+        if migration.is_unmanaged and not self._state.key.value:
+            return await migration.commit_in_backend()
         if transaction.has_effect or transaction.exempt_table:
             raise build_unsupported_error(
                 "a transaction with DDL cannot also have notifications, session settings, held cursors, or "
@@ -100,11 +123,13 @@ class Committer:
         if script and self._state.key.value:
             raise build_unsupported_error("a transaction with DDL cannot have an idempotency key")
         service, position = self._context.service, transaction.locks.get_position()
-        transaction.locks.release_locks()
+
+        def run_migration(reply: ReplyCallback) -> None:
+            """The migration queues for the peer lock before the session releases it."""
+            service.run_migration(script, reply, migration.read_locks, position)
+            transaction.locks.release_locks()
+
         if script:
-            run_migration = partial(
-                service.run_migration, script, read_locks=migration.read_locks, position=position
-            )
             check_outcome(await self.wait_for_outcome(run_migration))
 
     async def wait_for_outcome(self, submit: Callable[[ReplyCallback], None]) -> Outcome:

@@ -24,8 +24,14 @@ async def acquire_commit_locks(
     """Raise a conflict if the commit could fail. The session's next transaction then locks first."""
     locks, serializable_locks = transaction.locks, dict[LockKey, int]()
     if (await transaction.get_modes()).is_serializable:
-        serializable_locks[_SERIALIZABLE_COMMITS] = EXCLUSIVE if transaction.has_effect else WRITE
-    server_locks = _list_server_locks(transaction, state, operations) if transaction.has_effect else {}
+        serializable_locks[_SERIALIZABLE_COMMITS] = (
+            EXCLUSIVE if transaction.has_effect and not transaction.exempt_table else WRITE
+        )
+    server_locks = (
+        _list_server_locks(transaction, state, operations)
+        if transaction.has_effect or transaction.exempt_table
+        else {}
+    )
     state.commit_locks, locks.timeout_seconds = server_locks | serializable_locks, LOCK_TIMEOUT_SECONDS
     try:
         await locks.acquire_locks(server_locks, None)
@@ -45,4 +51,6 @@ def _list_server_locks(transaction: Transaction, state: SessionState, operations
     )
     locks = {key: mode for key, mode in insertion_locks.items() if mode == READ}
     planner.add_table_locks(transaction.locked_tables, locks)
+    if transaction.exempt_table:  # SKIP LOCKED keeps the lock of a row that fails its recheck.
+        planner.add_table_locks(transaction.claimed_tables, locks)
     return locks

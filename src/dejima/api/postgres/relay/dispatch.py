@@ -120,6 +120,8 @@ class Dispatcher:
             await self._service.wait_until_current()
         if transaction.locks.error is not None:
             raise transaction.locks.error
+        if transaction.may_defer_writes() and not transaction.needs_vote():
+            await transaction.run_deferred_work()
         if transaction.needs_vote():
             await self.committer.commit_transaction(transaction)
         else:
@@ -250,6 +252,8 @@ class Dispatcher:
             self._backend.output += _NO_TRANSACTION_WARNING
         if statement.kind is Kind.COMMIT:
             transaction.is_committing = True
+            if transaction.may_defer_writes() and not transaction.needs_vote():
+                await transaction.run_deferred_work()
             if transaction.needs_vote():
                 return await self._commit_explicitly(transaction, statement)
         elif statement.kind is Kind.SAVEPOINT:

@@ -9,15 +9,16 @@ from dejima.api.postgres.relay.channel import Channel
 from dejima.api.postgres.relay.locking import TransactionLocks
 from dejima.api.postgres.relay.prepared import Execution, PreparedStatements
 from dejima.api.postgres.relay.state import Modes
-from dejima.changes import LockSet
+from dejima.changes import EXCLUSIVE, LockSet
 from dejima.database.backend import Operation
 from dejima.database.postgresql.sessions import recording
-from dejima.database.postgresql.sessions.calls import RUN_DEFERRED_WORK
+from dejima.database.postgresql.sessions.calls import COMMIT, RUN_DEFERRED_WORK
 from dejima.database.postgresql.sessions.database import SessionDatabase
 from dejima.database.postgresql.sessions.ddl import replace_clock_defaults
 from dejima.database.postgresql.sessions.guard import build_unsupported_error
 from dejima.database.postgresql.sessions.statements import SessionStatement
 from dejima.database.postgresql.triggers import CONFIRMATION_SQL
+from dejima.protocol.locks import PEER_LOCK
 from dejima.sql import wire
 from dejima.sql.text import quote_name
 
@@ -42,6 +43,8 @@ class Migration:
         self._statements = statements
         self._locks = locks
         self._first_statements = database.list_replay_sql(operations)
+        self.is_unmanaged = not (operations or database.manages_new_tables)
+        """So far it has used only unmanaged tables, so it can commit in its backend and needs no lock."""
         self._has_writes = False
         self._has_new_code = False
         """New functions, triggers or foreign keys may take any statement to any table."""
@@ -52,7 +55,8 @@ class Migration:
             raise build_unsupported_error(
                 "DDL on a permanent object cannot use parameters or temporary tables"
             )
-        await self._lock_tables(self._database.planner.list_named_tables(execution.prepared.sql))
+        if execution.statement.may_reach_managed or not self.is_unmanaged:
+            await self._lock_peer()
         await self._clear_capture_events()
         self._has_new_code |= not execution.statement.names.isdisjoint(_CODE_WORDS)
         execution.calls += [
@@ -94,6 +98,10 @@ class Migration:
         statement, planner = execution.statement, self._database.planner
         if not statement.targets.isdisjoint(statement.shared_tables | modes.temporary_names):
             raise build_unsupported_error("a transaction with DDL cannot write shared or temporary tables")
+        if self.is_unmanaged and await self._record_unmanaged_writes(execution):
+            await self._send_command(execution)
+            return
+        await self._lock_peer()
         tables = planner.table_names if self._has_new_code else planner.list_reachable_tables(statement)
         locks: LockSet = {}
         planner.add_table_locks(tables, locks)
@@ -102,13 +110,39 @@ class Migration:
             locks, self._locks.snapshot_position if modes.has_one_snapshot else None
         )
         if statement.may_write or self._has_new_code:
-            await self._lock_tables(planner.table_names)  # The recording triggers would block every apply.
             execution.calls += [
                 *recording.PREPARATION_CALLS,
                 *self._backend.wrap_in_peer_role(recording.TRIGGERS_CALL),
             ]
             self._has_writes = True
         await self._send_command(execution)
+
+    async def _record_unmanaged_writes(self, execution: Execution) -> bool:
+        """Return False unless the statement uses only unmanaged tables, and changes only those that it names.
+
+        Its rows are recorded, because a later statement may still need the migration.
+        """
+        statement, backend = execution.statement, self._backend
+        if statement.may_reach_managed or statement.calls_writer:
+            return False
+        if statement.targets:
+            list_call = backend.build_call(recording.LIST_TABLES_SQL, json.dumps(sorted(statement.targets)))
+            if await self._channel.run_calls(list_call, recording.FIND_CASCADE_CALL):
+                return False
+            execution.calls += [
+                *recording.PREPARATION_CALLS,
+                *backend.wrap_in_peer_role(recording.LISTED_TRIGGERS_CALL),
+            ]
+        return True
+
+    async def _lock_peer(self) -> None:
+        self.is_unmanaged = False
+        await self._locks.acquire_locks({PEER_LOCK: EXCLUSIVE}, None)
+
+    async def commit_in_backend(self) -> None:
+        await self._channel.run_calls(
+            *recording.PREPARATION_CALLS, RUN_DEFERRED_WORK, *recording.REMOVAL_CALLS, COMMIT
+        )
 
     async def fetch_script(self) -> str:
         """Run the deferred work, and return SQL that has the transaction's effect, or "" if it has none."""
@@ -130,9 +164,6 @@ class Migration:
             return self._backend.capture.count_rows() > 0
         finally:
             self._backend.capture.reset()
-
-    async def _lock_tables(self, names: frozenset[str]) -> None:
-        await self._locks.acquire_locks(self._database.planner.build_exclusive_locks(names), None)
 
     async def _clear_capture_events(self) -> None:
         """The server refuses to alter a table that has pending trigger events."""

@@ -51,6 +51,8 @@ class Transaction:
         self.locks.inherited, state.commit_locks = state.commit_locks, {}
         self.locked_tables: frozenset[str] = frozenset()
         """The managed tables that LOCK has named."""
+        self.claimed_tables: frozenset[str] = frozenset()
+        """Those that SKIP LOCKED has searched."""
         self.transcript = Transcript()
         self.migration: Migration | None = None
         self.options = ""
@@ -141,6 +143,10 @@ class Transaction:
     def repeat_responses(self, results: list[StatementResult]) -> None:
         self.transcript.start_repetition(results)
         self.may_write = True
+
+    def may_defer_writes(self) -> bool:
+        """Return whether a deferred trigger of an unmanaged table may still write a managed one."""
+        return self._has_audited_cursor and bool(self.exempt_table)
 
     def needs_vote(self) -> bool:
         """Return whether the transaction must commit through the peer."""
@@ -330,7 +336,9 @@ class Transaction:
             self._planner.record_table_locks(statement, locks)
         if not statement.waits_for_locks and (command.is_simple or command.arguments is not None):
             merge_locks(locks, (await self.locks.compute_locks(query, parameters))[0])
-        if (claim := query.plan.claim) is not None and not claim.is_written and command.execution:
+        if (claim := query.plan.claim) is not None:
+            self.claimed_tables |= {claim.table.name}
+        if claim is not None and not claim.is_written and command.execution:
             await add_claim_locks(self._channel, self._planner, claim, command, output, locks)
         return output, locks
 
@@ -410,10 +418,13 @@ class Transaction:
     async def run_deferred_work(self) -> None:
         """Check the member's deferred constraints, and run its deferred triggers."""
         modes = await self.get_modes()
-        query = self._planner.plan_statement(DEFERRED_WORK, modes.foreign_names)
+        statement, sql = DEFERRED_WORK, self._database.deferred_sql
+        if self.exempt_table:  # The peer knows neither the constraints nor the triggers of unmanaged tables.
+            statement, sql = replace(statement, runs_unknown_code=self._has_audited_cursor), statement.query
+        query = self._planner.plan_statement(statement, modes.foreign_names)
         position = self.locks.get_position()
         calls = [] if query.audit_scope is None else [AVOID_WORKERS, ACTIVITY_CALL]
-        await self._channel.run_calls(*calls, self._backend.build_call(self._database.deferred_sql))
+        await self._channel.run_calls(*calls, self._backend.build_call(sql))
         locks: LockSet = {}
         await self._collect_effects(DEFERRED_WORK, query, locks)
         await self.locks.acquire_locks(

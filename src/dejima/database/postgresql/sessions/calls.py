@@ -14,5 +14,13 @@ SET_READ_WRITE = build_call(b"SET transaction_read_only = off")
 AVOID_WORKERS = build_call(b"SET LOCAL max_parallel_workers_per_gather = 0")
 """The server's report of a statement's activity omits the scans of parallel workers."""
 CODE_VERSION = build_call(CODE_VERSION_SQL.encode())
+FIND_UNMANAGED_READ = build_call(b"""
+WITH locks AS (SELECT * FROM pg_catalog.pg_locks WHERE pid = pg_backend_pid())
+SELECT heap::regclass FROM locks,
+    coalesce((SELECT indrelid FROM pg_catalog.pg_index WHERE indexrelid = relation), relation) AS heap
+WHERE mode = 'SIReadLock' AND virtualtransaction IN (SELECT virtualxid FROM locks)
+    AND NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = heap AND tgname ~ '^dejima_')
+LIMIT 1""")
+"""Returns a table through which a direct connection could make a SERIALIZABLE transaction fail at COMMIT."""
 FAIL = build_message(b"D", b"Sdejima refused a statement\0")
 """Causes an error, so that the server treats the transaction as failed."""

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from functools import lru_cache
 
 from dejima.changes import LockSet
+from dejima.config.model import PeerConfig
 from dejima.database.backend import Operation, ViewWrite
 from dejima.database.chunks import iterate_operations
 from dejima.database.engine import Engine
@@ -87,14 +88,15 @@ class SessionDatabase:
 
     def __init__(
         self,
-        peer: str,
+        config: PeerConfig,
         engine: Engine,
         backend: PostgresqlBackend,
         pool: RunnerPool,
         schema: MemberSchema,
         run_in_session: Callable[[TrialRequest, int], Trial],
     ) -> None:
-        self._peer = peer
+        self._peer = config.name
+        self.manages_new_tables = config.managed_tables == "all"
         self._run_in_session = run_in_session
         self._engine = engine
         self._backend = backend

@@ -59,6 +59,12 @@ def get_object_kind(tokens: Tokens, start: int) -> str:
     return kind
 
 
+def changes_only_storage(tokens: Tokens) -> bool:
+    """Return whether `tokens` create, alter, drop or comment on tables, indexes or sequences."""
+    kind = tokens[_skip_modifiers(tokens, 1)]
+    return tokens[0] in DDL_KEYWORDS and kind in ("column", "index", "sequence", "table")
+
+
 def list_targets(tokens: Tokens, start: int) -> list[str]:
     """Return the SQL names of the existing relations that the DDL or TRUNCATE at `start` changes."""
     keyword, kind = tokens[start], tokens[_skip_modifiers(tokens, start + 1)]

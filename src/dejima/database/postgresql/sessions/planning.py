@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache, partial
 from typing import Any, NamedTuple
 
-from dejima.changes import EXCLUSIVE, READ, WRITE, LockSet
+from dejima.changes import READ, LockSet
 from dejima.database.execution import SqlExecutor
 from dejima.database.postgresql.audit import Auditor, AuditScope
 from dejima.database.postgresql.connection import Connection
@@ -114,10 +114,6 @@ class SessionPlanner:
         tables = self.list_named_tables(statement.query)
         is_open = statement.runs_unknown_code or (statement.may_write and tables & self._cascading_tables)
         return self.table_names if is_open or self._auditor.find_scope(statement.query) else tables
-
-    def build_exclusive_locks(self, names: Iterable[str]) -> LockSet:
-        """Return locks that conflict with every reader and writer of the tables `names`."""
-        return {key: mode for name in names for key, mode in (((name,), EXCLUSIVE), ((name, None), WRITE))}
 
     def is_known(self, statement: SessionStatement) -> bool:
         """Return False if `statement` might name code that is newer than what the peer has analyzed."""

@@ -57,6 +57,7 @@ _TRIGGERS_SQL = f"""DO $$ DECLARE name regclass; BEGIN
         WHERE oid >= 16384 AND relkind = 'r' AND relpersistence <> 't' AND has_table_privilege(oid, 'TRIGGER')
         AND relnamespace <> '{OWN_SCHEMA}'::regnamespace
         AND NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = c.oid AND tgname = '{OWN_SCHEMA}')
+        AND {{condition}}
     LOOP
         EXECUTE format('CREATE TRIGGER {OWN_SCHEMA} AFTER INSERT OR UPDATE OR DELETE ON %s
             FOR EACH ROW EXECUTE FUNCTION {_NAME}()', name);
@@ -78,7 +79,22 @@ PREPARATION_CALLS = [
     wire.build_call(sql.encode()) for sql in (_TABLE_SQL, _TRIGGER_FUNCTION_SQL, _FLUSH_PROCEDURE_SQL)
 ]
 """They must precede the other calls each time, because a rollback to a savepoint may have undone them."""
-TRIGGERS_CALL = wire.build_call(_TRIGGERS_SQL.encode())
+TRIGGERS_CALL = wire.build_call(_TRIGGERS_SQL.format(condition="true").encode())
+_IS_LISTED = "to_jsonb(relname) <@ current_setting('dejima.recorded_tables')::jsonb"
+LIST_TABLES_SQL = "SELECT WHERE set_config('dejima.recorded_tables', $1, true) IS NULL"
+"""Gives the next two calls a JSON array of unqualified table names."""
+LISTED_TRIGGERS_CALL = wire.build_call(_TRIGGERS_SQL.format(condition=_IS_LISTED).encode())
+FIND_CASCADE_CALL = wire.build_call(
+    f"""SELECT FROM pg_catalog.pg_class AS c WHERE {_IS_LISTED}
+AND (relkind <> 'r' OR relhassubclass
+    OR EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = c.oid AND tgname <> '{OWN_SCHEMA}'))
+""".encode()
+)
+"""Returns a row if a write to a listed table can change another table."""
+REMOVAL_CALLS = [
+    wire.build_call(f"DROP {objects} CASCADE".encode())
+    for objects in (f"ROUTINE {_NAME}(), {_NAME}(boolean)", f"TABLE {_NAME}")
+]
 FLUSH_CALL = wire.build_call(f"CALL {_NAME}(true)".encode())
 FINAL_CALLS = [
     FLUSH_CALL,

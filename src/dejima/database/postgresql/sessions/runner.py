@@ -40,9 +40,12 @@ COMMIT_TIMEOUT_SECONDS = 1.0
 """COMMIT fills held cursors, and all later commits of the peer wait for it."""
 
 PREPARE_REFUSED = "prepare_refused"
-"""The refusal code of a transaction that the server cannot prepare, with the server's message."""
+"""The refusal code of a transaction that the server cannot prepare. The detail is the remedy."""
 
-_PREPARE_REFUSALS = ("0A000", "55000")
+_PREPARE_REMEDIES = {
+    "0A000": "use notifications, held cursors, temporary tables and shared tables only in other transactions",
+    "55000": "set max_prepared_transactions to max_connections and restart the server",
+}
 _SERIALIZATION_FAILURE = b"40001"
 _SET_SQL = b"""SELECT key, previous, pg_catalog.set_config(key, value, true)
 FROM pg_catalog.json_each_text($1), pg_catalog.current_setting(key, true) AS previous
@@ -135,8 +138,13 @@ def prepare_statements(
     except DatabaseUnavailableError as error:
         raise StepError("conflict", str(error), status=Status.OVERLOADED) from None
     except ServerError as error:
-        if error.sqlstate in _PREPARE_REFUSALS:
-            raise StepError(PREPARE_REFUSED, error.primary_message, status=Status.INVALID) from None
+        if error.sqlstate in _PREPARE_REMEDIES:
+            raise StepError(
+                PREPARE_REFUSED,
+                error.primary_message,
+                _PREPARE_REMEDIES[error.sqlstate],
+                status=Status.INVALID,
+            ) from None
         raise translate_error(error, is_client_sql=False) from None
     connection.has_prepared = True
 

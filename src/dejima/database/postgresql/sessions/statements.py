@@ -86,6 +86,8 @@ class SessionStatement(Struct):
     """Outside a transaction block, it needs nothing from the peer."""
     is_unmanaged: bool = False
     """It reads or writes only unmanaged tables, and has no other effect."""
+    may_reach_managed: bool = True
+    """It may use or alter a managed table, or code that the peer has analyzed."""
     prepared_name: str | None = None
     """The statement that PREPARE, EXECUTE or DEALLOCATE names, or "" for all."""
     execute_arguments: list[str] | None = None
@@ -229,6 +231,9 @@ class StatementClassifier:
             )
             and self._unmanaged_names.is_unmanaged(statement.names, statement.targets)
         )
+        is_analyzed = not statement.runs_unknown_code and keyword in _QUERY_KEYWORDS
+        if is_analyzed or (statement.changes_schema and ddl.changes_only_storage(tokens)):
+            statement.may_reach_managed = not statement.names.isdisjoint(self._unmanaged_names.managed_names)
         if statement.may_write and "for" in statement.names:
             statement.holds_locks |= not statement.names.isdisjoint(self._unmanaged_names.relation_names)
         return statement

@@ -21,7 +21,12 @@ SELECT relname, relkind IN ('r', 'p', 'v', 'm') AND relnamespace <> '{OWN_SCHEMA
             WHERE c.oid IN (inhrelid, inhparent)
         UNION SELECT concat_ws(' ', pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid))
             FROM pg_policy WHERE polrelid = c.oid), ' ')
-FROM pg_class AS c WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f') AND relpersistence <> 't'"""
+FROM pg_class AS c WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f') AND relpersistence <> 't'
+UNION ALL SELECT relname, true, indrelid::regclass::text FROM pg_index JOIN pg_class ON oid = indexrelid
+WHERE oid >= 16384
+UNION ALL SELECT relname, true, coalesce(adrelid, refobjid)::regclass::text FROM pg_class AS c
+JOIN pg_depend ON c.oid IN (objid, refobjid) AND refclassid = c.tableoid
+LEFT JOIN pg_attrdef AS d ON d.oid = objid WHERE relkind = 'S'"""
 """The name of each relation, whether it is local and has no capture or rule, and what its use leads to."""
 
 
@@ -35,12 +40,12 @@ class UnmanagedNames:
             links.setdefault(name, set()).update(split_words(text))
             if not is_plain:
                 managed_names.add(name)
-        self._managed_names = add_referrers(managed_names, [*names.references, links])
-        self.relation_names = frozenset(links) - self._managed_names
+        self.managed_names = add_referrers(managed_names, [*names.references, links])
+        self.relation_names = frozenset(links) - self.managed_names
 
     def is_unmanaged(self, words: frozenset[str], targets: frozenset[str]) -> bool:
         """Return whether a statement with `words` that writes `targets` uses only unmanaged tables."""
         relations = self.relation_names
         return (
-            targets <= relations and not relations.isdisjoint(words) and words.isdisjoint(self._managed_names)
+            targets <= relations and not relations.isdisjoint(words) and words.isdisjoint(self.managed_names)
         )
