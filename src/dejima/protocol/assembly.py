@@ -91,7 +91,7 @@ class PeerAssembly:
         self._view = view = WitnessView(roster, detector)
         self._fencing = fencing = Fencing(roster, clock, outbox, random, view, recovered)
         self._consensus = consensus = Consensus(roster, clock, outbox, random, view, detector, fencing)
-        self._order = order = TimestampOrder(roster, clock, outbox, detector, recovered.timestamp)
+        self._order = order = TimestampOrder(roster, clock, outbox, recovered.timestamp)
         self._apply_queue = apply_queue = ApplyQueue(clock, outbox, jobs, history)
         self.barrier = SnapshotBarrier(roster, outbox, fencing, groups, order, apply_queue)
 

@@ -14,6 +14,8 @@ _MIN_SLOW_SECONDS = 0.03
 _SLOW_FACTOR = 3
 _MIN_DURATION_SECONDS = 0.3
 """Every pong must have been slow for this long. The pongs of one stall arrive together."""
+_LONG_ROUND_TRIP_SECONDS = 0.12
+"""From here on, that duration is halved, and the age of a delta counts as a sample too."""
 _RETRANSMISSION_SECONDS = 0.18
 _LOSS_COUNT = 3
 _LOSS_WINDOW_SECONDS = 5.0
@@ -21,6 +23,8 @@ _LOSS_WINDOW_SECONDS = 5.0
 _MIN_SLOW_VOTE_SECONDS = 0.06
 _VOTE_MEMORY_SECONDS = 2.0
 _PING_INTERVAL_SECONDS = 0.1
+_REFRESH_INTERVAL_SECONDS = 0.4
+"""Between the pings of nodes that have been slow for `_WATCH_SECONDS`, and of healthy witnesses."""
 _WATCH_SECONDS = 3.0
 """Slow nodes are pinged for this long after a transaction last waited for any node."""
 
@@ -41,10 +45,12 @@ class LinkMonitor:
         self._clock = clock
         self._outbox = outbox
         self._witnesses = roster.alliance.witness_sets[roster.alliance.peers[roster.name]]
+        self._unreachable_seconds = roster.alliance.settings.unreachable_timeout_ms / 1000
         self._witness_seconds = dict.fromkeys(self._witnesses, 0.0)
         """The latest round-trip time to each. The shortest is what this peer's own link allows."""
         self._watched: dict[str, _Link] = {}
-        self._ping_time = self._last_demand_time = 0.0
+        self._old_delta_times: dict[str, float] = {}
+        self._ping_time = self._refresh_time = self._last_demand_time = 0.0
         self.slow_nodes: dict[str, float] = {}
         """The seconds that each slow node adds to an attempt, by its link and its own work."""
         self.slow_links: dict[str, float] = {}
@@ -82,6 +88,20 @@ class LinkMonitor:
         vote_seconds = min(self._slow_votes, default=0.0) if is_persistent and is_recent else 0.0
         self._outbox.send(sender, Pong(ping.send_time, round(vote_seconds, 2)))
 
+    def record_delta_age(self, node: str, seconds: float) -> float:
+        """A delta took `seconds` by the clock of `node`. Return the round-trip time if it is long, or 0.0.
+
+        That is a round trip sooner than a pong can tell. Old deltas of several nodes mean a stall here.
+        """
+        now, round_trip_seconds = self._clock.now, 2 * seconds
+        if not _LONG_ROUND_TRIP_SECONDS <= round_trip_seconds < self._unreachable_seconds:
+            return 0.0
+        self.record_demand()
+        self._add_sample(self._watched.setdefault(node, _Link()), round_trip_seconds)
+        self._old_delta_times[node] = now
+        node_count = sum(now < time + _MIN_DURATION_SECONDS for time in self._old_delta_times.values())
+        return round_trip_seconds if node_count == 1 else 0.0
+
     def handle_pong(self, node: str, pong: Pong) -> None:
         now, link = self._clock.now, self._watched.get(node)
         seconds = now - pong.send_time
@@ -94,16 +114,25 @@ class LinkMonitor:
             ):
                 return
             link = self._watched[node] = _Link()
-        link.samples.append(seconds)
         link.vote_seconds = pong.vote_seconds
-        link.slow_since = min(link.slow_since, now) if seconds >= _MIN_SLOW_SECONDS else math.inf
-        if now - link.slow_since >= _MIN_DURATION_SECONDS:
-            link.round_trip_seconds = min(link.samples)
-        else:
+        if not self._add_sample(link, seconds):
             if seconds >= _RETRANSMISSION_SECONDS and now - link.loss_times[-1] >= _MIN_DURATION_SECONDS:
                 link.loss_times.append(now)
             is_lossy = now - link.loss_times[0] < _LOSS_WINDOW_SECONDS
             link.round_trip_seconds = 0.75 * _RETRANSMISSION_SECONDS if is_lossy else 0.0
+
+    def _add_sample(self, link: _Link, seconds: float) -> bool:
+        """Return whether `link` is persistently slow."""
+        now = self._clock.now
+        link.samples.append(seconds)
+        link.slow_since = min(link.slow_since, now) if seconds >= _MIN_SLOW_SECONDS else math.inf
+        is_long = min(link.samples) >= _LONG_ROUND_TRIP_SECONDS
+        if now - link.slow_since < _MIN_DURATION_SECONDS / (1 + is_long):
+            return False
+        was_slow, link.round_trip_seconds = link.round_trip_seconds > 0, min(link.samples)
+        if not was_slow:
+            self._update_estimates()
+        return True
 
     def _ping_watched(self) -> None:
         now = self._clock.now
@@ -111,8 +140,15 @@ class LinkMonitor:
             return
         self._ping_time = now + _PING_INTERVAL_SECONDS
         self._watched = {node: link for node, link in self._watched.items() if self._is_watched(link)}
-        for node in self._watched | self._witness_seconds if self._watched else ():
+        nodes = [node for node, link in self._watched.items() if now < link.slow_since + _WATCH_SECONDS]
+        if self._watched and now >= self._refresh_time:
+            self._refresh_time = now + _REFRESH_INTERVAL_SECONDS
+            nodes = list(self._watched | self._witness_seconds)
+        for node in nodes:
             self._outbox.send(node, Ping(now))
+        self._update_estimates()
+
+    def _update_estimates(self) -> None:
         round_trips = {node: link.round_trip_seconds for node, link in self._watched.items()}
         self.threshold_seconds = max(_MIN_SLOW_SECONDS, _SLOW_FACTOR * min(self._witness_seconds.values()))
         self.slow_links = {

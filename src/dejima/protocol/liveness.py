@@ -37,7 +37,7 @@ class FailureDetector:
     def __post_init__(self) -> None:
         settings = self._roster.alliance.settings
         self.timeout_ticks = round(settings.unreachable_timeout_ms / 1000 / TICK_SECONDS)
-        self._seal_ticks = round(settings.seal_timeout_ms / 1000 / TICK_SECONDS)
+        self.seal_ticks = round(settings.seal_timeout_ms / 1000 / TICK_SECONDS)
         self.probes: dict[str, _Probe] = {}
         self.unreachable: dict[str, bool] = {}
         """For each unreachable node, whether a connection failed, as opposed to a ping timing out."""
@@ -79,7 +79,7 @@ class FailureDetector:
 
     def is_suspected(self, node: str, allowance_ticks: int = 0) -> bool:
         """Probe `node` with the short, adaptive timeout that suits actions which cost only a retry."""
-        timeout_ticks = self._seal_ticks + self._clock.slack_ticks + 2 * self._round_trip_ticks.get(node, 0.0)
+        timeout_ticks = self.seal_ticks + self._clock.slack_ticks + 2 * self._round_trip_ticks.get(node, 0.0)
         return self.probe_node(node) >= timeout_ticks + allowance_ticks or self.unreachable.get(node, False)
 
     def handle_pong(self, node: str, pong: Pong) -> None:

@@ -209,6 +209,8 @@ class Floor(_Message, tag=10):
 
     number: int
     timestamp: int
+    is_lead: bool = False
+    """Nobody has requested it: the attempt is known to be slow."""
 
 
 class Ping(_Message, tag=13):

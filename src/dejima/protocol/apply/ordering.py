@@ -10,7 +10,6 @@ import math
 
 from dejima.protocol.clock import Clock
 from dejima.protocol.identifiers import AttemptId
-from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Floor, FloorRequest
 from dejima.protocol.outbox import Outbox
@@ -27,13 +26,10 @@ _MAX_FLOOR_LEAD_SECONDS = 0.1
 class TimestampOrder:
     """Releases decided attempts in (timestamp, attempt id) order, once no undecided one can precede them."""
 
-    def __init__(
-        self, roster: Roster, clock: Clock, outbox: Outbox, detector: FailureDetector, last_timestamp: int
-    ) -> None:
+    def __init__(self, roster: Roster, clock: Clock, outbox: Outbox, last_timestamp: int) -> None:
         self._roster = roster
         self._clock = clock
         self._outbox = outbox
-        self._detector = detector
         self.released_timestamp = 0
         """Every later proposal is above it."""
         self._last_created = 0
@@ -45,6 +41,8 @@ class TimestampOrder:
         self._leading: set[AttemptId] = set()
         self._floor_requests: dict[AttemptId, tuple[float, int]] = {}
         """The time and the floor of each request that has not been granted."""
+        self.blocking_ticks: dict[AttemptId, int] = {}
+        """The tick of the first of those requests."""
         self._has_new_blockers = False
         self._alarm = clock.create_alarm()
         self.barrier: float = math.inf
@@ -87,7 +85,8 @@ class TimestampOrder:
 
     def remove_proposal(self, attempt_id: AttemptId) -> None:
         del self._lower_bounds[attempt_id], self._vote_times[attempt_id]
-        self._floor_requests.pop(attempt_id, None)
+        if self._floor_requests.pop(attempt_id, None):
+            del self.blocking_ticks[attempt_id]
         self._leading.discard(attempt_id)
 
     def skip_commits(self, timestamp: int) -> None:
@@ -111,8 +110,10 @@ class TimestampOrder:
     def handle_floor(self, sender: str, floor: Floor) -> None:
         attempt_id = (sender, floor.number)
         self.raise_bound(attempt_id, floor.timestamp)
+        if floor.is_lead and attempt_id in self._lower_bounds:
+            self._leading.add(attempt_id)
         if attempt_id in self._floor_requests and floor.timestamp >= self._floor_requests[attempt_id][1]:
-            del self._floor_requests[attempt_id]
+            del self._floor_requests[attempt_id], self.blocking_ticks[attempt_id]
             self._has_new_blockers = True
 
     def has_attempt_below_barrier(self) -> bool:
@@ -161,7 +162,7 @@ class TimestampOrder:
             lead_seconds = min(now - slow_time - slow_seconds / 2, _MAX_FLOOR_LEAD_SECONDS)
             floor = max(blocked_timestamp + 1, self.read_clock(lead_seconds))
             self._floor_requests[attempt_id] = now, floor
+            self.blocking_ticks.setdefault(attempt_id, self._clock.tick)
             self._outbox.send(coordinator, FloorRequest(attempt_id[1], floor))
             if coordinator != self._roster.name:
                 self._outbox.counters["floor_requests"] += 1
-                self._detector.probe_node(coordinator)  # Starts the timeout of a seal.

@@ -88,7 +88,12 @@ class Participant:
                 raise ProtocolViolationError(f"{sender} names the unknown coordinator {header.coordinator!r}")
             if header.coordinator == self._roster.name or self._attempts.finished.get(attempt_id):
                 return
-            if seconds := self._links.slow_links.get(header.coordinator):
+            seconds = self._links.slow_links.get(header.coordinator)
+            if not seconds and sender == header.coordinator and not delta.ancestors:
+                seconds = self._links.record_delta_age(
+                    sender, (self._order.read_clock() - header.timestamp) / 1e6
+                )
+            if seconds:
                 header.round_trip_ms = max(header.round_trip_ms, round(seconds * 1000))
             participation, refusal = self.join_attempt(header, {}), self.refusal or refusal
             self._executor.start_evaluation(participation)
@@ -235,10 +240,19 @@ class Participant:
         if is_awaited and participation.header.batch is None and not participation.is_blocking:
             participation.is_blocking = True
             self._outbox.send(coordinator, Blocking(number))
-        if coordinator != self._roster.name and self._detector.is_suspected(coordinator, allowance):
+        if coordinator != self._roster.name and (
+            self._detector.is_suspected(coordinator, allowance)
+            or self._blocks_commits(participation, allowance)
+        ):
             self._seal_attempt(participation)
         elif age_ticks >= _NEIGHBOUR_PROBE_TICKS and participation.phase is not Phase.FAILED:
             self._check_receivers(participation, allowance)
+
+    def _blocks_commits(self, participation: ParticipantState, allowance_ticks: int) -> bool:
+        """Return whether other commits have waited too long for a floor, however slow the coordinator is."""
+        clock = self._clock
+        waiting_ticks = clock.tick - self._order.blocking_ticks.get(participation.attempt_id, clock.tick)
+        return waiting_ticks >= self._detector.seal_ticks + clock.slack_ticks + allowance_ticks
 
     def _is_working(self, participation: ParticipantState) -> bool:
         """Return whether the next vote waits only for this peer's database or log."""

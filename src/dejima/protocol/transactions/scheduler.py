@@ -46,8 +46,8 @@ class Scheduler(BatchPolicy):
     def start_runnable(self) -> None:
         runnable, capacity = self._transactions.runnable, self._get_capacity()
         if capacity < len(runnable):
-            # Interactive transactions hold locks, which the running attempts may be waiting for.
-            for transaction in [entry for entry in runnable if entry.session]:
+            # Interactive transactions hold locks that others may wait for, and local ones wait for no member.
+            for transaction in [entry for entry in runnable if entry.session or entry.is_likely_local]:
                 runnable.remove(transaction)
                 runnable.appendleft(transaction)
                 capacity = max(capacity, 0) + 1

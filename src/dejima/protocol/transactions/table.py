@@ -120,7 +120,9 @@ class TransactionTable:
         if transaction.outcome is not None and transaction.outcome.timeline:
             transaction.outcome.timeline += (self._clock.now,)
             # A contention queue has its own limit, and a slow member is not overload.
-            if transaction.is_probe is None and not (transaction.ticket or transaction.needs_slow_link):
+            if transaction.needs_slow_link:
+                self._admission.record_slow_link()
+            elif transaction.is_probe is None and not transaction.ticket:
                 self._admission.record_commit(self._clock.now - transaction.arrival_time)
         self.finish_transaction(transaction)
 
@@ -155,10 +157,8 @@ class TransactionTable:
 
     def refuse_if_full(self, transaction: Transaction) -> bool:
         limit = self._admission.compute_limit(self._clock.now, len(self.open_transactions))
-        if (
-            len(self.open_transactions) > limit
-            and self.shared_templates.get(transaction.get_template()) is False
-        ):
+        transaction.is_likely_local = self.shared_templates.get(transaction.get_template()) is False
+        if transaction.is_likely_local:
             limit = self._roster.alliance.settings.max_queued_transactions  # It waits for no other member.
         if is_full := len(self.open_transactions) > limit:
             message = f"this peer already has its current limit of {limit} open writes"

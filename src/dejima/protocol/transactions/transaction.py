@@ -36,6 +36,7 @@ class Transaction:
     outcome: Outcome | None = None
     """Set once the outcome is certain, which is before it may be reported."""
     template: int | None = None
+    is_likely_local: bool = False
 
     # Interactive transactions.
     captured: Captured | None = None

@@ -11,6 +11,7 @@ from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import TurnEnd, TurnGrant, TurnRequest
 from dejima.protocol.outbox import Outbox
 
+_MAX_RUNNING_COUNT = 3
 _PROBE_TICKS = 3
 _GRANT_RETRY_TICKS = 50
 """An origin answers the grant of a finished turn with another `TurnEnd`."""
@@ -40,7 +41,7 @@ class TurnHost:
     def __post_init__(self) -> None:
         self._waiting: dict[str, int] = {}
         self.running: dict[str, _Turn] = {}
-        """At most two: one that collects its votes, and one that follows its deltas."""
+        """In grant order. Each follows the deltas of the one before it."""
         self._changed_groups: Iterable[str] = ()
         """Those that the last turn changed at this peer."""
         self._serial_turn_count = 0
@@ -85,10 +86,10 @@ class TurnHost:
                 self._grant_without_predecessor(origin, turn)
 
     def _end_turn(self, origin: str) -> None:
-        del self.running[origin]
+        attempt_id = self.running.pop(origin).attempt_id
         for successor, turn in self.running.items():
             # The predecessor's deltas may never reach this origin.
-            if turn.attempt_id is None:
+            if turn.attempt_id is None and turn.grant.predecessor == attempt_id:
                 self._grant_without_predecessor(successor, turn)
         self._grant_next()
 
@@ -97,7 +98,7 @@ class TurnHost:
         self._outbox.send(origin, turn.grant)
 
     def _grant_next(self) -> None:
-        if not self._waiting or len(self.running) > 1:
+        if not self._waiting or len(self.running) >= _MAX_RUNNING_COUNT:
             return
         predecessor = None
         for turn in self.running.values():
