@@ -48,6 +48,7 @@ Evaluation = Generator[TrialRequest | CaptureStep | RunLargeStep | Wait, Any, _R
 class _Task:
     owner: LockOwner
     evaluation: Evaluation[None]
+    is_urgent: bool
     is_suspended: bool = False
     stale_count: int = 0
     busy_cost: int = 0
@@ -75,9 +76,14 @@ class TrialRunner:
         self._alarm = self._clock.create_alarm()
         self._clock.add_timer(partial(self._end_waits, Wait.TICK))
 
-    def start_evaluation(self, owner: LockOwner, evaluation: Evaluation[None]) -> None:
-        """Run `evaluation` once the database is free. It replaces any other of `owner`."""
-        task = self._tasks[owner] = _Task(owner, evaluation)
+    def start_evaluation(
+        self, owner: LockOwner, evaluation: Evaluation[None], is_urgent: bool = False
+    ) -> None:
+        """Run `evaluation` once the database is free. It replaces any other of `owner`.
+
+        The trials of an urgent one neither wait for a running job nor share theirs with other work.
+        """
+        task = self._tasks[owner] = _Task(owner, evaluation, is_urgent)
         self.runnable.append(task)
 
     def resume_evaluation(self, owner: LockOwner) -> None:
@@ -98,12 +104,19 @@ class TrialRunner:
             runnable, self.runnable = self.runnable, []
             for task in runnable:
                 self._advance_task(task, None)
+        if self.runnable and self._get_start_time() < math.inf:
+            for task in [task for task in self.runnable if task.is_urgent]:
+                self.runnable.remove(task)
+                self._advance_task(task, None)
 
     def submit_trials(self) -> None:
-        """Emit one job for all requests. Call this last in a poll."""
+        """Emit the jobs of all requests. Call this last in a poll."""
         if self._requests:
             requests, self._requests = self._requests, {}
-            self._submit_job(RunTrials(list(requests.values())), list(requests))
+            if urgent := [task for task in requests if task.is_urgent]:
+                self._submit_job(RunTrials(list(map(requests.pop, urgent))), urgent)
+            if requests:
+                self._submit_job(RunTrials(list(requests.values())), list(requests))
         self._alarm.time = self._get_start_time() if self.runnable else math.inf
         if self._deferred[Wait.POLL]:
             self._end_waits(Wait.POLL)

@@ -63,7 +63,10 @@ class Executor:
         """Afterwards `participation` becomes executed, failed or locally committed, and owes a vote."""
         if participation.phase is not Phase.EVALUATING:
             self._attempts.discard_execution(participation)
-        self._runner.start_evaluation(participation, self._evaluate(participation))
+        batch = participation.header.batch  # A turn delays all later turns, and mostly needs no statement.
+        self._runner.start_evaluation(
+            participation, self._evaluate(participation), batch is not None and batch.is_contended
+        )
 
     def is_evaluating(self, participation: ParticipantState) -> bool:
         return self._runner.has_evaluation(participation)
