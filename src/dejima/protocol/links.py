@@ -49,7 +49,6 @@ class LinkMonitor:
         self._witness_seconds = dict.fromkeys(self._witnesses, 0.0)
         """The latest round-trip time to each. The shortest is what this peer's own link allows."""
         self._watched: dict[str, _Link] = {}
-        self._old_delta_times: dict[str, float] = {}
         self._ping_time = self._refresh_time = self._last_demand_time = 0.0
         self.slow_nodes: dict[str, float] = {}
         """The seconds that each slow node adds to an attempt, by its link and its own work."""
@@ -88,19 +87,14 @@ class LinkMonitor:
         vote_seconds = min(self._slow_votes, default=0.0) if is_persistent and is_recent else 0.0
         self._outbox.send(sender, Pong(ping.send_time, round(vote_seconds, 2)))
 
-    def record_delta_age(self, node: str, seconds: float) -> float:
-        """A delta took `seconds` by the clock of `node`. Return the round-trip time if it is long, or 0.0.
-
-        That is a round trip sooner than a pong can tell. Old deltas of several nodes mean a stall here.
-        """
-        now, round_trip_seconds = self._clock.now, 2 * seconds
-        if not _LONG_ROUND_TRIP_SECONDS <= round_trip_seconds < self._unreachable_seconds:
-            return 0.0
-        self.record_demand()
-        self._add_sample(self._watched.setdefault(node, _Link()), round_trip_seconds)
-        self._old_delta_times[node] = now
-        node_count = sum(now < time + _MIN_DURATION_SECONDS for time in self._old_delta_times.values())
-        return round_trip_seconds if node_count == 1 else 0.0
+    def record_delta_age(self, node: str, seconds: float) -> None:
+        """A delta took `seconds` by the clock of `node`. That is a round trip sooner than a pong can tell."""
+        if (
+            _LONG_ROUND_TRIP_SECONDS <= 2 * seconds < self._unreachable_seconds
+            and node not in self.slow_links
+        ):
+            self.record_demand()
+            self._add_sample(self._watched.setdefault(node, _Link()), 2 * seconds)
 
     def handle_pong(self, node: str, pong: Pong) -> None:
         now, link = self._clock.now, self._watched.get(node)

@@ -88,12 +88,9 @@ class Participant:
                 raise ProtocolViolationError(f"{sender} names the unknown coordinator {header.coordinator!r}")
             if header.coordinator == self._roster.name or self._attempts.finished.get(attempt_id):
                 return
-            seconds = self._links.slow_links.get(header.coordinator)
-            if not seconds and sender == header.coordinator and not delta.ancestors:
-                seconds = self._links.record_delta_age(
-                    sender, (self._order.read_clock() - header.timestamp) / 1e6
-                )
-            if seconds:
+            if sender == header.coordinator and not delta.ancestors:
+                self._links.record_delta_age(sender, (self._order.read_clock() - header.timestamp) / 1e6)
+            if seconds := self._links.slow_links.get(header.coordinator):
                 header.round_trip_ms = max(header.round_trip_ms, round(seconds * 1000))
             participation, refusal = self.join_attempt(header, {}), self.refusal or refusal
             self._executor.start_evaluation(participation)

@@ -13,7 +13,7 @@ from dejima.protocol.messages import VoteType
 
 Predecessors = tuple[ParticipantState, ...]
 
-_MAX_PREDECESSOR_COUNT = 16
+_MAX_PREDECESSOR_COUNT = 32
 """Each trial replays all of them, and the abort of one aborts all after it."""
 
 
