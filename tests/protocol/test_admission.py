@@ -34,6 +34,10 @@ def test_standing_queue_shrinks_the_limit_at_a_low_rate():
     assert list_limits([[0.02]] + [[0.6]] * 10)[-1] < 200
 
 
+def test_backlog_of_a_stall_is_not_overload():
+    assert set(list_limits([[0.02]] + [[1.0 - 0.1 * index] * 20 for index in range(9)])) == {MAX_LIMIT}
+
+
 def test_long_round_trip_is_not_overload():
     assert set(list_limits([[0.9]] * 20)) == {MAX_LIMIT}
 

@@ -64,7 +64,7 @@ def test_slow_link_delays_only_the_writes_that_need_it(slow_origin, round_trip_s
     scenario = create_scenario()
     healthy_seconds = max(measure_beside_slow_writes(scenario, slow_origin, 1.0))
     scenario.cluster.network.node_delays["c"] = round_trip_seconds / 2
-    measure_beside_slow_writes(scenario, slow_origin, max(1.0, 4 * round_trip_seconds))
+    measure_beside_slow_writes(scenario, slow_origin, max(1.0, 2.5 * round_trip_seconds))
 
     assert max(measure_beside_slow_writes(scenario, slow_origin, 3.0)) < 1.5 * healthy_seconds
     assert list(scenario.nodes["b"].get_status().slow_nodes) == ["c"]

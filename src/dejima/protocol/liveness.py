@@ -87,7 +87,7 @@ class FailureDetector:
         probe = self.probes.pop(node, None)
         self._next_probe_ticks[node] = self._clock.tick + _PROBE_GAP_TICKS + self._clock.slack_ticks
         if self.unreachable.pop(node, None) is None and probe is not None:
-            sample = self._clock.tick - probe.first_ping_tick
+            sample = min((self._clock.now - pong.send_time) / TICK_SECONDS, self.timeout_ticks)
             self._round_trip_ticks[node] = (self._round_trip_ticks.get(node, sample) + sample) / 2
 
     def handle_connection_failure(self, node: str) -> None:

@@ -9,7 +9,6 @@ _WINDOW_SECONDS = 0.1
 _MAX_WINDOW_SECONDS = 0.5
 _MIN_SAMPLE_COUNT = 16
 """A window with fewer commits is extended, because a few writes may all need one slow member."""
-_MIN_LATE_WINDOW_COUNT = 3
 _DRAINING_FACTOR = 0.95
 """A latency that falls faster from window to window is the backlog of a stall, which ends by itself."""
 _IDLE_SECONDS = 1.0
@@ -37,8 +36,7 @@ class AdmissionLimit:
         self._fastest_seconds = math.inf
         self._window_start = self._arrival_time = -math.inf
         self._sample_count = 0
-        self._late_window_count = 0
-        self._previous_seconds = math.inf
+        self._previous_seconds = 0.0
 
     def record_commit(self, latency_seconds: float) -> None:
         self._sample_count += 1
@@ -51,7 +49,7 @@ class AdmissionLimit:
 
     def compute_limit(self, now: float, open_count: int) -> int:
         if now - self._arrival_time > _IDLE_SECONDS:
-            self._limit, self._late_window_count = self._max_limit, 0
+            self._limit, self._previous_seconds = self._max_limit, 0.0
         self._arrival_time = now
         is_uncertain = 0 < self._sample_count < _MIN_SAMPLE_COUNT and self._is_late(self._fastest_seconds)
         if now - self._window_start >= (_MAX_WINDOW_SECONDS if is_uncertain else _WINDOW_SECONDS):
@@ -68,11 +66,10 @@ class AdmissionLimit:
             self._limit = min(self._limit + 1, self._max_limit)
             return
         self._base_seconds = min(self._base_seconds + _BASE_DRIFT_SECONDS, fastest_seconds)
-        self._late_window_count = self._late_window_count + 1 if self._is_late(fastest_seconds) else 0
         is_draining = fastest_seconds < _DRAINING_FACTOR * self._previous_seconds
-        if not self._late_window_count:
+        if not self._is_late(fastest_seconds):
             self._limit = self._limit * _INCREASE_FACTOR + 1
-        elif self._late_window_count >= _MIN_LATE_WINDOW_COUNT and not is_draining:
+        elif self._is_late(self._previous_seconds) and not is_draining:
             self._limit = max(min(self._limit, open_count) * _DECREASE_FACTOR, _MIN_LIMIT)
         self._limit, self._previous_seconds = min(self._limit, self._max_limit), fastest_seconds
 
