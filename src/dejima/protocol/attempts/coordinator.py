@@ -136,6 +136,7 @@ class Coordinator:
             if transaction.session is not None and transaction.captured is not None:
                 self._locks.transfer(transaction.session, participation)
                 participation.connection_id = transaction.captured.connection_id
+                participation.needs_prepare = transaction.captured.needs_prepare
         attempt = self.collecting[number] = CoordinatorState(participation, policy)
         return attempt
 
