@@ -131,6 +131,9 @@ class Coordinator:
             [entry.abort_count < _MAX_UNORDERED_ABORT_COUNT for entry in transactions]  # noqa: C419
         )
         participation = self._participant.join_attempt(header, dict(enumerate(transactions)))
+        if self._round_grants.amenders and batch is None:
+            # An amendment fails all successors, so retries that pipeline again take quadratic work.
+            participation.may_pipeline = not any(entry.abort_count for entry in transactions)
         for transaction in transactions:
             transaction.attempt_id = participation.attempt_id
             if transaction.session is not None and transaction.captured is not None:

@@ -119,7 +119,10 @@ class Executor:
         """Return a valid and locked trial of all inputs so far, or None if the attempt has ended."""
         cascade, batch = participation.cascade, participation.header.batch
         host, client_run = batch.host if batch else "", participation.client_run
-        may_follow, conflict_count = self._roster.alliance.settings.pipelining, 0
+        may_follow, conflict_count = (
+            self._roster.alliance.settings.pipelining and participation.may_pipeline,
+            0,
+        )
         while True:
             if cascade.pending_deltas or not cascade.may_stay_packed:
                 cascade.consume_deltas(self._roster.alliance.settings.max_transaction_bytes)

@@ -114,6 +114,7 @@ class ParticipantState(LockOwner):
         "latch",
         "may_be_prepared",
         "may_follow",
+        "may_pipeline",
         "may_withhold",
         "needs_prepare",
         "origin",
@@ -166,6 +167,7 @@ class ParticipantState(LockOwner):
         self.predecessors: tuple[ParticipantState, ...] = ()
         """The pipelined attempts whose locks it shares, in execution order."""
         self.successors: tuple[ParticipantState, ...] = ()
+        self.may_pipeline = True
         self.may_follow = False
         """It waits for locks, and would rather execute on top of their holders."""
         self.latch = ApplyLatch()
