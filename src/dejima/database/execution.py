@@ -35,6 +35,14 @@ class ReportsReadTables(Protocol):
     def list_read_tables(self, sql: str) -> Collection[str]: ...
 
 
+@runtime_checkable
+class DefersReplay(Protocol):
+    """A backend that replays operations only for the statements that can depend on them."""
+
+    def declare_query(self, prepared: Any, read_tables: frozenset[str]) -> None:
+        """Record that the statement `prepared` writes nothing, and reads no other managed tables."""
+
+
 class CompiledStatement(NamedTuple):
     prepared: Any
     lock_plan: StatementPlan
@@ -102,6 +110,8 @@ class SqlExecutor:
         prepared = prepare_sql(text)
         read_tables = backend.list_read_tables(text) if isinstance(backend, ReportsReadTables) else ()
         plan = self.planner.compile_statement(sql, read_tables)
+        if plan.is_query and isinstance(backend, DefersReplay):
+            backend.declare_query(prepared, plan.read_plan.tables)
         runner = ClaimRunner(plan, backend, self.claims, prepare_sql, run_statement) if plan.claim else None
         return CompiledStatement(prepared, plan, runner)
 

@@ -119,6 +119,9 @@ class PostgresqlBackend:
                 self._describe_query(connection, query)
         return query
 
+    def declare_query(self, prepared: Query, read_tables: frozenset[str]) -> None:
+        prepared.read_tables = read_tables
+
     def _describe_query(self, connection: Connection, query: Query) -> Command:
         """Outlast a brief lock, which would otherwise make a valid rule a configuration error."""
         for _ in range(_MAX_DESCRIBE_RETRY_COUNT):

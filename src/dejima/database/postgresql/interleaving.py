@@ -235,7 +235,7 @@ class InterleavedBatch:
                 and len(tasks) == len(self._unfinished_tasks)
                 and all(each.is_request_final for each in tasks)
             )
-            self._queue_unsent_operations()
+            self._queue_unsent_operations(tasks)
             try:
                 self._runner.connection.start_calls([*calls, ROLLBACK] if rolls_back else calls)
                 for task, task_calls in zip(tasks, call_lists, strict=True):
@@ -266,11 +266,23 @@ class InterleavedBatch:
             return [call]
         return [self._runner.prepare_origin_call(task.origin_setting), call]
 
-    def _queue_unsent_operations(self) -> None:
+    def _queue_unsent_operations(self, requesters: Sequence[StepTask]) -> None:
+        """Leave out those of a trial whose statements in this round cannot depend on them."""
         for trial in dict.fromkeys(task.trial for task in self._unfinished_tasks):
-            for task in trial.tasks:
-                has_begun = task.is_admitted or task.request is None
-                if has_begun and task.sent_count < len(task.operations) and not task.needs_rollback:
+            unsent = [
+                task
+                for task in trial.tasks
+                if task.sent_count < len(task.operations)
+                and (task.is_admitted or task.request is None)
+                and not task.needs_rollback
+            ]
+            if unsent and not all(
+                each.request[0].is_independent_of(task.operations, task.sent_count)
+                for each in requesters
+                if each.trial is trial and each.request
+                for task in unsent
+            ):
+                for task in unsent:
                     self._add_operations(task)
         try:
             self._transaction.queue_state()
@@ -285,8 +297,10 @@ class InterleavedBatch:
         assert task.request is not None
         self._time += 1
         task.start_time = min(task.start_time, self._time)
+        operation_count = len(task.operations)
         result = self._runner.read_result(call[0], task.request[2], task)
-        self._add_operations(task)
+        if len(task.operations) > operation_count:
+            self._add_operations(task)
         self._resume_task(task, result)
 
 

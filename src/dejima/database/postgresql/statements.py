@@ -6,6 +6,7 @@ from typing import Any
 from msgspec import Struct
 
 from dejima.changes import Row
+from dejima.database.backend import Operation
 from dejima.database.postgresql.connection import Command, Connection, build_call
 from dejima.database.postgresql.errors import ServerError
 from dejima.database.postgresql.queries import OWN_SCHEMA, VIEW_ANCHOR
@@ -15,6 +16,7 @@ from dejima.sql.text import quote_name, quote_names
 from dejima.sql.tokens import replace_parameters, split_words
 from dejima.transactions import StatementResult, Status
 
+_MAX_DEFERRED_OPERATION_COUNT = 64
 _FIRST_WORDS = ("select", "values", "table", "with", "insert", "update", "delete", "merge", "(")
 PRIVATE_NAMES = (
     OWN_SCHEMA,
@@ -37,6 +39,15 @@ class Query(Struct):
     audit_scope: Any = None
     audit_version: object = None
     """Both belong to `Auditor.get_scope`."""
+    read_tables: frozenset[str] | None = None
+    """None unless the statement is known to write nothing."""
+
+    def is_independent_of(self, operations: Sequence[Operation], start: int) -> bool:
+        """Return whether it may run without `operations[start:]`. `audit_scope` must be current."""
+        tables = self.read_tables
+        if tables is None or self.audit_scope or len(operations) - start > _MAX_DEFERRED_OPERATION_COUNT:
+            return False
+        return not any(operation[0] in tables for operation in operations[start:])
 
 
 def build_query(sql: str) -> Query:

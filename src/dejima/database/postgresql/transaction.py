@@ -35,11 +35,14 @@ class TrialTransaction:
         self._replayer = replayer
         self._monitor = monitor
 
-    def queue_state(self) -> None:
-        """Queue the commands after which the server holds all `operations` and `savepoints`."""
+    def queue_begin(self) -> None:
         if not self.is_open:
             self._queue += (_BEGIN, self._get_sentinel_call(), *self.first_calls)
             self.is_open = True
+
+    def queue_state(self) -> None:
+        """Queue the commands after which the server holds all `operations` and `savepoints`."""
+        self.queue_begin()
         if not self.operations:
             return
         sent_savepoints = self._sent_savepoints

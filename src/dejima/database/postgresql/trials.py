@@ -195,19 +195,21 @@ class TrialRunner(TrialState):
     ) -> QueryResult:
         is_final = (self.is_single_statement or self.record_query(query)) and self.may_roll_back
         is_final &= not self._has_run_member_code  # Replay would not restore its settings.
-        transaction = self.transaction
+        transaction, defers_replay = self.transaction, False
         try:
             call = self.prepare_call(query, parameters)
             if scope := self.auditor.get_scope(query, self.connection):
                 result, is_final = self._execute_audited_call(call, collect_rows, scope), False
             else:
-                result = self._execute_call(call, collect_rows, is_final)
+                if (sent_count := transaction.sent_count) < len(self.operations):
+                    defers_replay = query.is_independent_of(self.operations, sent_count)
+                result = self._execute_call(call, collect_rows, is_final, defers_replay)
         except (ServerError, StepError) as error:
             self._record_failure(error)
             raise
         if is_final:
             transaction.record_rollback()
-        else:
+        elif not defers_replay:
             transaction.sent_count = len(self.operations)
         return result
 
@@ -243,14 +245,17 @@ class TrialRunner(TrialState):
     def prepare_origin_call(self, origin_setting: bytes) -> Call:
         return self.connection.get_command(SET_ORIGIN_SQL), [origin_setting]
 
-    def _queue_state(self) -> None:
-        self.transaction.queue_state()
+    def _queue_state(self, defers_replay: bool = False) -> None:
+        if defers_replay:
+            self.transaction.queue_begin()
+        else:
+            self.transaction.queue_state()
         if self.origin_setting is not None:
             self.connection.queue.append(self.prepare_origin_call(self.origin_setting))
 
-    def _execute_call(self, call: Call, collect_rows: RowCollector | None, rolls_back: bool) -> QueryResult:
+    def _execute_call(self, call: Call, collect_rows: RowCollector | None, rolls_back: bool, defers_replay: bool = False) -> QueryResult:
         try:
-            self._queue_state()
+            self._queue_state(defers_replay)
             self.connection.start_calls((call, ROLLBACK) if rolls_back else (call,))
             return self.read_result(call[0], collect_rows, self)
         finally:
