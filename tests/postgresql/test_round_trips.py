@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from dejima.config.model import RejectRule
 from dejima.database.interface import Step, TrialRequest
+from dejima.database.postgresql.connection import Connection
 from dejima.transactions import Statement
 from tests.database.members import Member, build_step, define_share, have_conflict
 from tests.database.test_postgresql import define_trigger
@@ -49,6 +50,7 @@ def build_steps(database, fare, amount=1, key=1):
     statement = add_fare(amount, key)
     pool_update, rank_update = database.predict_updates([statement])
     pool, rank = (build_incoming(group, fare, amount, key) for group in ("pool", "rank"))
+    replay = [("meter", (key, 0, 14), (key, 5, 20))] if key < 99 else []
     return {
         "statements": build_step(statement, f"SELECT change_count FROM meter WHERE id = {key}"),
         "one_statement": build_step(statement),
@@ -57,6 +59,9 @@ def build_steps(database, fare, amount=1, key=1):
             statement,
             "SELECT count(*) FROM audit",
         ),
+        "replay": Step(replay),
+        "replay_and_other_read": build_step("SELECT sum(fare) FROM cab", replay=replay),
+        "replay_and_own_read": build_step("SELECT 1", f"SELECT * FROM meter WHERE id = {key}", replay=replay),
         "putback": Step(incoming=[pool]),
         "two_groups": Step(incoming=[pool, rank]),
         "delegating_origin": build_step(statement, expected=rank_update, incoming=[rank]),
@@ -66,6 +71,7 @@ def build_steps(database, fare, amount=1, key=1):
 
 
 KINDS = ("statements", "putback", "two_groups", "delegating_origin", "delegating_relay", "queue_host")
+REPLAY_KINDS = ("replay", "replay_and_other_read", "replay_and_own_read")
 
 
 def run_trials(database, *step_lists):
@@ -107,7 +113,7 @@ def test_statements_of_a_step_see_one_time_although_another_step_fails(database)
 
 
 step_arguments = st.tuples(
-    st.sampled_from([*KINDS, "one_statement", "one_statement", "hidden_conflict"]),
+    st.sampled_from([*KINDS, "one_statement", "one_statement", "hidden_conflict", *REPLAY_KINDS]),
     st.sampled_from([10, 10, 11, 12]),
     st.sampled_from([0, 1, 1, 1, 2, 9, -99]),
     st.sampled_from([1, 1, 2, 3, 4, 5, 99]),
@@ -135,6 +141,35 @@ def test_interleaved_trials_equal_sequential_ones(database, arguments):
         assert trial.steps == expected_trial.steps
         assert expected_trial.locks.items() <= trial.locks.items()
         assert all(key[1:] == (None,) for key in trial.locks.keys() - expected_trial.locks.keys())
+
+
+@pytest.fixture
+def switched_connections(monkeypatch):
+    """The connections that have turned triggers off, and so lost their cached plans."""
+    connections, send_queue = set(), Connection.send_queue
+
+    def record_queue(connection):
+        if any(b"'replica'" in command.sql for command, _ in connection.queue):
+            connections.add(connection)
+        send_queue(connection)
+
+    monkeypatch.setattr(Connection, "send_queue", record_queue)
+    return connections
+
+
+@pytest.mark.parametrize("keys", [(1,), (1, 2)])
+def test_query_of_another_table_needs_no_replay(database, switched_connections, keys):
+    trials, _ = run_trials(
+        database, *([build_steps(database, 10, key=key)["replay_and_other_read"]] for key in keys)
+    )
+    assert [trial.steps[0].results[0].rows for trial in trials] == [[(300,)]] * len(keys)
+    assert not switched_connections
+
+
+def test_replay_with_triggers_off_has_its_own_connection(database, switched_connections):
+    steps = build_steps(database, 10)
+    run_trials(database, [steps["replay_and_own_read"]], [steps["one_statement"]])
+    assert len(switched_connections - {database.trial_connection}) == len(switched_connections) == 1
 
 
 def test_forbidden_statement_never_runs(database):

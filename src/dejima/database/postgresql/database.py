@@ -1,6 +1,6 @@
 """Opens a member's PostgreSQL database."""
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from itertools import chain
@@ -26,7 +26,7 @@ from dejima.database.postgresql.checked_copies import CheckedCopyRunner
 from dejima.database.postgresql.column_copies import CachedCopyRunner, has_repeated_rows
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.errors import ServerError, translate_error
-from dejima.database.postgresql.pool import RunnerPool
+from dejima.database.postgresql.pool import MAX_CONNECTION_COUNT, RunnerPool
 from dejima.database.postgresql.prerequisites import list_server_errors
 from dejima.database.postgresql.scheduling import StepScheduler
 from dejima.database.postgresql.schema import MemberSchema
@@ -40,7 +40,6 @@ from dejima.errors import ConfigurationError, DejimaError, StorageError
 from dejima.sql.templates import LONG_SQL_LENGTH
 from dejima.transactions import Refusal
 
-_MAX_TRIAL_CONNECTION_COUNT = 4
 _MAX_PLANNING_SECONDS = 0.01
 
 
@@ -76,7 +75,7 @@ class PostgresqlDatabase(Engine):
             super().__init__(self.backend, alliance, config)
             cleanup.pop_all()
         self.needs_sync = connection.fetch_rows("SELECT current_setting('synchronous_commit')") == [("off",)]
-        self.trial_connection_count = 1 if self._totals else _MAX_TRIAL_CONNECTION_COUNT
+        self.trial_connection_count = 1 if self._totals else MAX_CONNECTION_COUNT
         self.pool.auditor.lock_tables = self._executor.lock_tables
         self.pool.monitor.shared_tables = {
             table for view in self.views.values() for table in view.base_tables
@@ -227,18 +226,35 @@ class PostgresqlDatabase(Engine):
             is_open_batch = len(request.steps) > 1 and index not in trials
             if is_open_batch and (trial := self._checked_copies.run_trial(request)):
                 trials[index] = trial
-        if len(requests) - len(trials) > 1:
-            trials |= self._scheduler.run_independent_trials(
-                {
-                    index: each
-                    for index, each in enumerate(requests)
-                    if not (index in trials or any(plans[index]))
-                }
+        remaining = {index: each for index, each in enumerate(requests) if index not in trials}
+        switching = {
+            index: remaining.pop(index) for index in list(remaining) if self._may_switch_role(requests[index])
+        }
+        trials |= self._run_as_sql(remaining, plans)
+        if switching:
+            with self.pool.expect_role_switch():
+                trials |= self._run_as_sql(switching, plans)
+        return [trials[index] for index in range(len(requests))]
+
+    def _may_switch_role(self, request: TrialRequest) -> bool:
+        """Return whether a write of `request` probably follows a replay with triggers off."""
+        replays = (
+            step.replay for step in request.steps if step.replay and (step.incoming or step.statements)
+        )
+        return any(map(self.store.replayer.needs_replica_role, (request.base, *replays)))
+
+    def _run_as_sql(
+        self, requests: Mapping[int, TrialRequest], plans: Sequence[Sequence[CopyPlan | None]]
+    ) -> dict[int, Trial]:
+        trials: dict[int, Trial] = {}
+        if len(requests) > 1:
+            trials = self._scheduler.run_independent_trials(
+                {index: each for index, each in requests.items() if not any(plans[index])}
             )
-        return [
-            trials.get(index) or self._run_request(request, plans[index])
-            for index, request in enumerate(requests)
-        ]
+        return {
+            index: trials.get(index) or self._run_request(each, plans[index])
+            for index, each in requests.items()
+        }
 
     def _run_request(self, request: TrialRequest, plans: Sequence[CopyPlan | None]) -> Trial:
         locks = self._executor.locks = {}

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from contextvars import ContextVar
 from weakref import WeakSet
 
 from dejima.database.memory import MemoryBudget
@@ -20,10 +21,13 @@ from dejima.database.postgresql.trials import TrialRunner, build_trial_settings
 from dejima.database.postgresql.triggers import CONFIRMATION_SECRET
 from dejima.errors import DatabaseUnavailableError
 
+MAX_CONNECTION_COUNT = 4
 _PINNED_SETTINGS_SQL = (
     "SELECT name, current_setting(name) FROM unnest('{search_path,TimeZone}'::text[]) AS name"
 )
 """The compiled rules depend on these, so a later change of the server's defaults must not affect them."""
+
+_switches_role = ContextVar("switches_role", default=False)
 
 
 class RunnerPool:
@@ -85,11 +89,14 @@ class RunnerPool:
 
     def acquire_runner(self) -> TrialRunner:
         """Return the oldest unused runner, whose caches are the warmest."""
-        for runner in self.runners:
-            if runner not in self._used_runners:
-                break
+        unused = [runner for runner in self.runners if runner not in self._used_runners]
+        switches_role = _switches_role.get()
+        suitable = [runner for runner in unused if runner.switches_role is switches_role]
+        if suitable or (unused and len(self.runners) >= MAX_CONNECTION_COUNT):
+            runner = (suitable or unused)[0]
         else:
             self.runners.append(runner := self._open_runner())
+            runner.switches_role = switches_role
             self.on_open()
             if self.shared_views:
                 self._runners_without_views.add(runner)
@@ -102,6 +109,15 @@ class RunnerPool:
                 self._runners_without_views.remove(runner)
                 cleanup.pop_all()
         return runner
+
+    @contextmanager
+    def expect_role_switch(self) -> Iterator[None]:
+        """Give the enclosed trials connections of their own, so that the others keep their cached plans."""
+        token = _switches_role.set(True)
+        try:
+            yield
+        finally:
+            _switches_role.reset(token)
 
     def list_backend_pids(self) -> list[int]:
         return [runner.connection.backend_pid for runner in self.runners]

@@ -141,6 +141,8 @@ class TrialRunner(TrialState):
         self.may_roll_back = False
         """A presumably last statement may end the server's transaction. A later one would replay it."""
         self.is_single_statement = False
+        self.switches_role = False
+        """See `RunnerPool.expect_role_switch`."""
         self._monitor = monitor
         self._capture = capture
         capture.get_handler_functions = auditor.get_handler_functions
@@ -253,7 +255,9 @@ class TrialRunner(TrialState):
         if self.origin_setting is not None:
             self.connection.queue.append(self.prepare_origin_call(self.origin_setting))
 
-    def _execute_call(self, call: Call, collect_rows: RowCollector | None, rolls_back: bool, defers_replay: bool = False) -> QueryResult:
+    def _execute_call(
+        self, call: Call, collect_rows: RowCollector | None, rolls_back: bool, defers_replay: bool = False
+    ) -> QueryResult:
         try:
             self._queue_state(defers_replay)
             self.connection.start_calls((call, ROLLBACK) if rolls_back else (call,))
