@@ -10,11 +10,13 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
 from functools import cache
+from time import monotonic
 from typing import Any, Generic, TypeVar
 
 from msgspec import json
 
 from dejima.changes import LockKey, LockSet, Row
+from dejima.database import waiting
 from dejima.database.backend import Backend
 from dejima.database.interface import Trial, TrialRequest
 from dejima.rules.locks.claims import IS_INCLUDED_PARAMETER, KEYS_PARAMETER
@@ -25,7 +27,7 @@ from dejima.sql.tree import exp
 T = TypeVar("T")
 
 _MAX_OFFSET = 16
-_MAX_RANGE_COUNT = 10_000
+_PENDING_CHECK_SECONDS, _MAX_PENDING_SECONDS = 0.001, 0.05
 
 current_request: ContextVar[TrialRequest | None] = ContextVar("current_request", default=None)
 """The request of the trial that runs in this greenlet."""
@@ -42,14 +44,23 @@ class ClaimRegistry:
         """The range and the old image of each row that an ordered claim of a running request has taken."""
         self.assumed_rows: dict[int, set[Row]] = {}
         """`Trial.assumed_rows` by the `id` of a running request."""
+        self.pending_count = 0
+        """The number of claims that wait for the database, and whose rows are thus unknown."""
         self.key_names: set[str] = set()
         """The first component of each key that a compiled claim looks up in a request."""
-        self._excluded_keys: dict[str, list[LockKey]] = {}
+        self._excluded_keys: dict[tuple[int, str], list[LockKey]] = {}
+        """By the `id` of a request's `excluded_keys` and a name. It lasts until a batch begins or ends."""
 
     def select_keys(self, keys: Iterable[LockKey]) -> set[LockKey]:
         """Return those of `keys` that have one of `key_names`."""
         names = self.key_names
         return {key for key in keys if key[0] in names} if names else set()
+
+    def wait_for_pending_claims(self) -> None:
+        """Wait briefly for the claims on other connections, which a new one could otherwise repeat."""
+        deadline = monotonic() + _MAX_PENDING_SECONDS
+        while self.pending_count and monotonic() < deadline:
+            waiting.sleep(_PENDING_CHECK_SECONDS)
 
     def run_batch(
         self, requests: Sequence[TrialRequest], run_requests: Callable[[Sequence[TrialRequest]], list[Trial]]
@@ -64,6 +75,7 @@ class ClaimRegistry:
             return trials
         finally:
             current_request.reset(token)
+            self._excluded_keys.clear()
             for request in requests if self.assumed_rows else ():
                 self.assumed_rows.pop(id(request), None)
             if self.claimants or self.running_claims:
@@ -75,9 +87,9 @@ class ClaimRegistry:
 
     def list_excluded_keys(self, request: TrialRequest, name: str) -> list[LockKey]:
         """Return the keys of the prefix `name` that `is_excluded` probably holds for."""
-        if name not in self._excluded_keys:
-            self._excluded_keys[name] = [key for key in request.excluded_keys if key[0] == name]
-        keys = [key for key in self._excluded_keys[name] if key not in request.held_locks]
+        if (cache_key := (id(request.excluded_keys), name)) not in self._excluded_keys:
+            self._excluded_keys[cache_key] = [key for key in request.excluded_keys if key[0] == name]
+        keys = [key for key in self._excluded_keys[cache_key] if key not in request.held_locks]
         return keys + [key for key, each in self.claimants.items() if key[0] == name and each is not request]
 
     def is_excluded(self, request: TrialRequest, key: LockKey) -> bool:
@@ -134,7 +146,7 @@ class ClaimRunner(Generic[T]):
                 return result
         scope = tuple(parameters[name] for name in self._range_parameters)
         rejected_keys: list[LockKey] = []
-        uses_offset = limit < math.inf
+        uses_offset = self._needs_key_query and limit < math.inf  # A write sees those of its transaction.
         while True:
             keys = self._registry.list_excluded_keys(request, name) + rejected_keys
             with self._reserve_rows(scope, request, int(limit) if uses_offset else 0) as offset:

@@ -123,7 +123,7 @@ class SqlExecutor:
             self.planner.escalator.escalate_locks(locks)
         try:
             if claim_runner:
-                rows: list[Row] | None = claim_runner.run_claim(parameters, locks, accepts_fewer=False)
+                rows: list[Row] | None = self._run_claim(claim_runner, parameters, accepts_fewer=False)
                 if rows is not None:
                     return rows
             lock_plan.add_read_locks(parameters, locks)
@@ -131,6 +131,15 @@ class SqlExecutor:
         except StepError:
             lock_plan.add_failure_locks(parameters, locks)
             raise
+
+    def _run_claim(
+        self, runner: ClaimRunner[Any] | OrderedClaimRunner, parameters: Any, *, accepts_fewer: bool
+    ) -> Any:
+        self.claims.pending_count += 1
+        try:
+            return runner.run_claim(parameters, self.locks, accepts_fewer=accepts_fewer)
+        finally:
+            self.claims.pending_count -= 1
 
     def execute_rules(self, calls: Sequence[tuple[str, Any]], *, are_independent: bool) -> None:
         """Like `execute_rule` for each (SQL, parameters). They form one batch if no lock depends on a row."""
@@ -172,8 +181,8 @@ class SqlExecutor:
         template, parameters = self.compile_client_statement(statement)
         prepared, lock_plan, claim_runner = template.plan
         try:
-            outcome = claim_runner and claim_runner.run_claim(
-                parameters, locks, accepts_fewer=lock_plan.is_query
+            outcome = claim_runner and self._run_claim(
+                claim_runner, parameters, accepts_fewer=lock_plan.is_query
             )
             if outcome is None:
                 reads = lock_plan.read_plan

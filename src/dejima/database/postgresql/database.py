@@ -186,16 +186,20 @@ class PostgresqlDatabase(Engine):
         try:
             self.backend.check_writability()
             detached = list(map(self._bases.detach_base, requests))
-            trials = super().run_trials(detached)
+            trials = self._executor.claims.run_batch(detached, self._run_complete_trials)
             if indexes := [n for n, each in enumerate(detached) if not self._bases.is_valid(each, trials[n])]:
-                for index, trial in zip(
-                    indexes, super().run_trials([requests[n] for n in indexes]), strict=True
-                ):
+                repeated = self._executor.claims.run_batch(
+                    [requests[n] for n in indexes], self._run_complete_trials
+                )
+                for index, trial in zip(indexes, repeated, strict=True):
                     trials[index] = trial
             self.unblock_trials(trials)
-            self._complete_trials(requests, trials)
         except StepError as error:
             return [self._build_refused_trial(request, error, {}) for request in requests]
+        return trials
+
+    def _run_complete_trials(self, requests: Sequence[TrialRequest]) -> list[Trial]:
+        self._complete_trials(requests, trials := self._run_requests(requests))
         return trials
 
     def unblock_trials(self, trials: Sequence[Trial]) -> None:
@@ -247,6 +251,10 @@ class PostgresqlDatabase(Engine):
         self, requests: Mapping[int, TrialRequest], plans: Sequence[Sequence[CopyPlan | None]]
     ) -> dict[int, Trial]:
         trials: dict[int, Trial] = {}
+        if self._executor.claims.pending_count and any(
+            self.has_claim(each.steps) for each in requests.values()
+        ):
+            self._executor.claims.wait_for_pending_claims()
         if len(requests) > 1:
             trials = self._scheduler.run_independent_trials(
                 {index: each for index, each in requests.items() if not any(plans[index])}
