@@ -289,7 +289,7 @@ def test_members_behind_a_refusal_agree_on_one_generated_value(topology):
 
 @pytest.mark.parametrize(("limit", "value"), [("MAX_AMENDED_ROW_COUNT", 2), ("MAX_AMENDED_BYTES", 45)])
 def test_size_limit_applies_only_to_amended_transactions(monkeypatch, limit, value):
-    monkeypatch.setattr(f"dejima.database.amendments.steps.{limit}", value)
+    monkeypatch.setattr(f"dejima.database.amendments.versions.{limit}", value)
     scenario = create_scenario("ab bc", b=CAP)
     for _ in range(2):  # The second write has its round in advance.
         assert (

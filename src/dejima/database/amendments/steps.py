@@ -1,26 +1,21 @@
 """Runs a step that this member may amend, or that carries another member's amendment."""
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
-
-from msgspec import msgpack
 
 from dejima.changes import RowChange
 from dejima.database.amendments.rounds import RoundRunner
 from dejima.database.amendments.rows import SharedRow
-from dejima.database.amendments.versions import EARLY_ROUND, WHOLE_ROW, decode_version
+from dejima.database.amendments.versions import EARLY_ROUND, WHOLE_ROW, check_delta_sizes, decode_version
 from dejima.database.deltas import ViewMaintainer
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import PUTBACK_MISMATCH, Accepted, Step
 from dejima.database.key_updates import Request
 from dejima.database.projections import add_group_changes
-from dejima.database.refusals import FOREIGN_KEY_VIOLATION, TRANSACTION_TOO_LARGE, StepError
+from dejima.database.refusals import FOREIGN_KEY_VIOLATION, StepError
 from dejima.database.row_rules import RejectCheck
 from dejima.database.shares import SharedView
-from dejima.transactions import AmendedRow, Status
-
-MAX_AMENDED_ROW_COUNT, MAX_AMENDED_BYTES = 50_000, 16 << 20
-"""Of one group's changes in an amended step. They are not divided into chunks."""
+from dejima.transactions import AmendedRow
 
 _INTERMEDIATE_STATE_CODES = (
     PUTBACK_MISMATCH,
@@ -51,7 +46,7 @@ class AmendedStepRunner:
         If the tables cannot hold the rows before their amendment, they get the final rows at once.
         """
         if step.granted_round > EARLY_ROUND:
-            _check_sizes(changes for _, changes in step.incoming)
+            check_delta_sizes(changes for _, changes in step.incoming)
         predicted, earlier = requests.copy(), self._backend.operations[start:]
         rounds = self._create_rounds(step, start, predicted)
         requests[:] = rounds.list_requests()
@@ -96,7 +91,7 @@ class AmendedStepRunner:
                 self._evaluate_rule(*evaluation)
             self._backend.replay_operations(result.operations[len(result.client_operations) :])
         result.changes, result.net_changes = rounds.collect_deltas(), add_group_changes(rounds.changes, {})
-        _check_sizes(result.net_changes.values())
+        check_delta_sizes(result.net_changes.values())
         if is_origin:
             result.amended_rows = tuple(_describe_row(row) for row in rounds.iterate_rows() if row.authors)
 
@@ -115,14 +110,6 @@ class AmendedStepRunner:
         if self._backend.origin_readers:
             self._backend.set_origin(author)
         self._check_rules([check], [change])
-
-
-def _check_sizes(deltas: Iterable[Sequence[RowChange]]) -> None:
-    for changes in deltas:
-        if len(changes) > MAX_AMENDED_ROW_COUNT or len(msgpack.encode(changes)) > MAX_AMENDED_BYTES:
-            limits = f"max_amended_row_count={MAX_AMENDED_ROW_COUNT} or max_amended_bytes={MAX_AMENDED_BYTES}"
-            message = f"a group's changes in an amended transaction exceed {limits}; divide the transaction"
-            raise StepError(TRANSACTION_TOO_LARGE, message, status=Status.INVALID)
 
 
 def _describe_row(row: SharedRow) -> AmendedRow:

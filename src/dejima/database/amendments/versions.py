@@ -6,12 +6,18 @@ from typing import NamedTuple
 from msgspec import msgpack
 
 from dejima.changes import Row, RowChange
+from dejima.database.chunks import get_chunks
+from dejima.database.refusals import TRANSACTION_TOO_LARGE, StepError
+from dejima.transactions import Status
 
 AMENDMENT_PENDING = "too_many_amendments"
 """The refusal code of a step that needs a round. A client sees it only if none is granted."""
 MAX_ROUND_COUNT = 8
 EARLY_ROUND = 1
 """The coordinator may grant it together with the first delta of a step, if that goes to just one member."""
+
+MAX_AMENDED_ROW_COUNT, MAX_AMENDED_BYTES = 50_000, 16 << 20
+"""Of one group's changes in an amended step. They are not divided into chunks."""
 
 WHOLE_ROW = -1
 """In `RowVersion.authors`, stands for an insertion or a deletion."""
@@ -55,3 +61,13 @@ def has_amendment(incoming: Iterable[tuple[str, Sequence[RowChange]]]) -> bool:
         if changes and changes[0][0] == _AMENDED_TABLE:
             return True
     return False
+
+
+def check_delta_sizes(deltas: Iterable[Sequence[RowChange]]) -> None:
+    """Raise `StepError` if one of `deltas`, which may be packed, is too large for an amended step."""
+    for changes in deltas:
+        row_count = changes[0][1][0] if get_chunks(changes) else len(changes)
+        if row_count > MAX_AMENDED_ROW_COUNT or len(msgpack.encode(changes)) > MAX_AMENDED_BYTES:
+            limits = f"max_amended_row_count={MAX_AMENDED_ROW_COUNT} or max_amended_bytes={MAX_AMENDED_BYTES}"
+            message = f"a group's changes in an amended transaction exceed {limits}; divide the transaction"
+            raise StepError(TRANSACTION_TOO_LARGE, message, status=Status.INVALID)

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 from dejima.changes import LockSet
+from dejima.database.amendments.versions import AMENDMENT_PENDING, check_delta_sizes
 from dejima.database.chunks import get_chunks
 from dejima.database.interface import Refused, Step, Trial, TrialRequest
 from dejima.database.jobs import CaptureStep, LockEstimator, RunLargeStep
@@ -65,6 +66,8 @@ class LargeTrials:
             chunks, results = captured.chunks, captured.results
         if chunks:
             trial = yield from self._merge_trials(participation, unpack_steps(step, chunks), results)
+            if trial and (refusal := trial.steps[0].refusal) and refusal.code == AMENDMENT_PENDING:
+                check_delta_sizes(changes for _, changes in step.incoming)
             # At the origin, only the statement itself can tell the client why it is refused.
             if trial is not None and (step.incoming or trial.steps[0].refusal is None):
                 return trial
@@ -88,6 +91,8 @@ class LargeTrials:
             if not detector.add_locks(trial.locks):
                 return None
             if isinstance(result := trial.steps[0], Refused):
+                if result.refusal.code == AMENDMENT_PENDING:  # With its round, the step runs undivided.
+                    return Trial([result], {})
                 if refused and not (refused.has_tried_all_rows and result.has_tried_all_rows):
                     return None
                 refused = refused or result
