@@ -1,6 +1,6 @@
 """Large transactions on real processes."""
 
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import psycopg
 
@@ -43,3 +43,23 @@ def test_large_interactive_transaction_commits_in_chunks(start_alliance):
         assert cluster.query_rows("b", SELECT_VALUES) == [(0, 100)]
     assert cluster.query_rows("b", SELECT_VALUES) == [(1, 101)]
     assert cluster.get_status("b")["counters"]["large_trials"] == 1
+
+
+def test_member_stays_reachable_and_serves_during_a_statement_of_five_seconds(
+    start_alliance, postgresql_peers
+):
+    cluster = start_alliance(create_item_alliance("ab"))
+    query = "WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s) SELECT max(n) FROM s"
+    round_count = 0
+    with ThreadPoolExecutor() as executor:
+        slow = executor.submit(
+            cluster.submit_transaction, "a", f"UPDATE item SET value = ({query}) WHERE id = 1"
+        )
+        while not wait([slow], timeout=0.1).done:
+            assert cluster.get_status("b")["unreachable_nodes"] == []
+            assert cluster.query_rows("a", "SELECT value FROM item WHERE id = 1") == [(0,)]
+            for peer in "ab" if postgresql_peers else ():
+                cluster.commit_transaction(peer, f"{UPDATE} WHERE id = 2")
+            round_count += 1
+    assert slow.result()["error"]["code"] == "statement_timeout"
+    assert round_count > 3

@@ -1,15 +1,18 @@
 """Large transactions on the simulator, with chunks of a few rows."""
 
 import zlib
+from typing import NamedTuple
 
 import pytest
 
 from dejima.config.model import RejectRule, Settings, Share
+from dejima.database.chunks import MAX_CHUNK_BYTES, unpack_changes
 from dejima.protocol.attempts.transfer import WINDOW_CHUNK_COUNT
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.protocol.messages import ChunkReply, ChunkRequest, Confirm, Decision, Delta, DeltaOffer, Vote
+from dejima.protocol.records import Prepared
 from dejima.simulation import reconfiguration
-from dejima.transactions import Status
+from dejima.transactions import Statement, Status
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 
 ROW_COUNT = 120
@@ -22,6 +25,14 @@ SCHEMA = f"""
     SELECT n, n FROM series;
 """
 UPDATE = SqlAction("UPDATE item SET value = value - 1")
+
+
+class RangeUpdate(NamedTuple):
+    low: int
+    high: int
+
+    def build_statement(self, number):
+        return Statement(f"{UPDATE.sql} WHERE id BETWEEN :low AND :high", self._asdict())
 
 
 def create_scenario(*groups, schemas=(), rules=(), **settings):
@@ -60,7 +71,7 @@ def test_receiver_limits_the_chunks_in_flight_and_requests_lost_ones_again():
     assert len(scenario.list_messages(ChunkReply)) == WINDOW_CHUNK_COUNT
     scenario.release_messages(replies, drop=True)
     assert scenario.wait_for_status(transaction) is Status.COMMITTED
-    assert len(scenario.list_messages(DeltaOffer, sender="a")) == 1
+    assert sum(offer.is_complete for offer in scenario.list_messages(DeltaOffer, sender="a")) == 1
 
 
 def test_peer_that_runs_chunks_slowly_is_not_timed_out():
@@ -272,3 +283,116 @@ def test_write_that_exceeds_a_limit_after_some_chunks_changes_nothing(max_change
     assert scenario.wait_for_status(scenario.submit_transaction("a", UPDATE)) is Status.INVALID
     scenario.run_for(1.0)
     assert count_updated_rows(scenario, "ab") == [0, 0]
+
+
+def start_slow_write(scenario, *actions):
+    """Submit a write whose origin takes 5 ms per chunk, so that its receivers can keep up."""
+    scenario.nodes["a"].draw_job_delay = lambda job: 0.0025
+    return scenario.submit_transaction("a", *actions)
+
+
+def list_sent_rows(scenario, sender):
+    replies = [reply for reply in scenario.list_messages(ChunkReply, sender=sender) if reply.chunk]
+    return [change[3] for reply in replies for change in unpack_changes(reply.chunk) if change[3]]
+
+
+def test_receivers_run_chunks_before_their_sender_has_finished():
+    scenario = create_scenario("ab", "bc")
+    assert scenario.wait_for_status(start_slow_write(scenario, UPDATE)) is Status.COMMITTED
+    assert count_updated_rows(scenario) == [ROW_COUNT] * 3
+    assert scenario.get_counter("early_chunk_trials") >= 2 * (ROW_COUNT // 3 - 2)
+    assert len(scenario.list_messages(ChunkReply)) == 2 * ROW_COUNT // 3
+    assert {offer.delta.header.number for offer in scenario.list_messages(DeltaOffer, is_complete=False)} == {
+        0
+    }
+    scenario.heal_and_check()
+
+
+def test_value_that_a_later_statement_replaces_is_never_sent():
+    scenario = create_scenario("ab")
+    actions = SqlAction("UPDATE item SET value = 777"), SqlAction("UPDATE item SET value = id - 1")
+    assert scenario.wait_for_status(start_slow_write(scenario, *actions)) is Status.COMMITTED
+    assert sorted(list_sent_rows(scenario, "a")) == [(key, key - 1) for key in range(1, ROW_COUNT + 1)]
+
+
+HIDE_ROW = f"UPDATE item SET is_hidden = 1 WHERE id = new.id - {ROW_COUNT - 1}"
+
+
+@pytest.mark.parametrize(
+    ("schema", "rules", "condition"),
+    [
+        (f"CREATE TRIGGER t AFTER UPDATE OF value ON item BEGIN {HIDE_ROW}; END", {}, "NOT is_hidden"),
+        (
+            "",
+            {"on_update": f"UPDATE item SET value = new.value WHERE id = new.id; {HIDE_ROW}"},
+            "NOT is_hidden",
+        ),
+        (
+            "",
+            {},
+            f"NOT EXISTS (SELECT 1 FROM item AS x WHERE x.id = item.id + {ROW_COUNT - 1} AND x.value < x.id)",
+        ),
+    ],
+    ids=["trigger", "putback", "view"],
+)
+def test_row_that_a_later_chunk_hides_is_never_forwarded(schema, rules, condition):
+    view = "SELECT id, value FROM item"
+    scenario = create_rule_scenario(
+        Settings(large_transaction_rows=10, chunk_rows=3),
+        a=(SCHEMA, Share("ab", "entry", view)),
+        b=(
+            f"{SCHEMA} ALTER TABLE item ADD is_hidden INTEGER NOT NULL DEFAULT 0; {schema}",
+            Share("ab", "entry", view, **rules),
+            Share("bc", "entry", f"{view} WHERE {condition}", "reject", "reject", "reject"),
+        ),
+        c=(SCHEMA, Share("bc", "entry", view)),
+    )
+    assert scenario.wait_for_status(start_slow_write(scenario, UPDATE)) is Status.COMMITTED
+    assert sorted(list_sent_rows(scenario, "b")) == [(key, key - 1) for key in range(2, ROW_COUNT + 1)]
+
+
+def test_early_trials_give_way_to_a_conflicting_write_and_run_again():
+    scenario = create_scenario("ab", schemas={"b": "ALTER TABLE item ADD note INTEGER"})
+    offers = scenario.hold_messages(DeltaOffer, is_complete=True)
+    large = start_slow_write(scenario, UPDATE)
+    scenario.wait_for_message(DeltaOffer, is_complete=True)
+    local = scenario.submit_transaction("b", SqlAction("UPDATE item SET note = value WHERE id = 1"))
+    assert scenario.wait_for_status(local) is Status.COMMITTED
+    scenario.release_messages(offers)
+    assert scenario.wait_for_status(large) is Status.COMMITTED
+    assert scenario.get_counter("early_chunk_trials") == 0
+    assert scenario.select_rows("b", "SELECT value, note FROM item WHERE id = 1") == [(0, 1)]
+    scenario.heal_and_check()
+
+
+def test_early_trials_end_after_their_origin_has_restarted():
+    scenario = create_scenario("ab", "bc", "ac")
+    start_slow_write(scenario, UPDATE)
+    scenario.wait_for_message(ChunkReply, sender="b")
+    scenario.restart_node("a")
+    scenario.wait_until(lambda: not any(scenario.nodes[name].node.has_timer() for name in "bc"))
+    assert count_updated_rows(scenario) == [0] * 3
+    scenario.heal_and_check()
+
+
+def test_large_step_of_a_batch_is_retried_alone_in_chunks():
+    scenario = create_scenario("ab")
+
+    def submit_update(low, high):
+        return scenario.submit_transaction("a", RangeUpdate(low, high))
+
+    scenario.wait_for_status(submit_update(1, 1))
+    transactions = [submit_update(2, 2), submit_update(3, ROW_COUNT)]
+    assert [scenario.wait_for_status(each) for each in transactions] == [Status.COMMITTED] * 2
+    assert scenario.get_counter("coalesced_writes") == 2
+    assert all(len(delta.steps[0]) == 1 for delta in scenario.list_messages(Delta))
+    assert count_updated_rows(scenario, "ab") == [ROW_COUNT] * 2
+
+
+def test_few_wide_rows_run_in_chunks_of_bounded_size():
+    scenario = create_scenario("ab", schemas={"a": "ALTER TABLE item ADD note BLOB"}, chunk_rows=500)
+    sql = f"{UPDATE.sql}, note = zeroblob({MAX_CHUNK_BYTES}) WHERE id <= 9"
+    assert scenario.wait_for_status(scenario.submit_transaction("a", SqlAction(sql))) is Status.COMMITTED
+    [record] = [each for each in scenario.nodes["a"].log.read_records() if isinstance(each, Prepared)]
+    assert len(record.commit.chunks) == 9
+    assert count_updated_rows(scenario, "ab") == [9] * 2

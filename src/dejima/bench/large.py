@@ -1,4 +1,7 @@
-"""The large-transaction benchmark: statements of many rows cross a chain that also serves small requests."""
+"""The large-transaction benchmark: statements of many rows cross a chain that also serves small requests.
+
+The small writes arrive in an open loop, and update other rows of the same table.
+"""
 
 import re
 import tempfile
@@ -23,19 +26,23 @@ from dejima.history.faults.cluster import LocalCluster
 
 SCHEMA_SQL = """\
 CREATE TABLE item (id BIGINT PRIMARY KEY, price BIGINT NOT NULL, version BIGINT NOT NULL, label TEXT);
-CREATE TABLE counter (id BIGINT PRIMARY KEY, value BIGINT NOT NULL);
-INSERT INTO counter VALUES {counter_rows};
+INSERT INTO item VALUES {probed_rows};
 """
 INSERT_SQL = """INSERT INTO item
 WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < {row_count})
 SELECT n, n * 997 % 100003, 1, 'item ' || n FROM series"""
 STATEMENTS = {
     "insert": (INSERT_SQL, 1),
-    "update": ("UPDATE item SET price = price * 11 / 10, version = version + 1", 2),
-    "delete": ("DELETE FROM item WHERE version = 2", 0),
+    "update": (
+        "UPDATE item SET price = price * 11 / 10, version = version + 1 WHERE id BETWEEN 1 AND {row_count}",
+        2,
+    ),
+    "delete": ("DELETE FROM item WHERE id BETWEEN 1 AND {row_count} AND version = 2", 0),
 }
 """Each statement, and the sum of versions per inserted row that it leaves."""
 PROBE_INTERVAL_SECONDS = 0.05
+MAX_OPEN_PROBE_COUNT = 100
+FIRST_PROBED_KEY = 10**9
 TIMEOUT_MS = 600_000
 
 
@@ -50,18 +57,15 @@ class LargeParameters(NamedTuple):
 def write_alliance(parameters: LargeParameters, directory: Path) -> None:
     builder = AllianceBuilder("large", parameters.database, parameters.settings)
     peers = [f"peer_{index + 1}" for index in range(parameters.peer_count)]
-    counter_rows = ", ".join(f"({index}, 0)" for index in range(len(peers)))
+    probed_rows = ", ".join(
+        f"({FIRST_PROBED_KEY + index}, 0, 0, NULL)" for index in range(MAX_OPEN_PROBE_COUNT * len(peers))
+    )
     for peer in peers:
-        builder.add_peer(peer, SCHEMA_SQL.format(counter_rows=counter_rows))
-    tables = {
-        "item": define_table("id", "price", "version", "label", label="text"),
-        "counter": define_table("id", "value"),
-    }
+        builder.add_peer(peer, SCHEMA_SQL.format(probed_rows=probed_rows))
+    table = define_table("id", "price", "version", "label", label="text")
     for link in pairwise(peers + peers[:1] if parameters.is_cycle else peers):
         for peer in link:
-            for name, table in tables.items():
-                view = f"SELECT {', '.join(table['columns'])} FROM {name}"
-                builder.add_share(peer, "_".join(link), name, table, {"view": view})
+            builder.add_share(peer, "_".join(link), "item", table, {"view": "SELECT * FROM item"})
     builder.write_directory(directory)
 
 
@@ -82,13 +86,13 @@ def run_large_benchmark(parameters: LargeParameters) -> Report:
 
 def _measure_statement(cluster: LocalCluster, sql: str, violations: list[str]) -> Report:
     peers, stop_event = list(cluster.manifest.peers), Event()
-    with ThreadPoolExecutor(2 * len(peers)) as executor, _create_client(cluster, peers[0]) as client:
+    with ThreadPoolExecutor(3 * len(peers)) as executor, _create_client(cluster, peers[0]) as client:
         probes = {
             kind: [
                 executor.submit(_probe_peer, cluster, i, kind, stop_event, violations)
                 for i in range(len(peers))
             ]
-            for kind in ("write", "read")
+            for kind in ("write", "read", "status")
         }
         start_time = time.monotonic()
         try:
@@ -102,12 +106,19 @@ def _measure_statement(cluster: LocalCluster, sql: str, violations: list[str]) -
         latencies = sorted(latency for future in futures for latency in future.result())
         report[f"{kind}_count"] = len(latencies)
         report[f"median_{kind}_ms"] = round(1000 * latencies[len(latencies) // 2])
+        report[f"p99_{kind}_ms"] = round(1000 * latencies[len(latencies) * 99 // 100])
         report[f"max_{kind}_ms"] = round(1000 * latencies[-1])
     counters = ClusterReader(cluster.directory).sum_counters(None)
     report["peak_resident_mb"] = [read_peak_megabytes(cluster.get_pid(peer)) for peer in peers]
     return report | {
         name: counters.get(name, 0)
-        for name in ("seals", "vote_timeouts", "large_trials", "indivisible_large_trials")
+        for name in (
+            "seals",
+            "vote_timeouts",
+            "large_trials",
+            "indivisible_large_trials",
+            "early_chunk_trials",
+        )
     }
 
 
@@ -116,17 +127,26 @@ def _probe_peer(
 ) -> list[float]:
     """Return the latencies of one-row requests."""
     peer = list(cluster.manifest.peers)[index]
-    latencies: list[float] = []
-    with _create_client(cluster, peer) as client:
-        while not (latencies and stop_event.wait(PROBE_INTERVAL_SECONDS)):
-            if kind == "write":
-                response = _send_write(client, f"UPDATE counter SET value = value + 1 WHERE id = {index}")
-            else:
-                response = client.post("/v1/query", json={"sql": "SELECT value FROM counter"})
-            latencies.append(response.elapsed.total_seconds())
-            if response.status_code != httpx.codes.OK:
-                violations.append(f"{peer} refused a small {kind}: {response.text}")
-    return latencies
+
+    def send_probe(probe_index: int, arrival_time: float) -> float:
+        if kind == "write":
+            key = FIRST_PROBED_KEY + index * MAX_OPEN_PROBE_COUNT + probe_index % MAX_OPEN_PROBE_COUNT
+            response = _send_write(client, f"UPDATE item SET price = price + 1 WHERE id = {key}")
+        elif kind == "read":
+            response = client.post("/v1/query", json={"sql": "SELECT price FROM item WHERE id = 0"})
+        else:
+            response = client.get("/v1/status")
+        if response.status_code != httpx.codes.OK:
+            violations.append(f"{peer} refused a small {kind}: {response.text}")
+        elif unreachable_nodes := response.json().get("unreachable_nodes"):
+            violations.append(f"{peer} reports {unreachable_nodes=}")
+        return time.monotonic() - arrival_time
+
+    with _create_client(cluster, peer) as client, ThreadPoolExecutor(MAX_OPEN_PROBE_COUNT) as executor:
+        futures = [executor.submit(send_probe, 0, time.monotonic())]
+        while not stop_event.wait(PROBE_INTERVAL_SECONDS):
+            futures.append(executor.submit(send_probe, len(futures), time.monotonic()))
+    return [future.result() for future in futures]
 
 
 def _check_copies(cluster: LocalCluster, expected_version_sum: int) -> Iterator[str]:

@@ -5,12 +5,12 @@ their combination is what running the chunks one after another gives.
 """
 
 from array import array
-from collections.abc import Iterable, Sequence
 from functools import partial
 
 from dejima.changes import EXCLUSIVE, READ, WRITE, LockSet, RowChange
 from dejima.config.model import Settings
 from dejima.database.chunks import (
+    MAX_INLINE_BYTES,
     ChunkList,
     PackedEffects,
     create_packed_change,
@@ -21,6 +21,7 @@ from dejima.database.chunks import (
 from dejima.database.interface import Accepted, Database, Refused, Step, Trial, TrialRequest
 from dejima.database.jobs import RunLargeStep
 from dejima.database.memory import MemoryBudget
+from dejima.database.waiting import yield_if_due
 from dejima.transactions import StatementResult
 
 BUCKET_COUNT = 64
@@ -53,7 +54,9 @@ class TrialMerger(PackedEffects):
         super().__init__(settings)
         self.awaited_groups: dict[str, tuple[str, ...]] = {}
 
-    def add_result(self, step: Step, result: Accepted) -> None:
+    def add_result(self, step: Step, result: Accepted, source_chunk: bytes = b"") -> None:
+        """`source_chunk` is the packed form of `step`. An equal chunk of the result shares its memory."""
+        self.known_chunks[source_chunk] = source_chunk
         self.add_step(step, result.operations, result.changes)
         for group, awaited in (result.awaited_groups or {}).items():
             self.awaited_groups[group] = tuple(sorted({*awaited, *self.awaited_groups.get(group, ())}))
@@ -67,19 +70,19 @@ class TrialMerger(PackedEffects):
 
     def _build_changes(self, chunks: ChunkList) -> list[RowChange]:
         changes = [create_packed_change(chunks.chunks, chunks.row_count)]
-        return (
-            changes if chunks.row_count > self._settings.large_transaction_rows else expand_changes(changes)
-        )
+        return changes if self.stays_packed(chunks) else expand_changes(changes)
+
+    def stays_packed(self, chunks: ChunkList) -> bool:
+        """Return whether `chunks` are too large for an ordinary delta."""
+        max_row_count = self._settings.large_transaction_rows
+        return chunks.row_count > max_row_count or chunks.encoded_byte_count > MAX_INLINE_BYTES
 
 
-def unpack_steps(step: Step, chunks: Sequence[bytes]) -> Iterable[Step]:
-    """Return a step for each of `chunks`, which hold the incoming changes or the operations of `step`."""
+def unpack_step(step: Step, chunk: bytes) -> Step:
+    """Return the part of `step` whose incoming changes or operations `chunk` holds."""
     if step.incoming:
-        return (
-            Step(incoming=[(step.incoming[0][0], unpack_changes(chunk))], origin=step.origin)
-            for chunk in chunks
-        )
-    return (Step(replay=unpack_operations(chunk)) for chunk in chunks)
+        return Step(incoming=[(step.incoming[0][0], unpack_changes(chunk))], origin=step.origin)
+    return Step(replay=unpack_operations(chunk))
 
 
 def capture_step(database: Database, settings: Settings, step: Step) -> Trial:
@@ -87,13 +90,14 @@ def capture_step(database: Database, settings: Settings, step: Step) -> Trial:
     if step.replay is None:
         return database.capture_statements(step.statements)
     operations = ChunkList(settings.chunk_rows)
+    operations.on_chunk = yield_if_due
     operations.add_rows(step.replay)
     return Trial([Accepted([], {}, chunks=tuple(operations.chunks))], {})
 
 
 def run_large_step(database: Database, settings: Settings, job: RunLargeStep) -> Trial:
     """Raise `StepError` past a size limit."""
-    merger, list_steps = TrialMerger(settings), partial(unpack_steps, job.step, job.chunks)
+    merger, list_steps = TrialMerger(settings), partial(map, partial(unpack_step, job.step), job.chunks)
     if job.chunks and (trial := database.run_serial_trial(list_steps, merger)) is not None:
         return trial if trial.steps[0].refusal else merger.build_trial(job.results, trial.locks)
     budget = MemoryBudget(settings.max_transaction_bytes)

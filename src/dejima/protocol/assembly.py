@@ -13,12 +13,15 @@ from dejima.protocol.apply.history import CommitHistory
 from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.apply.queue import ApplyQueue
 from dejima.protocol.attempts.amendments import RoundGrants
+from dejima.protocol.attempts.chunk_trials import ChunkTrials
 from dejima.protocol.attempts.coordinator import Coordinator
 from dejima.protocol.attempts.executor import Executor
 from dejima.protocol.attempts.large_trials import LargeTrials
 from dejima.protocol.attempts.participant import Participant
 from dejima.protocol.attempts.prepared_sessions import SessionPreparer
 from dejima.protocol.attempts.propagation import Propagator
+from dejima.protocol.attempts.speculation import Speculator
+from dejima.protocol.attempts.staging import Stager
 from dejima.protocol.attempts.steps import StepBuilder
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.attempts.transfer import DeltaTransfer
@@ -126,8 +129,12 @@ class PeerAssembly:
         hot_keys = HotKeys(roster, clock)
         steps = StepBuilder(roster, transactions)
         trials = AttemptTrials(locks, runner, tracker, steps, history, estimator)
-        large_trials = LargeTrials(roster, outbox, estimator, locks, runner, tracker)
-        self._transfer = transfer = DeltaTransfer(clock, outbox, detector, groups, attempts)
+        self._transfer = transfer = DeltaTransfer(clock, outbox, random, detector, groups, attempts)
+        chunk_trials = ChunkTrials(roster, jobs, locks, runner, tracker, transfer)
+        speculator = Speculator(
+            clock, outbox, fencing, locks, runner, tracker, attempts, transfer, chunk_trials
+        )
+        large_trials = LargeTrials(roster, outbox, estimator, chunk_trials, speculator)
         round_grants = RoundGrants(outbox)
         propagator = Propagator(roster, outbox, random, groups, steps, trials, transfer, round_grants)
         executor = Executor(
@@ -146,6 +153,7 @@ class PeerAssembly:
             steps,
             trials,
             large_trials,
+            Stager(clock, jobs, runner),
             propagator,
         )
         self._participant = participant = Participant(
@@ -249,7 +257,7 @@ class PeerAssembly:
     def _create_peer_handlers(self) -> _Handlers:
         return {
             messages.Delta: self._participant.handle_delta,
-            messages.DeltaOffer: self._transfer.handle_offer,
+            messages.DeltaOffer: partial(self._transfer.handle_offer, self._participant.handle_delta),
             messages.ChunkRequest: self._transfer.handle_request,
             messages.ChunkReply: partial(self._transfer.handle_reply, self._participant.handle_delta),
             messages.Progress: self._coordinator.handle_progress,

@@ -78,7 +78,11 @@ class DeltaOffer(_Message, tag=70):
     """Stands for a delta of a large transaction. The receiver requests its changes chunk by chunk."""
 
     delta: Delta
+    stream_tag: int
+    """The `tag` of the chunk requests."""
     chunk_count: int
+    is_complete: bool
+    """If not, `delta` only announces one, and its header has no number."""
 
 
 class ChunkRequest(_Message, tag=71):

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from dejima.database.jobs import Job, StagingJob, Sync, TrialJob
+from dejima.database.jobs import Job, ListFinalTables, StagingJob, Sync, TrialJob
 from dejima.database.managed import ManagedDatabase
 from dejima.runtime.lanes import LanePool
 
@@ -22,7 +22,7 @@ class JobRunner:
     def start_job(self, job: Job, on_result: Callable[[Any], None]) -> None:
         """`on_result` runs in the lane, and within this call if the job does not have to wait."""
         if isinstance(job, TrialJob):
-            lanes = self._trial_lanes
+            lanes = self._staging_lane if type(job) is ListFinalTables else self._trial_lanes  # No SQL.
         elif isinstance(job, StagingJob):
             lanes = self._staging_lane
         else:

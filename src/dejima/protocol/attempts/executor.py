@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from dejima.database.interface import Accepted
-from dejima.database.refusals import TRANSACTION_TOO_LARGE
+from dejima.database.refusals import TRANSACTION_TOO_LARGE, build_row_limit_error
 from dejima.protocol.apply.history import CommitHistory
 from dejima.protocol.attempts import pipeline
 from dejima.protocol.attempts.cascade import Results
@@ -13,6 +13,7 @@ from dejima.protocol.attempts.client_run import ClientRun
 from dejima.protocol.attempts.large_trials import LargeTrials
 from dejima.protocol.attempts.participant_state import Execution, Failure, ParticipantState, Phase
 from dejima.protocol.attempts.propagation import Propagator
+from dejima.protocol.attempts.staging import Stager
 from dejima.protocol.attempts.steps import StepBuilder, Steps, may_become_large
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.attempts.trials import AttemptTrials, TrialRun
@@ -23,7 +24,7 @@ from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.locks import LockTable
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.roster import Roster
-from dejima.protocol.messages import Contended
+from dejima.protocol.messages import Contended, VoteType
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.refusals import (
     create_conflict_refusal,
@@ -57,6 +58,7 @@ class Executor:
     _steps: StepBuilder
     _trials: AttemptTrials
     _large_trials: LargeTrials
+    _stager: Stager
     _propagator: Propagator
 
     def start_evaluation(self, participation: ParticipantState) -> None:
@@ -98,6 +100,8 @@ class Executor:
                 yield from self._propagator.propagate_with_checks(participation, execution)
             else:
                 self._propagator.propagate_changes(participation, execution, execution.results)
+            if execution.chunks and execution.vote_type is VoteType.YES:
+                yield from self._stager.stage_chunks(participation, execution.chunks)
             if not (
                 cascade.pending_deltas
                 and cascade.consume_deltas(self._roster.alliance.settings.max_transaction_bytes)
@@ -123,6 +127,8 @@ class Executor:
             self._roster.alliance.settings.pipelining and participation.may_pipeline,
             0,
         )
+        if self._stager.stages:
+            self._stager.discard_stage(participation)
         while True:
             if cascade.pending_deltas or not cascade.may_stay_packed:
                 cascade.consume_deltas(self._roster.alliance.settings.max_transaction_bytes)
@@ -152,9 +158,12 @@ class Executor:
                 if not is_valid:
                     client_run.replays_all_steps = False
                     continue
-            refusal = run.results[0].refusal if batch is None else None
-            if refusal and refusal.code == TRANSACTION_TOO_LARGE and may_become_large(participation):
-                return (yield from self._run_large_step(participation, run))
+            if _has_large_step(run.results):
+                if may_become_large(participation):
+                    return (yield from self._run_large_step(participation, run))
+                if batch is not None:
+                    self._unbatch_steps(participation)
+                    return None
             if not (run.is_stale or self._check_run(participation, run)):
                 return None
             if (origin := participation.origin) is not None:
@@ -196,6 +205,11 @@ class Executor:
         self._attempts.fail_attempt(participation, Failure())
         return True
 
+    def _unbatch_steps(self, participation: ParticipantState) -> None:
+        """Only a write that runs alone can travel in chunks. A failure without steps has each retried so."""
+        error = build_row_limit_error(self._roster.max_inline_rows)
+        self._attempts.fail_attempt(participation, Failure(error.build_refusal(self._roster.name)))
+
     def _report_contention(self, participation: ParticipantState) -> None:
         """Tell the origin of contention that it cannot see in its own locks."""
         rivals = [rival for rival in participation.blockers if isinstance(rival, ParticipantState)]
@@ -231,6 +245,8 @@ class Executor:
         trial = yield from self._large_trials.run_step(
             participation, step, first.trial.locks if first else {}
         )
+        if trial.chunks and participation.origin is not None and not trial.steps[0].changes:
+            yield from self._stager.stage_chunks(participation, trial.chunks)
         run = TrialRun(trial, {0: trial.steps[0]}, (), False, None)
         return run if self._check_run(participation, run) else None
 
@@ -277,6 +293,13 @@ def _wait_for_blockers(participation: ParticipantState, may_follow: bool) -> Eva
     while blockers and not (may_follow and pipeline.extend_predecessors(participation, blockers)):
         yield Wait.RESUME
     participation.may_follow = False
+
+
+def _has_large_step(results: Results) -> bool:
+    for result in results.values():
+        if result.refusal is not None and result.refusal.code == TRANSACTION_TOO_LARGE:
+            return True
+    return False
 
 
 def _has_changes(results: Results) -> bool:

@@ -1,28 +1,26 @@
-"""Runs the trial of a large step one chunk per job, so that other transactions run in between."""
+"""Runs the trial of a large step: as independent chunks if it can, and otherwise as one long job."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from dejima.changes import LockSet
 from dejima.database.amendments.versions import AMENDMENT_PENDING, check_delta_sizes
 from dejima.database.chunks import get_chunks
-from dejima.database.interface import Refused, Step, Trial, TrialRequest
+from dejima.database.interface import Refused, Step, Trial
 from dejima.database.jobs import CaptureStep, LockEstimator, RunLargeStep
-from dejima.database.large_steps import BUCKET_COUNT, ConflictDetector, TrialMerger, unpack_steps
 from dejima.database.refusals import StepError
+from dejima.protocol.attempts.chunk_trials import ChunkTrials
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.attempts.pipeline import list_unapplied
-from dejima.protocol.locks import PEER_LOCK, LockTable
+from dejima.protocol.attempts.speculation import Speculator
+from dejima.protocol.locks import PEER_LOCK
 from dejima.protocol.membership.roster import Roster
-from dejima.protocol.membership.tracking import Tracker
 from dejima.protocol.outbox import Outbox
-from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
-from dejima.spans import pack_locks
+from dejima.protocol.trial_runner import Evaluation, Wait
 from dejima.transactions import StatementResult
 
 _MAX_TABLE_KEY_COUNT = 64
 """An indivisible step with more lock keys in one table locks the table."""
-_MAX_KEY_COUNT_PER_TICK = 200_000
 
 
 @dataclass(eq=False)
@@ -30,9 +28,8 @@ class LargeTrials:
     _roster: Roster
     _outbox: Outbox
     _estimator: LockEstimator
-    _locks: LockTable
-    _runner: TrialRunner
-    _tracker: Tracker
+    _chunk_trials: ChunkTrials
+    _speculator: Speculator
 
     def run_step(
         self, participation: ParticipantState, step: Step, expected_locks: LockSet
@@ -45,7 +42,9 @@ class LargeTrials:
         step.max_row_count = 0
         while list_unapplied(participation.predecessors):
             yield Wait.POLL
-        yield from self._acquire_locks(participation, self._estimator.estimate_read_locks(step.statements))
+        yield from self._chunk_trials.acquire_locks(
+            participation, self._estimator.estimate_read_locks(step.statements)
+        )
         try:
             return (yield from self._run_chunks(participation, step, expected_locks))
         except StepError as error:
@@ -60,12 +59,14 @@ class LargeTrials:
         if step.incoming:
             chunks = get_chunks(step.incoming[0][1])
         elif participation.connection_id is None:
-            [captured] = (yield from self._run_until_valid(participation, CaptureStep(step), step)).steps
+            [captured] = (
+                yield from self._chunk_trials.run_until_valid(participation, CaptureStep(step), step)
+            ).steps
             if isinstance(captured, Refused):
                 return Trial([captured], {})
             chunks, results = captured.chunks, captured.results
         if chunks:
-            trial = yield from self._merge_trials(participation, unpack_steps(step, chunks), results)
+            trial = yield from self._merge_trials(participation, step, chunks, results)
             if trial and (refusal := trial.steps[0].refusal) and refusal.code == AMENDMENT_PENDING:
                 check_delta_sizes(changes for _, changes in step.incoming)
             # At the origin, only the statement itself can tell the client why it is refused.
@@ -74,55 +75,23 @@ class LargeTrials:
         self._outbox.counters["indivisible_large_trials"] += 1
         held_locks = {key: mode for key, mode in participation.held_locks.items() if key != PEER_LOCK}
         for locks in (expected_locks, held_locks):
-            yield from self._acquire_locks(
+            yield from self._chunk_trials.acquire_locks(
                 participation, self._estimator.coarsen_locks(locks, _MAX_TABLE_KEY_COUNT)
             )
         job = RunLargeStep(step, chunks, results, participation.connection_id)
-        return (yield from self._run_until_valid(participation, job, step))
+        return (yield from self._chunk_trials.run_until_valid(participation, job, step))
 
     def _merge_trials(
-        self, participation: ParticipantState, steps: Iterable[Step], results: list[StatementResult]
+        self,
+        participation: ParticipantState,
+        step: Step,
+        chunks: Sequence[bytes],
+        results: list[StatementResult],
     ) -> Evaluation[Trial | None]:
-        """Return None if two steps conflict, or if a refused one may need writes that another omitted."""
-        merger, detector = TrialMerger(self._roster.alliance.settings), ConflictDetector()
-        refused: Refused | None = None
-        for step in steps:
-            trial = yield from self._run_until_valid(participation, TrialRequest([step]), step)
-            if not detector.add_locks(trial.locks):
-                return None
-            if isinstance(result := trial.steps[0], Refused):
-                if result.refusal.code == AMENDMENT_PENDING:  # With its round, the step runs undivided.
-                    return Trial([result], {})
-                if refused and not (refused.has_tried_all_rows and result.has_tried_all_rows):
-                    return None
-                refused = refused or result
-            else:
-                merger.add_result(step, result)
-        buckets_per_tick = max(1, BUCKET_COUNT * _MAX_KEY_COUNT_PER_TICK // (detector.key_count + 1))
-        for bucket in range(BUCKET_COUNT):
-            if detector.has_conflict(bucket):
-                return None
-            if (bucket + 1) % buckets_per_tick == 0:
-                yield Wait.TICK
-        return Trial([refused], {}) if refused else merger.build_trial(results, {})
-
-    def _run_until_valid(
-        self, participation: ParticipantState, work: TrialRequest | CaptureStep | RunLargeStep, step: Step
-    ) -> Evaluation[Trial]:
-        """The result has the exact locks, although `participation` holds them in packed form."""
-        runner = self._runner
-        while True:
-            trial: Trial = yield work
-            packed = Trial(trial.steps, pack_locks(trial.locks), trial.snapshot_position)
-            wait = runner.lock_trial(participation, packed, runner.is_stale(participation, packed))
-            if wait is None:
-                break
-            yield wait
-            yield from self._acquire_locks(participation, packed.locks.copy())
-        if self._tracker.is_enabled:
-            self._tracker.extract_changes([step], trial)
-        return trial
-
-    def _acquire_locks(self, participation: ParticipantState, locks: LockSet) -> Evaluation[None]:
-        while not self._locks.acquire(participation, locks):
-            yield Wait.RESUME
+        """Return None unless `chunks` can run independently."""
+        trials = self._chunk_trials
+        run = self._speculator.adopt_run(participation, step, chunks)
+        run = run or (yield from trials.begin_run(participation, participation.header, step, chunks))
+        while run.is_open and len(run.chunks) < len(chunks):
+            yield from trials.run_chunk(participation, run, chunks[len(run.chunks)])
+        return (yield from trials.finish_run(run, results))

@@ -51,6 +51,7 @@ class StepBuilder:
                 step.max_row_count = self._roster.max_inline_rows
             return {0: step}
         for index, step in steps.items():
+            step.max_row_count = self._roster.max_inline_rows
             ticket = batch.tickets.get(index)
             step.origin = ticket[1][0] if ticket else participation.header.coordinator
         for index in batch.probes & steps.keys():

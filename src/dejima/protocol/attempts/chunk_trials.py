@@ -1,0 +1,143 @@
+"""Runs the chunks of a large step as one trial each, so that other transactions run in between."""
+
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+from dejima.changes import LockSet
+from dejima.database.amendments.versions import AMENDMENT_PENDING
+from dejima.database.interface import Accepted, Refused, Step, Trial, TrialRequest
+from dejima.database.jobs import CaptureStep, Job, ListFinalTables, RunLargeStep
+from dejima.database.large_steps import BUCKET_COUNT, ConflictDetector, TrialMerger, unpack_step
+from dejima.protocol.attempts.transfer import DeltaTransfer
+from dejima.protocol.job_queue import JobQueue
+from dejima.protocol.locks import LockOwner, LockTable
+from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.tracking import Tracker
+from dejima.protocol.messages import Header
+from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
+from dejima.spans import pack_locks
+from dejima.transactions import StatementResult
+
+_MAX_KEY_COUNT_PER_TICK = 200_000
+
+
+@dataclass(eq=False)
+class ChunkRun:
+    """The combined trials of the first chunks of `step`. They stay valid while their locks are held."""
+
+    header: Header
+    step: Step
+    merger: TrialMerger
+    final_tables: Collection[tuple[str, str]]
+    """The (group, shared table) pairs whose changes no later chunk can replace or hide."""
+    chunks: list[bytes] = field(default_factory=list)
+    detector: ConflictDetector = field(default_factory=ConflictDetector)
+    refused: Refused | None = None
+    is_divisible: bool = True
+    """False once two chunks conflict, or a refused one may need writes that another has omitted."""
+    withheld_groups: set[str] = field(default_factory=set)
+    """These groups get no further chunk before the whole step has run."""
+    awaits_round: bool = False
+    """A chunk would be amended. With its round, the step runs undivided."""
+
+    @property
+    def is_open(self) -> bool:
+        """Whether further chunks can change the result."""
+        return self.is_divisible and not self.awaits_round
+
+
+@dataclass(eq=False)
+class ChunkTrials:
+    _roster: Roster
+    _jobs: JobQueue
+    _locks: LockTable
+    _runner: TrialRunner
+    _tracker: Tracker
+    _transfer: DeltaTransfer
+
+    def begin_run(
+        self, owner: LockOwner, header: Header, step: Step, chunks: Sequence[bytes]
+    ) -> Evaluation[ChunkRun]:
+        """Return an empty run. Unless `step` has incoming changes, `chunks` must be all its operations."""
+        job = ListFinalTables(step.incoming[0][0], ()) if step.incoming else ListFinalTables(None, chunks)
+        final_tables = () if header.hints else (yield from self.await_job(owner, job))
+        return ChunkRun(header, step, TrialMerger(self._roster.alliance.settings), final_tables)
+
+    def run_chunk(self, owner: LockOwner, run: ChunkRun, chunk: bytes) -> Evaluation[None]:
+        """Add the trial of `chunk` to `run`, with no wait after the first change of `run`.
+
+        Raise `StepError` past a size limit.
+        """
+        step = unpack_step(run.step, chunk)
+        trial = yield from self.run_until_valid(owner, TrialRequest([step]), step)
+        run.chunks.append(chunk)
+        if not run.detector.add_locks(trial.locks):
+            run.is_divisible = False
+        elif isinstance(result := trial.steps[0], Refused):
+            if result.refusal.code == AMENDMENT_PENDING:
+                run.refused, run.awaits_round = result, True
+            elif run.refused and not (run.refused.has_tried_all_rows and result.has_tried_all_rows):
+                run.is_divisible = False
+            run.refused = run.refused or result
+        else:
+            run.merger.add_result(step, result, chunk)
+            if not (run.refused or self._tracker.is_enabled):
+                self._offer_final_changes(run, result)
+
+    def finish_run(self, run: ChunkRun, results: list[StatementResult]) -> Evaluation[Trial | None]:
+        """Return the trial of the whole step, or None if its chunks cannot run independently."""
+        if not run.is_divisible:
+            return None
+        buckets_per_tick = max(1, BUCKET_COUNT * _MAX_KEY_COUNT_PER_TICK // (run.detector.key_count + 1))
+        for bucket in () if run.awaits_round else range(BUCKET_COUNT):
+            if run.detector.has_conflict(bucket):
+                return None
+            if (bucket + 1) % buckets_per_tick == 0:
+                yield Wait.TICK
+        return Trial([run.refused], {}) if run.refused else run.merger.build_trial(results, {})
+
+    def run_until_valid(
+        self, owner: LockOwner, work: TrialRequest | CaptureStep | RunLargeStep, step: Step
+    ) -> Evaluation[Trial]:
+        """The result has the exact locks, although `owner` holds them in packed form."""
+        runner = self._runner
+        while True:
+            trial: Trial = yield work
+            packed = Trial(trial.steps, pack_locks(trial.locks), trial.snapshot_position)
+            wait = runner.lock_trial(owner, packed, runner.is_stale(owner, packed))
+            if wait is None:
+                break
+            yield wait
+            yield from self.acquire_locks(owner, packed.locks.copy())
+        if self._tracker.is_enabled:
+            self._tracker.extract_changes([step], trial)
+        return trial
+
+    def acquire_locks(self, owner: LockOwner, locks: LockSet) -> Evaluation[None]:
+        while not self._locks.acquire(owner, locks):
+            yield Wait.RESUME
+
+    def await_job(self, owner: LockOwner, job: Job) -> Evaluation[Any]:
+        """Return the result of a job that is no trial."""
+        results: list[Any] = []
+
+        def resume_owner(result: Any) -> None:
+            results.append(result)
+            self._runner.resume_evaluation(owner)
+
+        self._jobs.submit_job(job, resume_owner)
+        while not results:
+            yield Wait.RESUME
+        return results[0]
+
+    def _offer_final_changes(self, run: ChunkRun, result: Accepted) -> None:
+        """Let the receivers start, unless the complete step might not show them a change of `result` (P6)."""
+        for group, changes in run.merger.changes.items():
+            tables = {change[0] for change in result.changes.get(group, ())}
+            if group in run.merger.awaited_groups or any(
+                (group, each) not in run.final_tables for each in tables
+            ):
+                run.withheld_groups.add(group)
+            if group not in run.withheld_groups and run.merger.stays_packed(changes):
+                self._transfer.offer_first_chunks(run.header, group, changes.chunks)
