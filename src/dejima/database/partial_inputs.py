@@ -37,10 +37,11 @@ class PartialInputAnalysis:
         if source is target or target.base_tables.isdisjoint(self._written_tables[source]):
             return frozenset(), set()
         groups, siblings = set(), set()
+        is_settled = self._are_siblings(source, target)  # Another sibling could only contradict it.
         for cell in self._hiding_cells[target] - self._shown_cells[source]:
             for writer in self._writers.get(cell, ()):
-                if self._are_siblings(writer, target) and writer.group == target.group:
-                    continue  # Its members are the ones that would hide the row.
+                if self._are_siblings(writer, target) and (is_settled or writer.group == target.group):
+                    continue
                 if self._writes_only_shown_rows(writer, target, cell):
                     siblings.add(writer)
                 else:
