@@ -131,7 +131,9 @@ def _check_peer(space: ScratchSpace, max_bytes: int | None, peer: PeerConfig) ->
                 result.warnings += [(warning, label) for warning in warnings]
             if not has_rows or database.get_applied_position():
                 is_large = not has_rows and database.executor.backend.catalog.dialect == "sqlite"
-                command = "dejima check --all-rows" if is_large else "dejima verify"
+                command = (
+                    "dejima check --all-rows" if is_large else "dejima verify" if has_rows else "dejima diff"
+                )
                 result.notes.append((f"the rows were not compared; `{command}` does that", peer.name))
                 return result
             for name, view in database.views.items():
