@@ -210,7 +210,7 @@ def test_worker_that_is_killed_during_its_start_is_replaced(cluster):
     assert cluster.query_rows("a", SELECT_VALUE) == [(1,)]
 
 
-def test_worker_that_cannot_start_stops_the_peer(start_alliance):
+def test_replacement_worker_needs_no_certificate_file(start_alliance):
     cluster = start_alliance(
         create_note_alliance("ab", http_workers=1, client_certificate_file="node.pem"), deployed=True
     )
@@ -219,10 +219,22 @@ def test_worker_that_cannot_start_stops_the_peer(start_alliance):
 
     get_worker(cluster).kill()
 
-    wait_until(lambda: not cluster.is_running("a"))
-    log_text = Path(cluster.manifest.peers["a"].log_file).read_text()
-    assert "client_certificate_file: cannot load" in log_text and "Traceback" not in log_text
-    assert "an HTTP worker of a failed to start" in log_text
+    wait_until(lambda: any(entry["event"] == "http_worker_exited" for entry in cluster.read_log("a")))
+    assert cluster.query_rows("a", SELECT_VALUE) == [(1,)]
+
+
+def test_worker_that_cannot_start_stops_the_peer(start_alliance):
+    cluster = start_alliance(create_note_alliance("ab", http_workers=1))
+    peer = psutil.Process(cluster.manifest.peers["a"].pid)
+
+    def kill_workers():
+        with suppress(psutil.NoSuchProcess):
+            for worker in peer.children():
+                worker.kill()
+        return not cluster.is_running("a")
+
+    wait_until(kill_workers)
+    assert "an HTTP worker of a failed to start" in Path(cluster.manifest.peers["a"].log_file).read_text()
 
 
 @pytest.mark.parametrize("postgresql_peers", [(), ("a",)], indirect=True, ids=["sqlite", "postgresql"])
