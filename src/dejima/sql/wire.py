@@ -25,6 +25,8 @@ _CLOSE_PORTAL = build_message(b"C", b"P" + _CALL_NAME)
 _START_CALL = _CLOSE_STATEMENT + _CLOSE_PORTAL
 """A call that failed may have left either."""
 _END_CALL = _CLOSE_STATEMENT + build_message(b"E", _CALL_NAME + bytes(4)) + _CLOSE_PORTAL
+CALL_START_RESPONSE = b"".join(map(build_message, (b"3", b"3", b"1", b"2", b"3")))
+"""The server's answer to the messages of a call that precede its Execute."""
 
 
 def build_call(

@@ -32,7 +32,7 @@ class SqlConnection(ClientConnection):
         self.unanswered_byte_count = 0
         """Bytes of the messages read since the last write, COPY data excepted."""
         self._serve = serve
-        self._buffer = bytearray()
+        self.buffer = bytearray()
         self.max_message_bytes = MAX_STARTUP_MESSAGE_BYTES
         self.idle_timeout_seconds: float = limits.IDLE_TIMEOUT_SECONDS
         self.on_writable: Callable[[], None] = lambda: None
@@ -54,7 +54,7 @@ class SqlConnection(ClientConnection):
 
     def take_message(self, length_offset: int = 1) -> bytes | None:
         """Return the next message with its header, or None if it has not arrived completely."""
-        buffer = self._buffer
+        buffer = self.buffer
         if len(buffer) < length_offset + LENGTH.size:
             return None
         [length] = LENGTH.unpack_from(buffer, length_offset)
@@ -90,11 +90,11 @@ class SqlConnection(ClientConnection):
     async def send_data(self, data: bytes) -> None:
         self.unanswered_byte_count = self.reserved_request_bytes = 0
         self.write_data(data)
-        if self._buffer or not self.is_writable.is_set():  # A long pipeline must not monopolize the loop.
+        if self.buffer or not self.is_writable.is_set():  # A long pipeline must not monopolize the loop.
             await self.wait_until_writable()
 
     async def start_tls(self, tls_context: ssl.SSLContext) -> None:
-        if self._buffer:
+        if self.buffer:
             raise FatalError(errors.PROTOCOL_VIOLATION, "unencrypted data follows the TLS request")
         self.transport.write(b"S")
         await self.upgrade_to_tls(tls_context)
@@ -128,11 +128,11 @@ class SqlConnection(ClientConnection):
         self.task.cancel()
 
     def data_received(self, data: bytes) -> None:
-        self._buffer += data
+        self.buffer += data
         if self._awaits_data:
             self._awaits_data = False
             self.task.resume()
-        elif len(self._buffer) > READ_AHEAD_BYTES:
+        elif len(self.buffer) > READ_AHEAD_BYTES:
             self._is_reading_paused = True
             self.transport.pause_reading()
 

@@ -1,7 +1,8 @@
 """Divides a client's messages into commands, each of which concerns one statement."""
 
 import struct
-from dataclasses import dataclass
+
+from msgspec import Struct
 
 from dejima.api import limits
 from dejima.api.postgres import errors
@@ -21,10 +22,15 @@ MAX_PIPELINE_BYTES = 1024 * 1024
 _QUERY, _PARSE, _BIND, _DESCRIBE, _EXECUTE, _CLOSE, _SYNC, _FLUSH, _TERMINATE, _FUNCTION_CALL = b"QPBDECSHXF"
 _COPY_TYPES = b"dcf"
 _MAX_SCRIPT_STATEMENT_COUNT = 10 * limits.MAX_STATEMENT_COUNT
+_USUAL_ENDINGS = {
+    describe + execute + wire.SYNC: (len(describe), execute)
+    for describe in (b"", wire.build_message(b"D", b"P\0"))
+    for execute in (wire.build_message(b"E", b"\0" + wire.LENGTH.pack(row_count)) for row_count in (0, 1))
+}
+"""What drivers send after binding the unnamed portal, with the length of its Describe and its Execute."""
 
 
-@dataclass(slots=True, eq=False)
-class Command:
+class Command(Struct, eq=False, gc=False):
     """A Query of one statement, or messages with at most one each of Parse, Bind and Execute."""
 
     messages: bytes = b""
@@ -47,8 +53,7 @@ class Command:
     has_completed: bool = False
 
 
-@dataclass(slots=True)
-class Request:
+class Request(Struct, gc=False):
     commands: list[Command]
     is_complete: bool
     """It ends with Sync or is a Query, so it ends an implicit transaction and gets ReadyForQuery."""
@@ -61,6 +66,13 @@ async def read_request(connection: SqlConnection, *, is_skipping: bool) -> Reque
 
     With `is_skipping`, which follows an error, discard all messages up to Sync.
     """
+    if not connection.buffer:
+        await connection.wait_for_data()
+    if len(connection.buffer) <= MAX_INLINE_SQL_BYTES and not is_skipping:
+        command = _match_usual_request(bytes(connection.buffer))
+        if command is not None:
+            connection.buffer.clear()
+            return Request([command], True)
     commands: list[Command] = []
     has_flush, byte_count = False, 0
     while True:
@@ -90,6 +102,27 @@ async def read_request(connection: SqlConnection, *, is_skipping: bool) -> Reque
                 has_flush = True
             if byte_count > 2 * connection.max_message_bytes:
                 return Request(commands, False)
+
+
+def _match_usual_request(data: bytes) -> Command | None:
+    """Return the command if `data` is exactly one Query, or one execution of a prepared statement."""
+    end = 1 + int.from_bytes(data[1 : wire.HEADER.size])
+    text, terminator, arguments = data[wire.HEADER.size : end].partition(b"\0")
+    if not terminator:
+        return None
+    if data[0] == _QUERY and end == len(data) and not arguments:
+        return Command(execution=data, sql=text, is_simple=True)
+    if data[0] == _BIND and not text and (ending := _USUAL_ENDINGS.get(data[end:])):
+        name, terminator, arguments = arguments.partition(b"\0")
+        if terminator:
+            return Command(
+                data[: end + ending[0]],
+                ending[1],
+                statement_name=name[:MAX_NAME_BYTES],
+                portal_name=b"",
+                arguments=arguments,
+            )
+    return None
 
 
 def _add_message(commands: list[Command], message: bytes) -> None:

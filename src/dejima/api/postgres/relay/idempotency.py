@@ -14,6 +14,7 @@ from dejima.transactions import Statement, StatementResult, Status
 
 _COLUMNS = ["request_digest", "response_digest", "query_digest"]
 _RESPONSE_INDEX, _QUERY_INDEX = 1, 2
+_MAX_UNHASHED_BYTES = 4096
 
 
 class IdempotencyKey:
@@ -60,6 +61,8 @@ class Transcript:
         self._request_hash = blake2b(digest_size=16)
         self._response_hash = blake2b(digest_size=16)
         self._query_hash = blake2b(digest_size=16)
+        self._unhashed_output = b""
+        """Of writes. Most transactions end without a key, and never need its digest."""
         self._stored_results: list[StatementResult] = []
         self._stored_responses: Iterator[bytes] = iter(())
 
@@ -95,20 +98,24 @@ class Transcript:
 
     def add_response(self, output: bytes, *, is_write: bool, is_simple: bool) -> None:
         """`output` has the complete messages that answer one command."""
-        result_types = b"TDCs" if is_simple else b"DCs"
-        messages = [message for message in wire.split_messages(output) if message[0] in result_types]
         if is_write:
-            self._response_hash.update(
-                b"".join(message for message in messages if not message.startswith(b"T"))
-            )
+            self._unhashed_output += output
+            if len(self._unhashed_output) > _MAX_UNHASHED_BYTES:
+                self._hash_output()
         if self.responses is not None:
-            self.responses.append(b"".join(messages))
+            self.responses.append(_select_messages(output, b"TDCs" if is_simple else b"DCs"))
 
     def add_streamed_response(self) -> None:
         """Record a write's response that was too long to keep. No repetition agrees with it."""
+        self._hash_output()
         self._response_hash.update(secrets.token_bytes())
 
+    def _hash_output(self) -> None:
+        self._response_hash.update(_select_messages(self._unhashed_output, b"DCs"))
+        self._unhashed_output = b""
+
     def _build_results(self) -> list[StatementResult]:
+        self._hash_output()
         digests = StatementResult(
             _COLUMNS,
             [(self._request_hash.digest(), self._response_hash.digest(), self._query_hash.digest())],
@@ -117,6 +124,10 @@ class Transcript:
         if self.responses is None:
             return [digests]
         return [digests, StatementResult(["response"], [(response,) for response in self.responses], 0)]
+
+
+def _select_messages(output: bytes, message_types: bytes) -> bytes:
+    return b"".join([message for message in wire.split_messages(output) if message[0] in message_types])
 
 
 def get_responses(results: list[StatementResult]) -> list[bytes] | None:

@@ -1,9 +1,9 @@
 """Tracks which statement each of a backend's prepared statements and portals would run."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
 from typing import Any
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from dejima.api import limits
@@ -32,8 +32,7 @@ from dejima.sql import wire
 _CLOSE_STATEMENT = SessionStatement(Kind.UTILITY)
 
 
-@dataclass(slots=True, eq=False)
-class Prepared:
+class Prepared(Struct, eq=False):
     sql: str
     statement: SessionStatement
     database: SessionDatabase | None
@@ -45,8 +44,7 @@ class Prepared:
     """The server's statement includes the definitions of shared tables."""
 
 
-@dataclass(slots=True)
-class Execution:
+class Execution(Struct, gc=False):
     command: Command
     prepared: Prepared
     statement: SessionStatement

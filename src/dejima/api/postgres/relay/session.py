@@ -3,9 +3,10 @@
 import asyncio
 import re
 import time
-from dataclasses import dataclass
 from functools import partial
 from typing import Self
+
+from msgspec import Struct
 
 from dejima.api.context import RelayContext
 from dejima.api.postgres import errors
@@ -42,8 +43,7 @@ _SHOW_ROLE = wire.build_call(b"SHOW role")
 _COMMIT_PATTERN = re.compile(rb"(?:^|[;/\n])[ \t]*+(?:commit|end)\b", re.IGNORECASE)
 
 
-@dataclass(slots=True)
-class _RestartPoint:
+class _RestartPoint(Struct, gc=False):
     """Where, in the running request, the open transaction began."""
 
     command_index: int

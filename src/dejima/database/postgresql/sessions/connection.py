@@ -240,7 +240,10 @@ class SessionConnection(asyncio.Protocol):
                 self._handle_control_message(message_type, data[start:end])
             elif self._hidden_close_count:
                 run_start = end
-                if message_type == _CLOSE_COMPLETE:
+                if data.startswith(wire.CALL_START_RESPONSE, start):
+                    run_start = end = start + len(wire.CALL_START_RESPONSE)
+                    self._hidden_close_count -= wire.CLOSE_COUNT_PER_CALL - 1
+                elif message_type == _CLOSE_COMPLETE:
                     self._hidden_close_count -= 1
                 elif message_type == _DATA_ROW:
                     self.rows.append(wire.unpack_values(data, start + HEADER.size)[0])
