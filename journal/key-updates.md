@@ -35,3 +35,8 @@ A step awaits a group if that group's putback can write a column that hides an o
 show that column. Taken literally, every booking would await all fleets, since any fleet can reassign a ride. Views with
 the same shown and hiding columns therefore do not await one another. The first version also counted the deletion of a
 joined parent, which made the production dispatcher wait. Under a foreign key, that deletion cannot leave the child unchanged.
+
+That exemption let a fleet see an app's change of a ride which the ride's other fleet reassigned by another path. Such a view
+is now awaited if it already shows the row, unless an input carries the hiding columns. In `production` that is the
+cancellation of a partner ride: 6 of 900 shared writes, and none in `minimal`. A first version also waited if the input came from
+such a view. The simulator's cycles then withheld rows that hints were ordering, and 4 of 71 layouts rejected a valid write.

@@ -32,3 +32,20 @@ Reloading the schema in place was not built: undecided attempts hold locks and i
 After a restart, each key took its own lookup on the applying connection until the filter was rebuilt. Rebuilding faster
 does not scale to a day of keys. The keys of one pass now share one lookup on a trial connection. With 700,000 stored keys and
 no filter, it takes 29 us in the peer and 32 us in the server for one key, and 71 and 137 us for 16.
+
+## Locks of the peer's own clients
+
+A trial gave up after five lock timeouts, whoever held the lock. A stress test of about 6,800 contended writes on a starved
+core did not reproduce that. Three scripted cases did: a slow statement, and `FOR SHARE` or `LOCK` in a session that awaits its
+vote. Raising the limit for all would let one direct client's table lock occupy the trial connections, so the peer asks
+`pg_locks`, at most every 50 ms, whether another role holds a lock.
+
+## CHECK constraints and collations
+
+The apply evaluates each CHECK again, and PostgreSQL cannot skip that. A pattern refused `at >= now()`, but passed
+`now() - at < '1 s'`, `NOT at < now()` and any function. The peer now derives in which direction each operand moves with the time, and
+accepts only a condition that cannot go from true to false. A local time repeats an hour when daylight saving ends. A commit
+that is decided across that instant can therefore wait for up to an hour, which was accepted.
+
+Asking `pg_collation_for` about the operands of each comparison missed subqueries, rows, arrays and most functions. The stored
+parse tree of the view has the collation that the server derived for every call, so the peer reads that.
