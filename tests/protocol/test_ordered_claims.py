@@ -4,7 +4,8 @@ from random import Random
 
 import pytest
 
-from dejima.config.model import RejectRule, Share
+from dejima.config.model import RejectRule, Settings, Share
+from dejima.database.jobs import RunTrials
 from dejima.simulation.network import Conditions
 from dejima.transactions import Status
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
@@ -19,17 +20,25 @@ WHERE id = (SELECT id FROM vehicle WHERE ride_id IS NULL ORDER BY free_since, id
 ALL_RIDES = "SELECT id, value FROM ride"
 
 
-def book_rides(gaps_seconds, reject_condition):
+def book_rides(gaps_seconds, reject_condition, job_types=None):
     """Check after each booking that the committed rides have exactly the first vehicles."""
     views = {name: f"{ALL_RIDES} WHERE value = {index}" for index, name in enumerate("abc")}
     claims = [Share(name, "entry", view, CLAIM) for name, view in views.items()]
     scenario = create_rule_scenario(
+        None if job_types is None else Settings(coalescing=False, contention_queues=False),
         d=(RIDES + VEHICLES, *claims, Share("f", "entry", ALL_RIDES)),
         f=(RIDES, Share("f", "entry", ALL_RIDES, reject=(RejectRule(reject_condition, "no"),))),
         **{name: (RIDES, Share(name, "entry", view)) for name, view in views.items()},
     )
     scenario.cluster.network.conditions = Conditions(0.0025, 0.003, is_ordered=True)
     bookings = []
+
+    def record_job(job, deliver):
+        job_types.append(type(job))
+        scenario.cluster.scheduler.schedule(0.003, deliver)
+
+    if job_types is not None:
+        scenario.nodes["d"].deliver_result = record_job
     for index, gap_seconds in enumerate([*gaps_seconds, 2.0]):
         action = SqlAction(f"INSERT INTO ride VALUES ({index}, {index % 3})")
         bookings.append(scenario.submit_transaction("abc"[index % 3], action))
@@ -44,6 +53,16 @@ def test_overlapping_claims_need_no_second_trial():
 
     assert statuses == [Status.COMMITTED] * 60
     assert scenario.get_counter("lock_waits") == scenario.get_counter("stale_trials") == 0
+
+
+def test_backlog_of_claims_shares_database_jobs():
+    job_types = []
+    scenario, statuses = book_rides([0.0001] * 89, "new.id < 0", job_types)
+
+    assert statuses == [Status.COMMITTED] * 90
+    assert scenario.get_counter("claim_waits") > 0
+    assert scenario.get_counter("aborted_attempts") == 0
+    assert job_types.count(RunTrials) < 45
 
 
 @pytest.mark.parametrize("seed", range(3))

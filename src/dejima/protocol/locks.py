@@ -14,7 +14,15 @@ PEER_LOCK: LockKey = ("dejima_peer",)
 
 
 class LockOwner:
-    __slots__ = ("awaited_locks", "blockers", "held_locks", "rank", "waiters")
+    __slots__ = (
+        "awaited_locks",
+        "blockers",
+        "held_locks",
+        "is_claiming",
+        "may_be_overtaken",
+        "rank",
+        "waiters",
+    )
 
     def __init__(self, rank: Rank) -> None:
         self.rank = rank
@@ -22,6 +30,10 @@ class LockOwner:
         self.awaited_locks: LockSet | None = None
         self.blockers: dict[LockOwner, None] = {}
         self.waiters: list[LockOwner] = []
+        self.is_claiming = False
+        """It expects to follow the holders that block it, so its request wounds none."""
+        self.may_be_overtaken = False
+        """Its awaited locks are outdated, and block nobody."""
 
 
 def select_missing(locks: LockSet, held: LockSet) -> LockSet:
@@ -135,12 +147,12 @@ class LockTable:
             self._stop_waiting(owner)
         if held := owner.held_locks:
             locks = select_missing(locks, held)
-        blockers = owner.blockers
+        blockers, owner.may_be_overtaken = owner.blockers, False
         for holder in self._holders.find_conflicts(locks, owner):
             if holder is not owner and holder not in inherited_from:
                 blockers[holder] = None
         for waiter in self._waiters.find_conflicts(locks, owner):
-            if waiter.rank < owner.rank:
+            if waiter.rank < owner.rank and not waiter.may_be_overtaken:
                 blockers[waiter] = None
         if not blockers:
             self.grant(owner, locks)
@@ -150,7 +162,7 @@ class LockTable:
         self._waiters.add(owner, locks)
         for blocker in blockers:
             blocker.waiters.append(owner)
-            if owner.rank < blocker.rank:
+            if owner.rank < blocker.rank and not owner.is_claiming:
                 self.wounded.append(blocker)
         return False
 

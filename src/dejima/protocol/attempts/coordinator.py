@@ -67,7 +67,7 @@ from dejima.protocol.witness_messages import CommitRecord, PeerRevisions, Watch,
 from dejima.transactions import Refusal
 
 _MAX_HINT_REPETITIONS = 3
-_MAX_UNORDERED_ABORT_COUNT = 2
+_MAX_UNORDERED_ABORT_COUNT = 4
 """After this many aborts, a write follows only older attempts, so that it cannot starve."""
 _PROBE_TICKS = 4
 _LATE_VOTE_SECONDS = 0.04

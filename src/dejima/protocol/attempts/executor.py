@@ -11,6 +11,12 @@ from dejima.protocol.attempts import pipeline
 from dejima.protocol.attempts.cascade import Results
 from dejima.protocol.attempts.client_run import ClientRun
 from dejima.protocol.attempts.large_trials import LargeTrials
+from dejima.protocol.attempts.ordered_claims import (
+    MAX_ADMITTED_COUNT,
+    MAX_CLAIM_BACKLOG,
+    MAX_CLAIM_TRIAL_COUNT,
+    wait_for_range,
+)
 from dejima.protocol.attempts.participant_state import Execution, Failure, ParticipantState, Phase
 from dejima.protocol.attempts.propagation import Propagator
 from dejima.protocol.attempts.staging import Stager
@@ -33,7 +39,8 @@ from dejima.protocol.refusals import (
 )
 from dejima.protocol.transactions.hot_keys import MIN_RIVAL_COUNT, HotKeys
 from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
-from dejima.transactions import Refusal
+from dejima.spans import HAS_SPANS
+from dejima.transactions import Refusal, Status
 
 _MAX_PIPELINED_TRIAL_SECONDS = 0.1
 """A trial delays the apply of its predecessors, so a slower one waits for their locks instead."""
@@ -123,10 +130,9 @@ class Executor:
         """Return a valid and locked trial of all inputs so far, or None if the attempt has ended."""
         cascade, batch = participation.cascade, participation.header.batch
         host, client_run = batch.host if batch else "", participation.client_run
-        may_follow, conflict_count = (
-            self._roster.alliance.settings.pipelining and participation.may_pipeline,
-            0,
-        )
+        may_follow = self._roster.alliance.settings.pipelining and participation.may_pipeline
+        may_assume = may_follow and participation.origin is None
+        conflict_count = claim_count = 0
         if self._stager.stages:
             self._stager.discard_stage(participation)
         while True:
@@ -140,7 +146,8 @@ class Executor:
             if cascade.is_packed:
                 return (yield from self._run_large_step(participation, None))
             predecessors: pipeline.Predecessors | None = ()
-            if host or participation.awaited_locks or participation.predecessors:
+            may_assume = may_assume and not participation.held_locks
+            if host or (participation.awaited_locks and not may_assume) or participation.predecessors:
                 predecessors = self._select_predecessors(participation, host, may_follow)
             if predecessors is None:
                 yield Wait.POLL
@@ -150,7 +157,9 @@ class Executor:
             may_rerun = batch is not None and cascade.input_count and not is_replayed
             if may_rerun and self._unbatch_sessions(participation, steps):
                 return None
-            run = yield from self._trials.run_steps(participation, steps, predecessors, may_follow)
+            run = yield from self._trials.run_steps(
+                participation, steps, predecessors, may_assume and not predecessors
+            )
             if run is None:
                 continue
             if client_run is not None and is_replayed:
@@ -176,11 +185,22 @@ class Executor:
                         return None
                     if predecessors:
                         continue
+            claim_count += 1
+            may_assume &= (
+                HAS_SPANS in run.trial.locks and claim_count < MAX_CLAIM_TRIAL_COUNT and not predecessors
+            )
+            participation.is_claiming = may_assume
+            if may_assume and run.is_stale and not self._locks.has_conflict(run.trial.locks, participation):
+                continue
             if (wait := self._trials.lock_run(participation, run)) is None:
                 if batch is not None and batch.is_contended:
                     self._hot_keys.record_conflict(run.trial.locks, host)
                 return run
-            if wait is Wait.RESUME:
+            if wait is Wait.RESUME and may_assume:
+                if not self._admit_claim(participation):
+                    return None
+                yield from wait_for_range(participation, self._locks)
+            elif wait is Wait.RESUME:
                 self._outbox.counters["lock_waits"] += 1
                 self._hot_keys.record_conflict(run.trial.locks, host if batch and batch.is_contended else "")
                 if not host and participation.origin is None:
@@ -209,6 +229,19 @@ class Executor:
         """Only a write that runs alone can travel in chunks. A failure without steps has each retried so."""
         error = build_row_limit_error(self._roster.max_inline_rows)
         self._attempts.fail_attempt(participation, Failure(error.build_refusal(self._roster.name)))
+
+    def _admit_claim(self, participation: ParticipantState) -> bool:
+        """Return whether an ordered claim may wait for its range. If not, fail the attempt."""
+        self._outbox.counters["claim_waits"] += 1
+        if len(participation.blockers) >= MAX_CLAIM_BACKLOG:
+            message = "too many writes wait for the same rows"
+            refusal = Refusal(Status.OVERLOADED, "queue_full", message, self._roster.name)
+            self._attempts.fail_attempt(participation, Failure(refusal))
+            self._locks.cancel_wait(participation)
+            return False
+        if len(participation.blockers) >= MAX_ADMITTED_COUNT:
+            self._report_contention(participation)
+        return True
 
     def _report_contention(self, participation: ParticipantState) -> None:
         """Tell the origin of contention that it cannot see in its own locks."""

@@ -226,12 +226,10 @@ class Participant:
     def _check_slow_attempt(self, participation: ParticipantState, age_ticks: int) -> None:
         coordinator, number = participation.attempt_id
         allowance = get_size_allowance(participation.cascade.get_row_count())
-        if participation.is_speculative():
-            self.send_vote(participation, is_overdue=True)
-            for other in participation.predecessors:
-                if not other.is_decided and other.rank > participation.rank:
-                    self._outbox.send(other.header.coordinator, Wound(other.header.number))
-        elif self._clock.tick % _PROGRESS_INTERVAL_TICKS == 0 and self._is_working(participation):
+        idle_ticks = self._clock.tick - participation.progress_tick - self._clock.slack_ticks
+        if idle_ticks >= _COORDINATOR_PROBE_TICKS and (participation.predecessors or participation.blockers):
+            self._resolve_deadlock(participation)
+        if self._clock.tick % _PROGRESS_INTERVAL_TICKS == 0 and self._is_working(participation):
             self._outbox.send(coordinator, Progress(number))
         is_awaited = participation.waiters or participation.successors
         if is_awaited and participation.header.batch is None and not participation.is_blocking:
@@ -245,6 +243,18 @@ class Participant:
         elif age_ticks >= _NEIGHBOUR_PROBE_TICKS and participation.phase is not Phase.FAILED:
             self._check_receivers(participation, allowance)
 
+    def _resolve_deadlock(self, participation: ParticipantState) -> None:
+        """Apply wound-wait to pipelined attempts, which are exempt from it while they advance."""
+        if participation.is_speculative():
+            self.send_vote(participation, is_overdue=True)
+        for other in (
+            *participation.predecessors,
+            *(participation.blockers if participation.is_claiming else ()),
+        ):
+            is_younger_holder = other.rank > participation.rank and other.held_locks
+            if is_younger_holder and isinstance(other, ParticipantState) and not other.is_decided:
+                self._outbox.send(other.header.coordinator, Wound(other.header.number))
+
     def _blocks_commits(self, participation: ParticipantState, allowance_ticks: int) -> bool:
         """Return whether other commits have waited too long for a floor, however slow the coordinator is."""
         clock = self._clock
@@ -253,7 +263,10 @@ class Participant:
 
     def _is_working(self, participation: ParticipantState) -> bool:
         """Return whether the next vote waits only for this peer's database or log."""
-        is_syncing = participation.vote_record_count > self._outbox.durable_count
+        is_syncing = (
+            participation.vote_record_count > self._outbox.durable_count
+            and not participation.is_speculative()
+        )
         if self.refusal is not None and self.refusal.code == "database_unavailable":
             return False  # The vote deadline must free the locks at the other members.
         return is_syncing or (self._executor.is_evaluating(participation) and not participation.blockers)

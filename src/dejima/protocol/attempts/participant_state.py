@@ -120,6 +120,7 @@ class ParticipantState(LockOwner):
         "origin",
         "phase",
         "predecessors",
+        "progress_tick",
         "revision",
         "revisions",
         "start_tick",
@@ -168,6 +169,8 @@ class ParticipantState(LockOwner):
         """The pipelined attempts whose locks it shares, in execution order."""
         self.successors: tuple[ParticipantState, ...] = ()
         self.may_pipeline = True
+        self.progress_tick = clock.tick
+        """When an attempt that this one waits for last committed."""
         self.may_follow = False
         """It waits for locks, and would rather execute on top of their holders."""
         self.latch = ApplyLatch()

@@ -13,7 +13,7 @@ from dejima.protocol.messages import VoteType
 
 Predecessors = tuple[ParticipantState, ...]
 
-_MAX_PREDECESSOR_COUNT = 32
+MAX_PREDECESSOR_COUNT = 32
 """Each trial replays all of them, and the abort of one aborts all after it."""
 
 
@@ -39,7 +39,7 @@ def extend_predecessors(participation: ParticipantState, owners: Iterable[LockOw
             if other not in selected and not _may_follow(participation, other):
                 return None
             selected[other] = None
-    return tuple(selected) if len(selected) <= _MAX_PREDECESSOR_COUNT else None
+    return tuple(selected) if len(selected) <= MAX_PREDECESSOR_COUNT else None
 
 
 def link_attempts(participation: ParticipantState, predecessors: Predecessors) -> None:

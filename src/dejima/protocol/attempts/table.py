@@ -180,6 +180,9 @@ class AttemptTable:
         else:
             for successor in participation.successors:
                 self._advance_successor(successor, timestamp)
+            for other in (*participation.successors, *participation.waiters):
+                if isinstance(other, ParticipantState):
+                    other.progress_tick = self._clock.tick
             self._offer_pipelining(participation)
         self._order.add_decision(participation.attempt_id, timestamp)
         for transaction in participation.transactions.values():

@@ -38,20 +38,19 @@ class AttemptTrials:
         participation: ParticipantState,
         steps: Steps,
         predecessors: pipeline.Predecessors,
-        may_follow: bool = False,
+        may_assume: bool = False,
     ) -> Evaluation[TrialRun | None]:
         """Return None if the caller must select the predecessors again.
 
-        With `may_follow`, the ordered claims of a first trial select them.
+        With `may_assume`, ordered claims select them.
         """
-        is_first = not (predecessors or participation.held_locks or participation.awaited_locks)
         request = TrialRequest(
             [step for step in steps.values() if step is not None],
             (),
             self._locks.written_keys,
             participation.connection_id,
             participation.held_locks,
-            may_assume=may_follow and is_first and participation.origin is None,
+            may_assume=may_assume,
         )
         withdrawn_steps: dict[int, Refused] = {}
         while True:
