@@ -55,3 +55,21 @@ simulated run with duplicated packets their number grew without bound. A node th
 
 On 76 machines at 5f1013c, a slow app made other origins refuse 0.4 to 2% of their writes with `queue_full`. A fleet commits about three writes per window, so two
 consecutive windows often held only writes that needed the slow member, and the limit fell to 8. A late window now lasts until it has 16 commits, or 0.5 s.
+
+## The onset of a slow link
+
+On 76 machines, others' p99 was 819 ms with 500 ms at one fleet, and a slow app made others refuse 5% of their writes. I expected leads that expire. The latency model, with the
+fault beginning under load, showed instead that only the first two seconds were bad. Modelled p99 of the other standard writes in each second of the fault (healthy: 93 ms):
+
+| Fault | Before | With 1 to 3 |
+|---|---|---|
+| A fleet, 200 ms | 434, 102, 93, 101 | 190, 115, 92, 95 |
+| A fleet, 500 ms | 1,034, 601, 126, 89 | 192, 100, 113, 90 |
+| An app, 200 ms | 440 refusals in two seconds, then 217, 140 | 260, 150, 141, 169 |
+
+1. The age of a delta is a sample of its link, if it is over 60 ms. A late clock gives such samples too, but the next pong discards them.
+2. A participant seals an attempt whose floor is not granted within the seal timeout. That timeout used to grow with the coordinator's round trip.
+3. The share of slow writes counts steps, not attempts. Coalescing had kept that share above the limit at which coalescing stops.
+4. A coordinator sends a lead to all voters as a floor, and extends it before it ends. Only the slow member's neighbor knows of the link.
+
+A lead after a single old delta failed the test that a stall starts none, and was removed. The three changes were not measured one by one.

@@ -52,3 +52,31 @@ Seeds 44203 and 80589 at 405bed2 rejected a valid write with `copies_differ`. Th
 released the locks of that refusal, so the predecessor could commit. With two participants the coordinator skipped the recheck, because its own locks
 overlap any vote. Locks that it shares with an undecided predecessor do not. It now rechecks whenever it had a predecessor. Retrying every refused
 pipelined attempt would also work, but costs an attempt for each true refusal on a hot row.
+
+## Conditional votes
+
+Ordered claims in the busiest zone of `production` arrive 34 times a second at 3,000 writes/s. With option 3, each link of their chain took the
+predecessor's decision, a prepare sync, a vote and a witness round: four hops and two syncs, and about 100 ms on busy machines.
+
+| Option | Serial part of a link | Verdict |
+|---|---|---|
+| Option 1, or witnesses that accept a record only after its predecessor's | None | A sealer that finds the record at one witness needs the predecessor's outcome, which may have been trimmed. |
+| Witnesses hold the request until they know that the predecessor is chosen | One hop, one sync | The timestamp must exceed one that is not known yet, and no floor can be raised meanwhile. |
+| **The coordinator watches the witnesses** | Two hops, one sync | Commit records stay unconditional, so seals and recovery do not change. |
+
+The vote names revisions of its sender, not attempts, so it discloses no other member's write. A watch is soft state, because the voter also
+votes again. A witness reports only what it accepted at ballot 0 after its recovery.
+
+An attempt could follow only older ones. A booking that arrived out of age order therefore waited for a whole cascade, and all later ones waited behind it. Now the
+first four attempts of a write follow any age. Wounds are sent only when a chain has not advanced for three ticks plus the slack. With wounds by age alone, a burst of
+90 claims had 104 aborts, and with this rule it has none. `model/pipeline.pml` found the deadlock of my first model, which omitted that wound.
+
+Three running turns instead of two took the modelled hot p50 without `delegate` from 426 to 322 ms. The rest is propagation: an origin cannot start before the
+previous origin's deltas have made four hops, so 16 origins need about 64 hops per round. Only delegation removes those. It stays opt-in, because it
+sends a member's expression to others.
+
+## A backlog of claims
+
+At 2,200 writes/s `production` was stable, and at 3,000 two dispatchers became unreachable. A claim that met a holder which it could not follow, such as an aborting one, became a
+lock waiter. Every later claim queued behind it, and waiters ran on a base, one per database job. Waiting claims now run again as first trials, up to 24 in one job.
+Beyond 128 waiters a claim is refused, because each waiter is compared with every other.
