@@ -132,6 +132,12 @@ class SqlExecutor:
             lock_plan.add_failure_locks(parameters, locks)
             raise
 
+    def lock_query(self, sql: str, parameters: Any) -> None:
+        """Take the locks of a rule that only reads, without running it."""
+        if len(locks := self.locks) > MAX_LOCK_COUNT:
+            self.planner.escalator.escalate_locks(locks)
+        self.compile_rule(sql).lock_plan.add_read_locks(parameters, locks)
+
     def _run_claim(
         self, runner: ClaimRunner[Any] | OrderedClaimRunner, parameters: Any, *, accepts_fewer: bool
     ) -> Any:

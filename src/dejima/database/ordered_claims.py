@@ -122,7 +122,11 @@ class OrderedClaimRunner:
             self._registry.claimed_rows.get(order_key, {}),
             self._registry.running_claims,
         )
-        rows = [row for key, row in recent_rows.items() if key in request.excluded_keys]
+        rows = [
+            row
+            for key, row in recent_rows.items()
+            if key in request.excluded_keys and key not in request.held_locks
+        ]
         return rows + [row for other, key, row in running_claims if key == order_key and other is not request]
 
     def _record_claim(self, request: TrialRequest, order_key: LockKey, claimed_rows: Sequence[Row]) -> None:

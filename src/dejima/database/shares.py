@@ -55,7 +55,7 @@ class SharedView:
         self._canonicalize_row = RowCanonicalizer(shared_table.columns, dialect).canonicalize_row
         self._compares_keys_as_text = dialect == "sqlite"
         self._catalog = executor.backend.catalog
-        self._execute_rule = executor.execute_rule
+        self._execute_rule, self._lock_query = executor.execute_rule, executor.lock_query
         self._parameter_names = [f"k{index}" for index in range(len(shared_table.key))]
         self._get_lookup_sql = cache(plan.build_lookup_sql)
 
@@ -90,9 +90,16 @@ class SharedView:
 
     def fetch_raw_rows(self, columns: tuple[str, ...], values: Row) -> list[Row]:
         """Evaluate the view for the rows whose key `columns` have `values`."""
+        return self._execute_rule(*self._bind_lookup(columns, values))
+
+    def lock_row(self, key: Row) -> None:
+        """Take the locks of `read_row` without its query."""
+        self._lock_query(*self._bind_lookup(self.shared_table.key, key))
+
+    def _bind_lookup(self, columns: tuple[str, ...], values: Row) -> tuple[str, dict[str, object]]:
         null_indexes = tuple(n for n, value in enumerate(values) if value is None) if None in values else ()
         sql = self._get_lookup_sql(columns, null_indexes)
-        return self._execute_rule(sql, dict(zip(self._parameter_names, values, strict=False)))
+        return sql, dict(zip(self._parameter_names, values, strict=False))
 
     def read_row(self, key: Row) -> Row | None:
         for raw_row in self.fetch_raw_rows(self.shared_table.key, key):

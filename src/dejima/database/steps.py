@@ -100,7 +100,7 @@ class StepRunner:
         # The refusal may depend on the rows whose before images `run_putbacks` did not read.
         for view, changes in requests:
             for change in changes:
-                view.fetch_raw_rows(view.shared_table.key, change[1])
+                view.lock_row(change[1])
 
     def _execute_step(self, step: Step, start: int, requests: list[Request]) -> Accepted:
         result = Accepted([], {})

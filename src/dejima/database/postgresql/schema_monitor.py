@@ -3,6 +3,7 @@
 Definitions are compared without names of indexes and constraints, so that maintenance changes nothing.
 """
 
+import re
 import time
 import zlib
 from collections.abc import Collection, Iterable, Sequence
@@ -15,6 +16,7 @@ from dejima.database.postgresql.connection import Connection, build_call, build_
 from dejima.database.postgresql.queries import OWN_SCHEMA
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.triggers import PLANNING_NOTICE, REPLAY_FLAG, define_truncate_trigger
+from dejima.sql.text import quote_text
 
 _DEFINITIONS_SQL = """
 WITH RECURSIVE tree (root, oid) AS (
@@ -107,11 +109,13 @@ class SchemaMonitor:
         """Only an owner's triggers can refuse a write under session_replication_role = replica."""
         self._start_time = time.monotonic()
         label_oids = _format_array(oid for (oid,) in connection.fetch_rows("SELECT oid FROM pg_enum"))
-        self._parameters = _format_array(self._tables), label_oids, json.encode(function_names).decode()
-        self._definitions = set(connection.fetch_rows(_DEFINITIONS_SQL, *self._parameters))
-        self._trigger_calls = [
-            row[0] for row in connection.fetch_rows(_TRIGGER_FUNCTIONS_SQL, self._parameters[0])
-        ]
+        parameters = _format_array(self._tables), label_oids, json.encode(function_names).decode()
+        # Without parameters, the server plans it once. That takes several times as long as an execution.
+        self._sql = re.sub(
+            r"\$(\d)", lambda match: quote_text(parameters[int(match[1]) - 1]), _DEFINITIONS_SQL
+        )
+        self._definitions = set(connection.fetch_rows(self._sql))
+        self._trigger_calls = [row[0] for row in connection.fetch_rows(_TRIGGER_FUNCTIONS_SQL, parameters[0])]
         self._version: object = None
         self.sentinel_sql = self._build_sentinel_sql()
         """Sends `PLANNING_NOTICE` when the server plans it, which it does again after any change of a
@@ -144,7 +148,7 @@ class SchemaMonitor:
     def check_schema(self, connection: Connection) -> None:
         """Update `problem` and `tables_with_new_checks`. No transaction may be open."""
         notice_count = self.notice_count
-        definitions = set(connection.fetch_rows(_DEFINITIONS_SQL, *self._parameters))
+        definitions = set(connection.fetch_rows(self._sql))
         changes = []
         for definition in sorted(definitions ^ self._definitions):
             oid, kind, _ = definition

@@ -41,6 +41,8 @@ _SECONDS_PER_CHANGED_ROW = 0.001
 """In a large transaction, each row that a statement changes extends the statement's time limit by this."""
 _MIN_FINAL_COUNT = 3
 """After this many similar steps in a row that it has ended, a statement is presumed to end the next."""
+_NON_FINAL_PENALTY_COUNT = 64
+"""It needs this many more after a step that it did not end, because a wrong presumption costs a replay."""
 _MAX_CONTEXT_COUNT = 64
 _RESET_CALLS = list(
     map(
@@ -116,8 +118,8 @@ class TrialState(ABC):
 
     def record_query(self, query: Query) -> bool:
         """Return whether `query`, which the step runs next, is presumably its last statement."""
-        if self.last_query is not None:
-            self.last_query.final_counts.pop(self._context, None)
+        if self.last_query is not None and self._context in (counts := self.last_query.final_counts):
+            counts[self._context] = -_NON_FINAL_PENALTY_COUNT
         self.last_query, self._context = query, (self._context[0], self._context[1] + 1)
         return (
             not self.remaining_statement_count
