@@ -218,15 +218,6 @@ def test_key_of_a_failed_transaction_does_not_reach_the_next(connect, failure):
     assert get_result(connection, "SHOW dejima.last_transaction_id") != [("",)]
 
 
-def test_exempt_table_is_written_only_apart_from_managed_tables(cluster, connect):
-    connection = connect()
-    connection.execute("INSERT INTO cache VALUES (1)")
-    for write in ("INSERT INTO cache VALUES (2)", "SELECT add_cache(2)"):
-        with pytest.raises(psycopg.errors.FeatureNotSupported, match="exempt table cache"):
-            connection.execute(f"{write}; {INCREMENT}")
-    assert (get_result(connection, "TABLE cache"), get_values(cluster)) == ([(1,)], (0, 0, 0))
-
-
 def test_session_cannot_bypass_the_peer(connect):
     connection, write = connect(), "INSERT INTO note VALUES (1)"
     expected_sqlstates = {

@@ -24,6 +24,7 @@ from dejima.bench.regions import list_region_peers, read_histories
 from dejima.bench.report import Report, summarize_history, summarize_violations
 from dejima.bench.resource_report import add_usage
 from dejima.bench.resources import read_usage
+from dejima.bench.unmanaged_notes import add_unmanaged_tables
 from dejima.bench.verification import ClusterReader
 from dejima.bench.workload import Shard
 from dejima.history.faults.cluster import LocalCluster
@@ -70,6 +71,7 @@ def create_cluster(
         generate_directory(parameters, directory)
         if is_for_history:
             add_mirror_processes(directory)
+            add_unmanaged_tables(directory)
         with closing(LocalCluster(directory)) as cluster:
             yield cluster
 

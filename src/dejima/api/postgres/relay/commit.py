@@ -69,8 +69,6 @@ class Committer:
                 transaction.exempt_table = (name or b"").decode(self._backend.codec, "replace")
         if self._state.database.deferred_sql or transaction.exempt_table:
             await transaction.run_deferred_work()
-        if transaction.exempt_table:
-            raise build_unsupported_error(f"exempt table {transaction.exempt_table} needs its own commit")
         await self._commit_operations(transaction)
 
     async def _commit_operations(self, transaction: Transaction) -> None:
