@@ -28,3 +28,18 @@ in which a new one displaces the oldest.
 
 The SQL port used the event loop's TLS layer, and the other ports the memory-buffer layer, which
 [ordering-waits.md](ordering-waits.md) found cheaper. Only the second remains. The two were not timed against each other again.
+
+## One huge row
+
+libpq receives a whole row before the peer can count it. A row of 300 MB took the process from 88 to 1,225 MB before its refusal.
+
+| Option | Verdict |
+|---|---|
+| Count the bytes before each read | Rejected from libpq's source: one call keeps reading a long message until the socket is empty. |
+| Wrap the statement in a size test | Rejected on paper: it converts every row twice, and fits neither `EXPLAIN` nor every write. |
+| **Watch for the buffer** | Chosen. libpq enlarges it at the message's header, which shows as untouched memory in `/proc/self/statm`. |
+
+That row now leaves the process at 89 MB. Rows arrive singly, where 64 used to accumulate: ten of 60 MB peak at 437 MB, and 200,000
+small ones take no longer. The cost is about three reads of that file per statement with a result. The connection must be closed, so
+a trial is repeated, and refuses that statement without running it. The measure covers the process, so a query on another thread
+could be refused too, if it is checked between that allocation and the close.

@@ -47,6 +47,17 @@ A skeleton with the same messages, syncs and databases but no rules or conflicts
 The medians of three slices of 3 s, standard and hot, were 43/77 and 77/109 on SQLite, 53/106 and 99/174 on PostgreSQL, and 60/129 and 97/163
 with interactive transactions.
 
+## The load generator alone
+
+Mock peers with TLS answered a statement after 6 ms and a commit after 60 ms, on the generator's 8-core machine. At 3,000/s, five
+processes offered all 7,000 operations/s with 2.4 cores and a lag p99 of 1.7 ms, and three with 2.0 cores and 1.8 ms. One run each.
+
+- The pools were not what queued: the p99.9 of the wait for a connection was 11 ms. Sizing them for two standard deviations made it 0.1 ms.
+- An interactive transaction with a floor of 84 ms took 87/108. The tail equals three round trips, those of preparing its statements
+  on a rarely used connection, so connections now prepare them before the load.
+- A first mock assigned every ride to one fleet, whose pool then queued for 0.9 s. In a real run, each of the 20 busiest origins had
+  within 1.5 percentage points of the share that sizes its pool.
+
 ## Wrong guesses and regressions
 
 - Leads looked like the cause of the slower `minimal` profile. At 5f6e0fa it had 86/172 and 80/194 with them, 82/180 and 85/159 without, and

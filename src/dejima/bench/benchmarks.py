@@ -16,6 +16,8 @@ from dejima.bench.gimlet import checks as gimlet_checks
 from dejima.bench.gimlet import counters as gimlet_counters
 from dejima.bench.gimlet.bookings import BookingWorkload
 from dejima.bench.gimlet.participants import Participants
+from dejima.bench.gimlet.templates import load_schema
+from dejima.bench.gimlet.topology import create_regions
 from dejima.bench.gimlet.workload import GimletWorkload
 from dejima.bench.history import History, Sample
 from dejima.bench.parameters import (
@@ -83,6 +85,16 @@ def estimate_interactive_rates(parameters: Parameters, shard: Shard, rate: float
         if operation.uses_sql_port and operation.latency_class is not LatencyClass.READ
     )
     return {peer: rate / shard.count * count / shared_count for peer, count in counts.items()}
+
+
+def list_member_statements(parameters: Parameters) -> dict[str, set[str]]:
+    """Return the SQL that a client may send to each member's SQL port."""
+    regions = create_regions(parameters) if isinstance(parameters, GimletParameters) else []
+    return {
+        member.name: set().union(*load_schema(member.schema)["statements"].values())
+        for region in regions
+        for member in (*region.apps, *region.fleets)
+    }
 
 
 def _sample_shard(parameters: Parameters, shard: Shard) -> Iterator[Operation]:

@@ -17,7 +17,12 @@ from pathlib import Path
 import uvloop
 
 from dejima.bench.auditing import ReadSampler, record_feeds
-from dejima.bench.benchmarks import create_workload, estimate_interactive_rates, list_counter_columns
+from dejima.bench.benchmarks import (
+    create_workload,
+    estimate_interactive_rates,
+    list_counter_columns,
+    list_member_statements,
+)
 from dejima.bench.connections import ConnectionPool
 from dejima.bench.generator import LoadGenerator, record_shard
 from dejima.bench.history import format_clock_name, get_samples_path
@@ -147,7 +152,7 @@ async def _run_shard(
             name: resources.enter_context(closing(_create_endpoint(name, peer, tls_context)))
             for name, peer in manifest.peers.items()
         }
-        session_pools = {}
+        session_pools, statements = {}, list_member_statements(parameters)
         interactive_rates = estimate_interactive_rates(
             parameters, shard, load.rate or load.client_count / SESSION_SECONDS
         )
@@ -166,7 +171,7 @@ async def _run_shard(
                     AUDIT_NOTIFYING_FRACTION * notifies,
                 )
                 resources.callback(pool.close)
-                await _connect_to_peer(f"the SQL port of {name}", pool.open_connections())
+                await _connect_to_peer(f"the SQL port of {name}", pool.open_connections(statements[name]))
         gc.collect()
         gc.freeze()  # A collection that visits every vehicle would delay arrivals.
         pipe.send("")

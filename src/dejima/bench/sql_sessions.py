@@ -6,7 +6,7 @@ import re
 import secrets
 import ssl
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Collection
 from contextlib import asynccontextmanager, suppress
 from functools import cache
 
@@ -53,10 +53,20 @@ class SessionPool:
         self._semaphore = asyncio.Semaphore(size)
         self._tasks: set[asyncio.Task[None]] = set()
 
-    async def open_connections(self) -> None:
-        """Open the initial connections, or raise one of `CLIENT_ERRORS`."""
+    async def open_connections(self, statements: Collection[str] = ()) -> None:
+        """Open the initial connections, or raise one of `CLIENT_ERRORS`.
+
+        Each prepares `statements`, as it would have in an application that has run for longer than a warm-up.
+        """
+
+        async def prepare_statements(connection: asyncpg.Connection) -> None:
+            for sql in statements:
+                await connection.executemany(_convert_placeholders(sql)[0], [])  # `prepare` does not cache.
+            await connection.fetch("SELECT 1")  # Its Sync ends the implicit transaction.
+
         for _ in range(self._size):
             self._idle.append(await self._open_connection())
+        await asyncio.gather(*map(prepare_statements, self._idle))
         if self._notifying_fraction and await self._idle[0].fetchval(
             f"SELECT to_regclass('{unmanaged_notes.TABLE}')::text"
         ):
