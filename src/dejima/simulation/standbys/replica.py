@@ -156,6 +156,8 @@ class ReplicaProcess(PeerProcess):
     async def _write_frames(self, writes: list[Any], record_count: int) -> None:
         frames: list[tuple[list[bytes], bool]] = []
         for records, is_checkpoint in writes:
+            if is_checkpoint and any(frame[1] for frame in frames):
+                continue  # A real log buffers one checkpoint at most.
             if is_checkpoint or not frames or frames[-1][1]:
                 frames.append(([], is_checkpoint))
             frames[-1][0].extend(records)
