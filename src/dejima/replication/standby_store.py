@@ -18,7 +18,7 @@ from dejima.database.managed import ManagedDatabase
 from dejima.database.sqlite.connection import open_connection
 from dejima.database.sqlite.damage import check_marked_database, check_structure
 from dejima.database.sqlite.direct_changes import SchemaVersion, import_tables, read_schema_version
-from dejima.errors import ConfigurationError, StorageError
+from dejima.errors import ConfigurationError, DejimaError, StorageError
 from dejima.storage.directory import LogDirectory
 from dejima.storage.files import sync_path
 from dejima.storage.follower import LogFollower, read_needed_frames
@@ -220,6 +220,8 @@ class StandbyStore:
             if database.is_open and not database.has_current_schema():
                 self.is_warm = False
                 database.close()
+            with suppress(DejimaError):  # The primary reports the problems of the shared server.
+                self._compile_rules()
         self.is_warm = database.is_open
 
     def _release_frames(self, follower: LogFollower) -> None:

@@ -60,7 +60,7 @@ class Connection(TlsStream):
         self._identity = identity
         self._expiry_timer: asyncio.TimerHandle | None = None
         self._handler = handler
-        self._greeting = greeting
+        self.greeting = greeting
         self._decoder = FrameDecoder()
         self._is_congested = False
 
@@ -109,7 +109,7 @@ class Connection(TlsStream):
         self._certificate = read_certificate(self._tls)
         self._identity.reload_listeners.add(self._check_certificate)
         self._check_certificate()
-        self.send_frame(self._greeting)
+        self.send_frame(self.greeting)
 
     def _check_certificate(self) -> None:
         if self._expiry_timer is not None:
@@ -133,7 +133,7 @@ class Connection(TlsStream):
             self.abort(str(error) or type(error).__name__)
 
     def _handle_greeting(self, greeting: bytes) -> None:
-        self.origin = check_greeting(greeting, self._greeting.partition(b" ")[0])
+        self.origin = check_greeting(greeting, self.greeting.partition(b" ")[0])
         self._end_handshake_limits()
         self.is_established = True
         self._handler.handle_established(self)

@@ -23,9 +23,11 @@ class Origin(NamedTuple):
     """Of a primary."""
     replica_index: int = -1
     """Set on the connections over which a replica reads and changes the replica configuration."""
+    is_reserve: bool = False
+    """A standby opened the connection in advance. Its next frame is its greeting as the primary."""
 
     def extend_greeting(self, greeting: bytes) -> bytes:
-        return greeting if self == Origin() else b"%b %d %d" % (greeting, *self)
+        return greeting if self == Origin() else b"%b %d %d %d" % (greeting, *self)
 
 
 def encode_frame(payload: bytes) -> bytes:
@@ -41,12 +43,12 @@ def decode_payload(decode: Callable[[bytes], _Decoded], payload: bytes) -> _Deco
 
 
 def check_greeting(greeting: bytes, expected_greeting: bytes) -> Origin:
-    match = re.fullmatch(re.escape(expected_greeting) + rb"(?: (\d{1,19}) (-1|\d))?", greeting)
+    match = re.fullmatch(re.escape(expected_greeting) + rb"(?: (\d{1,19}) (-1|\d) ([01]))?", greeting)
     if match is None:
         raise ProtocolViolationError(
             f"unsupported wire protocol {greeting[:32]!r}; this node supports {expected_greeting!r}"
         )
-    return Origin(int(match[1]), int(match[2])) if match[1] else Origin()
+    return Origin(int(match[1]), int(match[2]), match[3] == b"1") if match[1] else Origin()
 
 
 class FrameDecoder:

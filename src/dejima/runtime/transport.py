@@ -14,7 +14,7 @@ from dejima.config.model import FAILOVER_TIMEOUT_SECONDS, Alliance
 from dejima.config.publication import PUBLISHER_NAME
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.runtime.connection import MAX_SEND_BUFFER_BYTES, Connection
-from dejima.runtime.framing import MAX_FRAME_BYTES, NODE_GREETING, Origin, decode_payload
+from dejima.runtime.framing import MAX_FRAME_BYTES, NODE_GREETING, Origin, check_greeting, decode_payload
 from dejima.runtime.gossip import GOSSIP_PREFIX, Gossip
 from dejima.runtime.sockets import CONNECT_TIMEOUT_SECONDS, parse_address, start_listener
 from dejima.runtime.tls import TlsIdentity
@@ -25,6 +25,7 @@ MIN_SEARCH_INTERVAL_SECONDS = 1.0
 MAX_CONNECTIONS_PER_NODE = 4
 MAX_RESENT_FRAME_COUNT = 256
 MAX_RESENT_FRAME_BYTES = 16 << 10
+_RESERVE_SUFFIX = "/reserve"
 
 logger = logging.getLogger(__name__)
 
@@ -152,9 +153,19 @@ class Transport:
             return self.gossip.handle_frame(connection, payload)
         if connection.node == PUBLISHER_NAME:
             raise ProtocolViolationError("the publisher sent a protocol message")
+        if connection.origin.is_reserve:
+            return self._activate_reserve(connection, check_greeting(payload, NODE_GREETING))
         if connection.origin.epoch:
             self._routes[connection.node].sent_payloads.clear()
         self._deliver_messages(_get_route_name(connection), decode_payload(self._decode_messages, payload))
+
+    def _activate_reserve(self, connection: Connection, origin: Origin) -> None:
+        self._routes[_get_route_name(connection)].connections.remove(connection)
+        if self.gossip is not None:
+            self.gossip.connections.discard(connection)
+        connection.origin, connection.is_outbound = origin, False
+        self.handle_established(connection)
+        connection.send_frame(self._encode_messages([]))
 
     def _deliver_messages(self, sender: str, received: list[Any]) -> None:
         self._receiver.handle_messages(sender, received)
@@ -190,7 +201,11 @@ class Transport:
         """Try every address of `node`. Only its primary accepts, and a new one connects by itself."""
         route = self._routes.setdefault(node, _Route())
         addresses = self._alliance.list_addresses(node) or [""]
-        new_addresses = [address for address in addresses if address not in route.connect_tasks]
+        new_addresses = [
+            address
+            for index, address in enumerate(addresses)
+            if address not in route.connect_tasks and not self._is_known_standby(node, index)
+        ]
         if self._is_closed or route.connections or "/" in node or not new_addresses:
             return
         now = asyncio.get_running_loop().time()
@@ -199,6 +214,17 @@ class Transport:
             route.connect_tasks[address] = asyncio.create_task(
                 self._connect(node, address, connect_time - now)
             )
+
+    def _is_known_standby(self, node: str, index: int) -> bool:
+        """The handshakes of all nodes would delay its promotion, which it announces by itself."""
+        reserve = self._routes.get(f"{node}/{index}{_RESERVE_SUFFIX}")
+        return reserve is not None and bool(reserve.connections) and self._is_failing_over(node)
+
+    def _is_failing_over(self, node: str) -> bool:
+        route = self._routes[node]
+        return node in self._alliance.standby_addresses and (
+            not route.queued_payloads or time.monotonic() < route.queue_start_time + FAILOVER_TIMEOUT_SECONDS
+        )
 
     async def _connect(self, node: str, address: str, delay_seconds: float) -> None:
         loop = asyncio.get_running_loop()
@@ -229,10 +255,7 @@ class Transport:
         """Messages to a peer with standbys wait for its next primary."""
         route = self._routes[node]
         del route.connect_tasks[address]
-        is_failing_over = node in self._alliance.standby_addresses and (
-            not route.queued_payloads or time.monotonic() < route.queue_start_time + FAILOVER_TIMEOUT_SECONDS
-        )
-        if route.connections or is_failing_over:
+        if route.connections or self._is_failing_over(node):
             return
         route.take_queued_payloads()
         if cause != route.last_failure:
@@ -243,4 +266,5 @@ class Transport:
 
 def _get_route_name(connection: Connection) -> str:
     index = connection.origin.replica_index
-    return connection.node if index < 0 else f"{connection.node}/{index}"
+    suffix = _RESERVE_SUFFIX if connection.origin.is_reserve else ""
+    return connection.node if index < 0 else f"{connection.node}/{index}{suffix}"

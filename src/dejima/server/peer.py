@@ -53,8 +53,9 @@ async def start_peer(
     launch: PeerLaunch,
     primary: Primary | None = None,
     storage: PeerStorage | None = None,
+    transport: PrimaryTransport | None = None,
 ) -> None:
-    """A promoted standby passes `primary`, and the `storage` that it has kept current."""
+    """A promoted standby passes `primary`, and the `storage` and `transport` that it has kept open."""
     resources = process.resources
     storage = storage or resources.enter_context(closing(PeerStorage(launch, process.identity)))
     if primary is not None:
@@ -77,7 +78,7 @@ async def start_peer(
     if mirror_replicator := storage.start_mirror_link(process.report_failure):
         resources.push_async_callback(mirror_replicator.close)
     writer = await storage.start_writer(recovery, primary or mirror_replicator)
-    create_transport = Transport if primary is None else partial(PrimaryTransport, primary)
+    create_transport = Transport if transport is None else lambda *_: transport
     create_job_runner = partial(_select_job_runner(launch), managed_database)
     driver = await start_driver(process, peer, writer, create_job_runner, create_transport)
     scans.schedule_poll, scans.job_runner = driver.schedule_poll, driver.job_runner

@@ -25,6 +25,7 @@ from dejima.replication.primary import Primary
 from dejima.replication.register import ConfigurationRegister
 from dejima.replication.standby import StandbyServer
 from dejima.replication.standby_store import StandbyStore
+from dejima.replication.transport import PrimaryTransport
 from dejima.runtime.framing import Origin
 from dejima.runtime.sockets import start_listener
 from dejima.runtime.transport import Transport
@@ -73,7 +74,15 @@ async def start_replica(process: NodeProcess, launch: PeerLaunch) -> None:
 async def _run_roles(process: NodeProcess, register: ConfigurationRegister, storage: PeerStorage) -> None:
     try:
         digests = ConfigurationDigests(process.data_directory, process.reloader.get_accepted_launch)
-        configuration, former_primary = await _run_standby(process, register, storage, digests)
+        transport = PrimaryTransport(_get_launch(process), process.identity)
+        transport.gossip = process.gossip
+        process.resources.callback(transport.close)
+        process.reloader.hooks.append(lambda launch: transport.reload_alliance(launch.alliance))
+        reserve_task = asyncio.create_task(transport.keep_reserve_connections(register))
+        try:
+            configuration, former_primary = await _run_standby(process, register, storage, digests)
+        finally:
+            reserve_task.cancel()
         logger.info("promoted", extra={"epoch": configuration.epoch})
         store_primary_epoch(process.data_directory, configuration.epoch)
         primary = Primary(
@@ -87,13 +96,13 @@ async def _run_roles(process: NodeProcess, register: ConfigurationRegister, stor
         )
         primary.get_configuration_digest = digests.publish_own_digest
         process.resources.callback(primary.release_standbys)
+        await start_peer(process, _get_launch(process), primary, storage, transport.attach_primary(primary))
         await _run_primary(process, primary, storage)
     except Exception as error:
         process.report_failure(error)
 
 
 async def _run_primary(process: NodeProcess, primary: Primary, storage: PeerStorage) -> None:
-    await start_peer(process, _get_launch(process), primary, storage)
     gc.freeze()
     drain_clients = process.drain
     assert drain_clients is not None

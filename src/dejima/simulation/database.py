@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import Any, cast
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from dejima.config.model import Alliance, PeerConfig
 from dejima.database.chunks import iterate_operations
@@ -23,6 +24,8 @@ class ReusableDatabase:
         self.adapter: Any = open_database(alliance, config, MEMORY_URL, durable=False)
 
     def compile_shares(self, alliance: Alliance, config: PeerConfig) -> None:
+        """Every table is managed, so `keeps_managed_tables` has no effect."""
+        config = replace(config, keeps_managed_tables=self._compiled.config.keeps_managed_tables)
         if self._compiled != (alliance, config):
             image = self.save_image()
             self.adapter.close()
