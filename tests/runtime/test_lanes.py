@@ -33,6 +33,13 @@ def test_second_lane_runs_while_the_first_waits_in_a_child_greenlet():
         assert run_calls(2, lambda: greenlet(wait).switch(), partial(writer.send, b"xy")) == [2, True]
 
 
+def test_call_can_let_the_queued_calls_of_its_lane_run_first():
+    assert run_calls(1, lambda: (waiting.sleep(0.01), waiting.run_queued_calls()), lambda: 2) == [
+        2,
+        (None, None),
+    ]
+
+
 def test_socket_wait_ends_at_its_timeout():
     reader, writer = socket.socketpair()
     with reader, writer:

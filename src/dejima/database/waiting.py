@@ -40,6 +40,9 @@ class Waiter:
     def yield_if_due(self) -> None:
         """No other work shares this thread."""
 
+    def run_queued_calls(self) -> None:
+        """This thread has no queue."""
+
 
 class _ThreadState(threading.local):
     waiter = Waiter()
@@ -81,6 +84,11 @@ def run_in_thread(call: Callable[[], Result]) -> Result:
 def sync_file(descriptor: int) -> None:
     """Like `os.fdatasync`."""
     _state.waiter.sync_file(descriptor)
+
+
+def run_queued_calls() -> None:
+    """Run the calls that wait for the caller's lane, and so for its connection, which must be idle."""
+    _state.waiter.run_queued_calls()
 
 
 def yield_if_due() -> None:

@@ -96,6 +96,11 @@ class Lane(Waiter):
     def _sync_queue(self) -> KernelSyncQueue | ThreadSyncQueue:
         return create_sync_queue(1)
 
+    def run_queued_calls(self) -> None:
+        for _ in range(len(self._calls)):
+            if self._calls:
+                self._calls.popleft()()
+
     def yield_if_due(self) -> None:
         if monotonic() >= self._slice_end_time:
             self._loop.call_soon(self._resume, self._wait_count)

@@ -1,6 +1,6 @@
 """Opens a member's PostgreSQL database."""
 
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from itertools import chain
@@ -376,14 +376,28 @@ class PostgresqlDatabase(Engine):
 
     def check_server(self) -> None:
         self.row_cache.images = {}  # Bounds how long a change that bypasses the guards goes unnoticed.
-        if self.store.check_server():
-            with suppress(StorageError):  # The next call reconnects, or finds a locked table free.
-                if not isinstance(self.store, AttachedStore):
-                    self.store.prepared.roll_back_discarded(self.store.connection)
-                self.pool.auditor.refresh_code(self.store.connection)
-                self.sessions.refresh_definitions()
-                if self.pool.monitor.poll_changes(self.store.connection, self.pool.auditor.version):
-                    self._check_schema(self.store.connection)
+        if not self.store.check_server():
+            return
+        with suppress(StorageError):  # The next call reconnects, or finds a locked table free.
+            for _ in self._run_periodic_queries():
+                waiting.run_queued_calls()
+
+    def _run_periodic_queries(self) -> Iterator[None]:
+        """Yield wherever an apply may use the connection, so that none waits for all these round trips."""
+        yield
+        if not isinstance(self.store, AttachedStore):
+            self.store.key_filter.sweep_range()
+            yield
+            self.store.prepared.roll_back_discarded(self.store.connection)
+            yield
+        self.pool.auditor.refresh_code(self.store.connection)
+        yield
+        self.sessions.refresh_definitions()
+        yield
+        if self.pool.monitor.poll_changes(self.store.connection, self.pool.auditor.version):
+            yield
+            self._check_schema(self.store.connection)
+        yield
 
     def _check_schema(self, connection: Connection) -> None:
         self.pool.monitor.check_schema(connection)

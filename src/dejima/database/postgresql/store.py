@@ -252,7 +252,6 @@ class PostgresqlStore:
                 "SELECT current_setting('transaction_read_only')::bool"
             )
             self._set_problem("the database server is read-only" if is_read_only else "")
-            self.key_filter.sweep_range()
         return True
 
     def _check_connection(self, next_state: _StoredState) -> bool:
