@@ -1,8 +1,9 @@
-"""Removes the sessions whose locks block a decided commit."""
+"""Removes the sessions whose locks block a decided commit, and tells whose locks block a trial."""
 
 import logging
 import time
 from collections.abc import Callable
+from contextlib import AbstractContextManager, suppress
 
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.errors import describe_cause
@@ -13,6 +14,13 @@ MAX_APPLY_DELAY_SECONDS = 0.25
 _CHECK_INTERVAL_SECONDS = 0.02
 _BLOCKERS_SQL = """SELECT unnest(pg_blocking_pids(pid)) FROM pg_stat_get_activity($1)
 WHERE wait_event IN ('relation', 'transactionid', 'tuple')"""
+_CLASSIFICATION_SECONDS = 0.05
+_HOLDERS_SQL = """SELECT bool_and(usename = session_user)
+    AND bool_or(mode = 'RowExclusiveLock' AND xact_start < now() - interval '5 ms')
+FROM pg_locks JOIN pg_stat_activity USING (pid)
+WHERE datname = current_database() AND usename IS NOT NULL AND locktype = 'relation'
+    AND mode NOT IN ('AccessShareLock', 'ShareUpdateExclusiveLock', 'SIReadLock')
+    AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgname ~ '^dejima_')"""
 
 logger = logging.getLogger(__name__)
 
@@ -46,3 +54,21 @@ class BlockerRemover:
     def close(self) -> None:
         if self._connection is not None:
             self._connection.close()
+
+
+class LockClassifier:
+    """A direct client cannot write a managed table, so a writer with the peer's role is the peer's own."""
+
+    def __init__(self, use_connection: Callable[[], AbstractContextManager[Connection]]) -> None:
+        self._use_connection = use_connection
+        self._expiry_time = 0.0
+        self._are_own = False
+
+    def are_locks_own(self) -> bool:
+        """Return whether the peer has an open write, and no other role has a lock that blocks one."""
+        if time.monotonic() >= self._expiry_time:
+            self._expiry_time, rows = time.monotonic() + _CLASSIFICATION_SECONDS, []
+            with suppress(StorageError), self._use_connection() as connection:
+                rows = connection.fetch_rows(_HOLDERS_SQL)
+            self._are_own = rows == [(True,)]
+        return self._are_own

@@ -8,6 +8,7 @@ from time import monotonic
 from typing import Any
 
 import psycopg
+from msgspec import structs
 
 from dejima.changes import LockSet
 from dejima.config.model import Alliance, PeerConfig
@@ -20,7 +21,7 @@ from dejima.database.postgresql import installation, takeover
 from dejima.database.postgresql.attachment import Attachment
 from dejima.database.postgresql.backend import PostgresqlBackend
 from dejima.database.postgresql.bases import BaseDetacher, iterate_claim_runners
-from dejima.database.postgresql.blockers import BlockerRemover
+from dejima.database.postgresql.blockers import BlockerRemover, LockClassifier
 from dejima.database.postgresql.capture import Capture
 from dejima.database.postgresql.checked_copies import CheckedCopyRunner
 from dejima.database.postgresql.column_copies import CachedCopyRunner, has_repeated_rows
@@ -90,6 +91,7 @@ class PostgresqlDatabase(Engine):
         )
         self._bases = BaseDetacher(self._runner.views, self._executor)
         self._staged_writes = StagedWrites(url, self.store)
+        self._lock_classifier = LockClassifier(self.pool.use_connection)
         self._scheduler = StepScheduler(self.backend, self._runner, self._executor)
         self._copies = CachedCopyRunner(
             self._runner, self._executor, self._predictor, schema.tables, self._scheduler
@@ -194,6 +196,7 @@ class PostgresqlDatabase(Engine):
                 for index, trial in zip(indexes, repeated, strict=True):
                     trials[index] = trial
             self.unblock_trials(trials)
+            self._classify_locks(trials)
         except StepError as error:
             return [self._build_refused_trial(request, error, {}) for request in requests]
         return trials
@@ -204,10 +207,14 @@ class PostgresqlDatabase(Engine):
 
     def unblock_trials(self, trials: Sequence[Trial]) -> None:
         """If a server lock made one of `trials` fail, abort the sessions that may hold it."""
-        if any(
-            step.refusal and step.refusal.code == "database_busy" for each in trials for step in each.steps
-        ):
+        if _list_blocked_steps(trials):
             self.session_host.abort_waiting_writers()
+
+    def _classify_locks(self, trials: Sequence[Trial]) -> None:
+        """Give the steps that the peer's own work blocks the code for which the protocol waits longer."""
+        if (steps := _list_blocked_steps(trials)) and self._lock_classifier.are_locks_own():
+            for step in steps:
+                step.refusal = structs.replace(step.refusal, code="database_contended")
 
     def _run_requests(self, requests: Sequence[TrialRequest]) -> list[Trial]:
         """Try cached rows first, then one transaction for all remaining trials, and then one for each."""
@@ -446,6 +453,11 @@ def attach_database(attachment: Attachment) -> PostgresqlDatabase:
     return database
 
 
+def _list_blocked_steps(trials: Sequence[Trial]) -> list[Refused]:
+    steps = (step for trial in trials for step in trial.steps if isinstance(step, Refused))
+    return [step for step in steps if step.refusal.code in ("database_busy", "database_contended")]
+
+
 def open_postgresql_database(
     alliance: Alliance, config: PeerConfig, url: str, *, durable: bool, is_standby: bool = False
 ) -> PostgresqlDatabase:
@@ -464,8 +476,8 @@ def open_postgresql_database(
 
 
 def _set_durability(connection: Connection, *, durable: bool, has_mirror: bool) -> None:
-    """Keep the member's `synchronous_commit`. Only a mirrored log makes "off" durable."""
+    """Pin the member's `synchronous_commit` against a reload. Only a mirrored log makes "off" durable."""
     with connection.open_session() as session:
         [(level,)] = session.execute("SHOW synchronous_commit")
-    if not durable or (level == "off" and not has_mirror):
-        connection.change_settings({"synchronous_commit": "on" if durable else "off"})
+    level = "on" if level == "off" and not has_mirror else level
+    connection.change_settings({"synchronous_commit": level if durable else "off"})
