@@ -148,7 +148,7 @@ class WorkerPool:
         if adapter is not self._adapter:
             self._adapter, self._adapter_change = adapter, AdapterChange(None)
             if adapter is not None:
-                adapter.session_host = WorkerSessionHost(adapter.sessions, self._channels)
+                adapter.session_host = WorkerSessionHost(adapter, self._channels)
                 self._adapter_change = AdapterChange(pickle.dumps(adapter.create_attachment()))
             self._broadcast_message(self._adapter_change)
 

@@ -8,23 +8,24 @@ from msgspec.structs import replace
 
 from dejima.database import waiting
 from dejima.database.interface import Commit, OpenCommit, Trial, TrialRequest
-from dejima.database.postgresql.sessions.host import SessionHost
+from dejima.database.postgresql.database import PostgresqlDatabase
 from dejima.database.postgresql.store import Statement
 from dejima.server.workers.peer_side import ChannelToWorker
 from dejima.transactions import Refusal
 
 
 class WorkerSessionHost:
-    """Implements `SessionHost` for the sessions of `local_host` and of all workers."""
+    """Implements `SessionHost` for the sessions of `adapter` and of all workers."""
 
-    def __init__(self, local_host: SessionHost, channels: Collection[ChannelToWorker]) -> None:
-        self._local_host = local_host
+    def __init__(self, adapter: PostgresqlDatabase, channels: Collection[ChannelToWorker]) -> None:
+        self._local_host = adapter.sessions
+        self._select_keys = adapter.executor.claims.select_keys
         self._channels = channels
 
     def run_trial(self, request: TrialRequest) -> Trial | None:
         keys = request.excluded_keys
-        copied_keys = set(keys) if isinstance(keys, Set) else keys
-        copy = replace(request, excluded_keys=copied_keys, held_locks=set(request.held_locks))
+        copied_keys = self._select_keys(keys) if isinstance(keys, Set) else keys
+        copy = replace(request, excluded_keys=copied_keys, held_locks=self._select_keys(request.held_locks))
         trial: Trial | None = self._call_hosts("run_trial", copy)
         return trial
 
