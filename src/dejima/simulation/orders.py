@@ -17,15 +17,17 @@ class ProposalChecker:
     """A proposal that decreases inverts two commits only if another timestamp falls into the gap."""
 
     def __init__(self) -> None:
-        self._proposals: dict[tuple[str, int, str, int], int] = {}
+        self._proposals: dict[tuple[str, int, str, int], dict[int, int]] = {}
+        """By vote sequence number, because a primary holds some votes until it has confirmed its epoch."""
 
     def check_packet(self, packet: Packet) -> None:
         vote = packet.message
         if isinstance(vote, Vote) and vote.vote_type is VoteType.YES:
             key = (packet.sender, vote.revision >> BOOT_SHIFT, packet.receiver, vote.number)
-            if vote.proposal < self._proposals.get(key, 0):
+            proposals = self._proposals.setdefault(key, {})
+            proposals[vote.sequence] = vote.proposal
+            if [proposals[sequence] for sequence in sorted(proposals)] != sorted(proposals.values()):
                 raise ViolationError(f"P3: {packet.sender} lowers its proposal in {vote}")
-            self._proposals[key] = vote.proposal
 
 
 def merge_orders(sequences: Iterable[Sequence[Element]], gap: Element | None = None) -> list[Element]:
