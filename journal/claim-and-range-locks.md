@@ -18,7 +18,7 @@ transaction also locked whole tables, to bound its lock set.
 3. Trials that overlap in time cannot know each other's keys. Each skips as many rows as the running claims of its zone
    will take, by `OFFSET`, and repeats if it still collides. The first version put `OFFSET` after the locking clause,
    which PostgreSQL refuses. Removing the clause instead made trials on different connections wait for each other's rows:
-   6 lock timeouts in 1,060 bookings.
+   6 lock timeouts in 1,060 bookings. Claims that write their rows [now take turns instead](postgresql-interleaving.md#claims-of-concurrent-jobs).
 4. An ordered claim locks its zone only up to its row. Ranks relative to the clock would have needed no ranges, but are
    unsound once a transaction stays undecided for long. Locking only the rank of a new row was wrong too: trials that share
    a PostgreSQL transaction see each other's writes, and a claim silently picked the second row after another trial had

@@ -82,3 +82,34 @@ That was not enough: 080240d still committed only 2,173 to 2,860 of 3,000 writes
 With the first two (a630ff2), two of three runs still refused 24% and 60% of the hot writes. A trace of every turn then showed the third. With it (27c952b), three of three
 runs committed everything, at a standard p50/p99 of 120/393 ms against 91/165 ms at befe0ab. They had 335 turns against about 750, and 905 wounded attempts against 159.
 That gap is not explained. The first guess, the time limit of a batch, was wrong.
+
+## Fewer switches of the replication role
+
+`pg_stat_statements` on a small `production` alliance showed that 7% to 40% of the executions of the main putbacks were planned again, against 1% to 3% at
+the one member without switches. A trace of every round trip found these causes:
+
+| Cause | Change |
+|---|---|
+| An ordered claim on its predecessors | [No replay](ordered-claims.md) |
+| A session's commit needs a view lookup of a table that it did not write | A query replays only if it can read an unsent operation's table. |
+| A refused step read its rows again after its rollback, only for their locks | It takes the locks without the query. |
+| A statement that ends four steps in five was presumed to end the fifth, and sent with its `ROLLBACK` | One such miss suspends the presumption for 64 steps. |
+| A putback on top of the client's own operations, as in a booking's second trial at its app | It still switches, but on a connection of its own. |
+
+In an unbatched loop, with server time relative to that of a dispatcher, the second change saved 18% at the fleet with a join view, and the
+second and last together 12% at the apps (one run each, on a busy machine).
+
+Replaying an insertion with its audit trigger on would remove the app's switch too. It was not built: that trial runs beside the fleets' trials and not
+before them, and the server would hold rows that no operation describes.
+
+## Claims of concurrent jobs
+
+With two jobs in flight, `benchmarks.dispatcher --skip-locked --fleets 2` restarted a batch's transaction up to nine times, and bookings waited for each other's vehicles.
+
+- A job kept its list of held keys from before another job's claims had moved into the lock table.
+- A claim that was sent before another job had registered its rows, and ran after that job's rollback, took the same row. A batch with claims now waits until no
+  other claim is in flight, for at most 50 ms. Writing claims then need no `OFFSET`.
+
+One verified run each on 8 cores, which both saturated: 514 bookings/s with 229 lock waits and 5% refused before, and 629/s with 10 and none after.
+
+The filter of held keys still grows with the load. With 250 keys it takes a tenth of a booking's Python time.
