@@ -11,7 +11,7 @@ from tests.database.members import Member, build_step, define_share
 
 CABS = ", ".join(f"('{prefix}{n}', {n % 2}, {n % 7}, NULL)" for n in range(1, 9) for prefix in "aA")
 SCHEMA = f"""CREATE TABLE cab (
-    name text NOT NULL PRIMARY KEY, zone int NOT NULL, since int NOT NULL, ride int UNIQUE);
+    name text NOT NULL PRIMARY KEY, zone int NOT NULL, since int, ride int UNIQUE);
 CREATE INDEX cab_zone ON cab (zone);
 CREATE TABLE toll (zone int PRIMARY KEY, amount int NOT NULL);
 INSERT INTO cab VALUES {CABS};
@@ -111,3 +111,16 @@ def test_claims_of_one_range_share_a_round_trip(postgresql_url):
 
         assert member.database.trial_connection.round_trip_count == round_trip_count + 1
         assert [len(each.assumed_rows) for each in trials] == list(range(6))
+
+
+@pytest.mark.parametrize("since", [9, "NULL"])
+def test_claim_does_not_silently_skip_a_row_that_moved_ahead_since_its_last_claim(database_url, since):
+    with open_member(database_url, "since DESC NULLS FIRST, name") as member:
+        [aborted] = request_trials(member, [request_ride(1, 1)])
+        name = aborted.operations[0][1][0]
+        member.commit_statements(f"UPDATE cab SET since = CASE name WHEN '{name}' THEN {since} ELSE 8 END")
+        holder = member.run_statements(f"UPDATE cab SET zone = 0 WHERE name = '{name}'")
+
+        [trial] = request_trials(member, [request_ride(2, 1)], [holder])
+
+        assert trial.operations[0][1][0] == name

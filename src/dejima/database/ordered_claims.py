@@ -5,6 +5,7 @@ and the trial names them in `assumed_rows`. It is valid only on top of those (jo
 """
 
 from collections.abc import Collection, Sequence, Set
+from dataclasses import replace
 from functools import cached_property
 from typing import Any
 
@@ -109,7 +110,8 @@ class OrderedClaimRunner:
             ]
         if not skipped_rows:
             return self._backend.fetch_rows(self._prepared, parameters)
-        row_filter = bind_filter(list(map(order.get_row_id, skipped_rows)), False)
+        index = order.table.image_indexes[order.column]
+        row_filter = bind_filter([(*order.get_row_id(row), row[index]) for row in skipped_rows], False)
         return self._backend.fetch_rows(
             self._filtered_statement, add_named_parameters(parameters) | row_filter
         )
@@ -147,5 +149,8 @@ class OrderedClaimRunner:
 
     @cached_property
     def _filtered_statement(self) -> Any:
-        dialect = self._backend.catalog.dialect
-        return self._backend.prepare_rule(self._plan.claim.build_statement(self._sql, dialect, None))
+        """It skips a row only at the rank of its image, which decides whether the trial has assumed it."""
+        claim = replace(self._plan.claim, filtered_columns=(self._plan.order.column,))
+        return self._backend.prepare_rule(
+            claim.build_statement(self._sql, self._backend.catalog.dialect, None)
+        )

@@ -37,6 +37,8 @@ class Claim:
     """An integer literal or a placeholder."""
     is_written: bool
     """The statement updates or deletes exactly the claimed rows, and no other row of their table."""
+    filtered_columns: tuple[str, ...] = ()
+    """Their values follow each key in `KEYS_PARAMETER`, and a row must have those too."""
 
     def evaluate_limit(self, parameters: Any) -> float | None:
         """Return the most rows that the claim returns, or None if its LIMIT is not a plain count."""
@@ -80,7 +82,8 @@ class Claim:
         tail, end = tokens.find_token(sources, *_CLAUSES_AFTER_WHERE), tokens.find_token(start)
         where = min(tokens.find_token(sources, "where"), tail)
         columns = [
-            f"{quote_name(self.source.alias_or_name)}.{quote_name(name)}" for name in self.identity.columns
+            f"{quote_name(self.source.alias_or_name)}.{quote_name(name)}"
+            for name in self.identity.columns + self.filtered_columns
         ]
         key = ", ".join(columns)
         # In SQLite, a lock key has its text in lower case. An ordered claim filters by stored values.
@@ -95,7 +98,8 @@ class Claim:
             outputs,
             tokens.get_text(sources, where),
             f"WHERE ({tokens.get_text(where + 1, tail)}) AND" if where < tail else "WHERE",
-            f"(({folded_key}) IN ({self._build_key_list(dialect)})) = :{IS_INCLUDED_PARAMETER}",
+            f"coalesce(({folded_key}) IN ({self._build_key_list(dialect)}), false)",
+            f"= :{IS_INCLUDED_PARAMETER}",
             remove_locking_clauses(tokens.get_text(tail, end), dialect),
             f"OFFSET {offset}" if offset else "",
             "" if offset is None or clause is None else tokens.get_text(clause.start, clause.stop),
@@ -104,7 +108,7 @@ class Claim:
         return [remove_locking_clauses(text, dialect) for text in texts] if dialect == "sqlite" else texts
 
     def _build_key_list(self, dialect: str) -> str:
-        columns = [self.table.columns[name] for name in self.identity.columns]
+        columns = [self.table.columns[name] for name in self.identity.columns + self.filtered_columns]
         values = [f"value ->> {index}" for index in range(len(columns))] if len(columns) > 1 else ["value"]
         if dialect == "sqlite":  # Without an affinity of its own, a value gets that of the key column.
             return f"SELECT {', '.join(f'+({value})' for value in values)} FROM json_each(:{KEYS_PARAMETER})"
