@@ -90,6 +90,8 @@ def have_conflict(first: LockSet, second: LockSet) -> bool:
     for key in first.keys() & second.keys():
         if first[key] and second[key] and first[key] | second[key] == EXCLUSIVE:
             return True
+    if HAS_SPANS not in first and HAS_SPANS not in second:
+        return False
     pairs = (first, second), (second, first)
     return any(HAS_SPANS in locks and SpanIndex(locks).has_conflict(other.items()) for locks, other in pairs)
 

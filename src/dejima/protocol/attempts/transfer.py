@@ -143,7 +143,8 @@ class DeltaTransfer:
 
     def _handle_tick(self) -> None:
         attempts = self._attempts
-        write_ids = {get_write_id(each.header) for each in attempts.participations.values()}
+        participations = attempts.participations.values() if self.uploads else ()
+        write_ids = {get_write_id(each.header) for each in participations}
         self.uploads = {
             key: upload
             for key, upload in self.uploads.items()
