@@ -4,11 +4,10 @@ Only such a change may leave the member before the later chunks have run. Any ot
 the transaction replaces, or a row that it hides (P6).
 """
 
-from array import array
 from collections import Counter, defaultdict
 from collections.abc import Collection, Sequence
-from itertools import groupby, islice
-from operator import eq, itemgetter
+from itertools import groupby
+from operator import itemgetter
 
 from dejima.database.chunks import unpack_operations
 from dejima.database.deltas import ViewMaintainer
@@ -66,7 +65,8 @@ class FinalChangeAnalysis:
     def _find_repeated_writes(self, chunks: Sequence[bytes]) -> set[str]:
         """Return the base tables in which several operations of `chunks` may write the same row."""
         layouts = self._executor.backend.layouts
-        hashes: defaultdict[str, array[int]] = defaultdict(lambda: array("q"))
+        hashes: defaultdict[str, set[int]] = defaultdict(set)
+        write_counts = Counter[str]()
         for chunk in chunks:
             for table, run in groupby(sorted(unpack_operations(chunk), key=itemgetter(0)), itemgetter(0)):
                 if layout := layouts.get(table):
@@ -76,10 +76,7 @@ class FinalChangeAnalysis:
                         identities.append(get_identity(old or new or ()))
                         if old and new and (identity := get_identity(new)) != identities[-1]:
                             identities.append(identity)
-                    hashes[table].extend(map(hash, identities))
+                    hashes[table].update(map(hash, identities))
+                    write_counts[table] += len(identities)
             yield_if_due()
-        return {table for table, values in hashes.items() if _has_duplicate(sorted(values))}
-
-
-def _has_duplicate(sorted_values: list[int]) -> bool:
-    return any(map(eq, sorted_values, islice(sorted_values, 1, None)))
+        return {table for table, count in write_counts.items() if len(hashes[table]) < count}

@@ -33,7 +33,7 @@ class RunLargeStep(Struct, gc=False):
 
 
 class ListFinalTables(Struct, gc=False):
-    """Result: that of `Database.list_final_tables`."""
+    """Result: that of `Database.list_final_tables`, which uses no connection."""
 
     group: str | None
     chunks: Sequence[bytes]
