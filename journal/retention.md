@@ -22,6 +22,7 @@ The archive is not repaired from another copy. A gap in it shows as a missing po
 | The last row of the feed, which holds the applied position | It stays, without contents. |
 | SQLite: results in the row of their batch | They are cleared when the result expires, even if the feed entry stays. |
 | SQLite: free pages and cells | `secure_delete`. We feared copies left by rebalancing, and found none among 120,000 erased values of an indexed column, in 12 files with random inserts and growing rows. That is no proof. |
+| SQLite: the samples of `ANALYZE` | Snapshots and backups omit them. The member owns those in its database, as it does a full-text index. |
 | SQLite: the write-ahead log | One truncation per sweep |
 | `.replaced`, staging and upload files | Deleted by age |
 

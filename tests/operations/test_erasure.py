@@ -1,11 +1,14 @@
 """Old row values leave every store, and the log covers a backup until then."""
 
 import gzip
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
+import apsw
+import psycopg
 import pytest
 
+from dejima.database.sqlite.snapshots import copy_database
 from tests.support.alliances import AllianceBuilder, create_note_alliance
 from tests.support.clusters import run_command, wait_until
 from tests.support.deployments import allocate_address
@@ -50,7 +53,9 @@ def test_erased_value_leaves_all_files_of_an_idle_alliance(start_alliance, postg
     suffixes = {path.suffix for path in list_files_with_name(cluster.directory)}
     assert ".replaced" in suffixes
     cluster.start_node("mirrored")
-    cluster.commit_when_available("server", "UPDATE rider SET name = NULL WHERE id < 3")
+    with psycopg.connect(cluster.manifest.peers["server"].sql_url) as connection:
+        connection.execute(f"CREATE TABLE note (body text); INSERT INTO note VALUES ('{RIDER_NAME}')")
+    cluster.commit_when_available("server", "DELETE FROM note", "UPDATE rider SET name = NULL WHERE id < 3")
     cluster.commit_transaction("remote", "DELETE FROM rider RETURNING name", idempotency_key="erasure")
     assert any(path.suffix == ".log" for path in list_files_with_name(cluster.directory))
 
@@ -61,6 +66,14 @@ def test_erased_value_leaves_all_files_of_an_idle_alliance(start_alliance, postg
     assert list_files_with_name(cluster.directory) == []
     cluster.commit_transaction("mirrored", "INSERT INTO rider VALUES (9, 'another rider')")
     cluster.assert_copies_equal()
+
+
+def test_snapshot_has_no_samples_of_analyze(tmp_path):
+    with closing(apsw.Connection(str(source := tmp_path / "source.db"))) as connection:
+        connection.execute(f"""PRAGMA secure_delete = on; {RIDER_SCHEMA}
+            INSERT INTO rider VALUES (1, '{RIDER_NAME}'); ANALYZE; DELETE FROM rider""").fetchall()
+    copy_database(source, tmp_path / "snapshot.db")
+    assert list_files_with_name(tmp_path) == [source]
 
 
 @pytest.mark.parametrize("mirror", ["directory", "process", "none"])

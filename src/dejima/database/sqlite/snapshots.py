@@ -26,6 +26,8 @@ def copy_database(source: Path, destination: Path) -> None:
             with writer.backup("main", reader, "main") as backup:
                 backup.step()
             check_structure(writer, str(source))
+            if writer.table_exists("main", "sqlite_stat4"):  # No later ANALYZE replaces a copy's samples.
+                writer.execute("PRAGMA secure_delete = on; DELETE FROM sqlite_stat4").fetchall()
     except apsw.Error as error:
         raise StorageError(f"copying {source} to {destination} failed: {error}") from error
 
