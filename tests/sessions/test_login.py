@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import subprocess
+from contextlib import closing, suppress
 
 import psycopg
 import pytest
@@ -10,6 +11,7 @@ import uvloop
 
 from dejima.database.postgresql.sessions.connection import SessionConnection
 from dejima.database.postgresql.sessions.login import Endpoint
+from dejima.database.postgresql.sessions.roles import RoleLoginError, verify_role
 from dejima.sql import wire
 from dejima.tools import postgresql
 from dejima.tools.ports import allocate_ports
@@ -97,3 +99,14 @@ def test_session_refuses_a_server_that_the_root_certificate_does_not_cover(serve
     create_certificate(tmp_path / "root")
     with pytest.raises(OSError, match="CERTIFICATE_VERIFY_FAILED"):
         uvloop.run(fetch_identity(second))
+
+
+@pytest.mark.parametrize("method", METHODS)
+def test_client_role_is_accepted_only_if_the_server_verifies_its_password(server_directory, method):
+    async def log_in(password):
+        endpoint = create_endpoint(server_directory, user="md5").copy_for_user(method, password.encode())
+        with closing(SessionConnection(endpoint, None)) as connection, suppress(RoleLoginError):
+            return await verify_role(connection, method)
+
+    assert uvloop.run(log_in("wrong")) is None
+    assert uvloop.run(log_in(PASSWORD)) == (None if method == "trust" else (method, {}))

@@ -109,3 +109,14 @@ def test_dump_through_the_port_equals_a_direct_one(cluster, read_token):
         return [line for line in process.stdout.splitlines() if "restrict " not in line]
 
     assert run_dump(cluster.manifest.peers["a"].sql_url) == run_dump(cluster.manifest.nodes["a"].database_url)
+
+
+@pytest.mark.parametrize("options", [["--format=directory", "--jobs=2"], ["--inserts"]])
+def test_dump_of_the_peers_tables_needs_a_read_write_token(cluster, read_token, tmp_path, options):
+    entry = cluster.manifest.peers["a"]
+    for token, expected_code in ((entry.token, 0), (read_token, 1)):
+        arguments = [f"--file={tmp_path / str(expected_code)}", entry.sql_url.replace(entry.token, token)]
+        assert (
+            subprocess.run([get_program_path("pg_dump"), *options, *arguments], check=False).returncode
+            == expected_code
+        )

@@ -68,3 +68,16 @@ def test_truncate_works_only_on_unmanaged_tables(connect):
         [],
         "0A000",
     )
+
+
+def test_concurrent_index_commands_cannot_change_the_keys_of_a_managed_table(connect):
+    connection = connect()
+    expected_results = {
+        "CREATE UNIQUE INDEX CONCURRENTLY by_body ON note (body)": "CREATE INDEX",
+        "DROP INDEX CONCURRENTLY by_body": "DROP INDEX",
+        "CREATE INDEX CONCURRENTLY by_value ON item (value)": "CREATE INDEX",
+        "DROP INDEX CONCURRENTLY IF EXISTS public.by_value": "DROP INDEX",
+        "CREATE UNIQUE INDEX CONCURRENTLY by_id ON item (id)": "0A000",
+        "DROP INDEX CONCURRENTLY IF EXISTS item_pkey": "0A000",
+    }
+    assert {sql: get_result(connection, sql) for sql in expected_results} == expected_results

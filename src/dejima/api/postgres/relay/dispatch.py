@@ -230,6 +230,14 @@ class Dispatcher:
                 )
             if statement.kind is Kind.DATA and not self._has_safe_access_mode():
                 execution.calls.append(calls.SET_READ_ONLY)
+        if (
+            statement.forbids_block
+            and statement.ddl_targets
+            and await self._channel.run_calls(
+                self._backend.build_call(calls.MANAGED_KEY_SQL, statement.ddl_targets[0])
+            )
+        ):
+            raise guard.build_unsupported_error("drop a unique index of a managed table without CONCURRENTLY")
         if statement.assignments:
             has_effect |= state.check_assignments(
                 statement, execution.values, has_write_token=self._has_write_token

@@ -22,5 +22,8 @@ WHERE mode = 'SIReadLock' AND virtualtransaction IN (SELECT virtualxid FROM lock
     AND NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = heap AND tgname ~ '^dejima_')
 LIMIT 1""")
 """Returns a table through which a direct connection could make a SERIALIZABLE transaction fail at COMMIT."""
+MANAGED_KEY_SQL = """SELECT FROM pg_catalog.pg_index JOIN pg_catalog.pg_trigger ON tgrelid = indrelid
+WHERE indexrelid = to_regclass($1) AND indisunique AND tgname ~ '^dejima_'"""
+"""Returns rows if its parameter names a unique index of a managed table."""
 FAIL = build_message(b"D", b"Sdejima refused a statement\0")
 """Causes an error, so that the server treats the transaction as failed."""

@@ -65,6 +65,12 @@ def changes_only_storage(tokens: Tokens) -> bool:
     return tokens[0] in DDL_KEYWORDS and kind in ("column", "index", "sequence", "table")
 
 
+def is_concurrent(tokens: Tokens, *, is_managed: bool) -> bool:
+    """Return whether `tokens` create or drop an index concurrently, and add no key to a managed table."""
+    index = 2 if tokens[1] == "unique" and not is_managed else 1
+    return tokens[0] in ("create", "drop") and (tokens[index], tokens[index + 1]) == ("index", "concurrently")
+
+
 def list_targets(tokens: Tokens, start: int) -> list[str]:
     """Return the SQL names of the existing relations that the DDL or TRUNCATE at `start` changes."""
     keyword, kind = tokens[start], tokens[_skip_modifiers(tokens, start + 1)]
@@ -72,6 +78,7 @@ def list_targets(tokens: Tokens, start: int) -> list[str]:
         index = tokens.find_token(start, "on") + 1
     elif keyword == "truncate" or (keyword in ("alter", "drop") and kind in _RELATION_KINDS):
         index = start + 1 + (keyword != "truncate" or kind == "table")
+        index += tokens[index] == "concurrently"
     else:
         return []
     index, targets = _skip_condition(tokens, index), []

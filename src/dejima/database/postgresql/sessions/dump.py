@@ -9,10 +9,12 @@ from dejima.database.postgresql.queries import OWN_SCHEMA
 from dejima.database.postgresql.sessions.statements import SessionStatement
 
 _NAME = r'(?:[a-z_][a-z0-9_]*+|(?:"[^"]*+")++)'
+_OWN_SCHEMA = f'(?:{OWN_SCHEMA}|"{OWN_SCHEMA}")'
 _OF_THIS_DATABASE = r"subdbid = \(SELECT oid FROM pg_database\s+WHERE datname = current_database\(\)\)"
 _LOCK_PATTERN = re.compile(rf"LOCK TABLE (?:{_NAME}\.{_NAME},? )++IN ACCESS SHARE MODE(?: NOWAIT)?")
-_COPY_PATTERN = re.compile(
-    rf'COPY (?:{OWN_SCHEMA}|"{OWN_SCHEMA}")\.{_NAME} \((?:{_NAME}(?:, )?)*+\) TO stdout;'
+_COPY_PATTERN = re.compile(rf"COPY {_OWN_SCHEMA}\.{_NAME} \((?:{_NAME}(?:, )?)*+\) TO stdout;")
+_CURSOR_PATTERN = re.compile(
+    rf"DECLARE _pg_dump_cursor CURSOR FOR SELECT (?:{_NAME}, )*+{_NAME} FROM ONLY {_OWN_SCHEMA}\.{_NAME}"
 )
 _SETTING_SQL = (
     "SELECT set_config(name, '{}', false) FROM pg_settings WHERE name = 'restrict_nonsystem_relation_kind'"
@@ -29,6 +31,8 @@ def match_dump_statement(sql: str) -> SessionStatement | None:
         return SessionStatement(keyword="lock", holds_locks=True)
     if _COPY_PATTERN.fullmatch(sql):
         return SessionStatement(keyword="copy", needs_write_token=True, is_repeatable=False)
+    if _CURSOR_PATTERN.fullmatch(sql):
+        return SessionStatement(keyword="declare", needs_write_token=True)
     if sql in _SETTING_STATEMENTS or _SUBSCRIPTION_COUNT_PATTERN.fullmatch(sql):
         return SessionStatement(keyword="select", has_effect=sql in _SETTING_STATEMENTS)
     return None

@@ -293,7 +293,10 @@ class StatementClassifier:
             items = tokens.split_list(start + 2) if tokens[start + 2] == "(" else []
             statement.execute_arguments = [_get_argument(tokens, *item) for item in items]
             statement.may_write = statement.runs_unknown_code = "" in statement.execute_arguments
-        elif (keyword, tokens[1], tokens[2]) == ("create", "index", "concurrently"):
+        elif ddl.is_concurrent(
+            tokens, is_managed=not statement.names.isdisjoint(self._unmanaged_names.managed_names)
+        ):
+            statement.ddl_targets = ddl.list_targets(tokens, start) if keyword == "drop" else []
             statement.kind, statement.forbids_block, statement.needs_write_token = Kind.UTILITY, True, True
         elif keyword in ddl.DDL_KEYWORDS:
             self._add_ddl(statement, tokens, start)
