@@ -1,6 +1,6 @@
 """A member's database: its compiled shares on top of a backend."""
 
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 from dejima.changes import LockSet, Row, RowUpdate
@@ -21,7 +21,7 @@ from dejima.database.waiting import yield_if_due
 from dejima.errors import ConfigurationError
 from dejima.sql.catalog import Catalog, Table
 from dejima.sql.text import quote_names
-from dejima.transactions import Refusal, RefusalError, Statement
+from dejima.transactions import RefusalError, Statement
 
 
 class Engine:
@@ -206,15 +206,6 @@ class Engine:
 
     def list_schema_warnings(self) -> Sequence[str]:
         return self.executor.backend.catalog.warnings
-
-    def prepare_session(self, connection_id: int, commit: Commit) -> Refusal | None:
-        raise NotImplementedError
-
-    def list_prepared(self) -> set[str]:
-        return set()
-
-    def discard_prepared(self, transaction_ids: Collection[str]) -> None:
-        return
 
     def get_catalog(self) -> Catalog:
         return self.executor.backend.catalog

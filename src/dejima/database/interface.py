@@ -3,7 +3,7 @@
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from datetime import datetime
 from types import MappingProxyType
-from typing import TYPE_CHECKING, Any, ClassVar, Protocol
+from typing import TYPE_CHECKING, Any, ClassVar, Protocol, runtime_checkable
 
 from msgspec import Struct
 
@@ -287,15 +287,6 @@ class Database(CommitStore, Protocol):
     def list_schema_warnings(self) -> Sequence[str]:
         """Return a message for each schema object that behaves differently under the peer."""
 
-    def prepare_session(self, connection_id: int, commit: Commit) -> Refusal | None:
-        """Prepare a session's transaction with the operations of `commit`, whose apply then commits it."""
-
-    def list_prepared(self) -> set[str]:
-        """Return the transaction ids of `prepare_session`, also those of earlier processes."""
-
-    def discard_prepared(self, transaction_ids: Collection[str]) -> None:
-        """Roll back those that are prepared. After a `StorageError`, `check_server` does that."""
-
     def get_catalog(self) -> "Catalog": ...
     def get_outside_version(self) -> str:
         """Return, without waiting, a value that changes when a write may have bypassed the peer."""
@@ -367,3 +358,15 @@ class Database(CommitStore, Protocol):
         """Notice a lost server or a changed schema while idle. The peer calls this periodically."""
 
     def open_reader(self) -> Reader: ...
+
+
+@runtime_checkable
+class SupportsPreparedTransactions(Protocol):
+    def prepare_session(self, connection_id: int, commit: Commit) -> Refusal | None:
+        """Prepare a session's transaction with the operations of `commit`, whose apply then commits it."""
+
+    def list_prepared(self) -> set[str]:
+        """Return the transaction ids of `prepare_session`, also those of earlier processes."""
+
+    def discard_prepared(self, transaction_ids: Collection[str]) -> None:
+        """Roll back those that are prepared. After a `StorageError`, `check_server` does that."""

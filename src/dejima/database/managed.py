@@ -10,7 +10,15 @@ from dejima.changes import LockSet
 from dejima.config.model import Alliance, PeerConfig, Retention
 from dejima.database import jobs
 from dejima.database.chunks import iterate_operations
-from dejima.database.interface import Commit, Database, Operations, Refused, Trial, apply_in_order
+from dejima.database.interface import (
+    Commit,
+    Database,
+    Operations,
+    Refused,
+    SupportsPreparedTransactions,
+    Trial,
+    apply_in_order,
+)
 from dejima.database.large_steps import capture_step, run_large_step
 from dejima.database.refusals import StepError
 from dejima.database.table_selection import KEPT_REASON
@@ -105,8 +113,9 @@ class ManagedDatabase:
             case jobs.PredictUpdates():
                 return [self.adapter.predict_updates(*source) for source in job.sources]
             case jobs.PrepareSession():
+                assert isinstance(self.adapter, SupportsPreparedTransactions)
                 return self.adapter.prepare_session(job.connection_id, job.commit)
-            case jobs.DiscardPrepared():
+            case jobs.DiscardPrepared() if isinstance(self.adapter, SupportsPreparedTransactions):
                 with suppress(StorageError):
                     self.adapter.discard_prepared([job.transaction_id])
             case jobs.CheckServer():

@@ -15,7 +15,7 @@ from dejima.config.launch import PeerLaunch
 from dejima.config.model import Alliance, PeerConfig
 from dejima.config.peer import NO_MIRROR
 from dejima.database.connect import get_sqlite_path, open_database
-from dejima.database.interface import Database
+from dejima.database.interface import Database, SupportsPreparedTransactions
 from dejima.database.managed import ManagedDatabase
 from dejima.database.timelines import TimelineHistory, read_history, write_history
 from dejima.errors import DatabaseUnavailableError, LogGapError
@@ -117,11 +117,14 @@ class PeerStorage:
         """An aborted transaction that the server still holds as prepared could block the replay."""
         with ExitStack() as cleanup:
             database = cleanup.enter_context(closing(self.managed_database.take_over()))
-            if transaction_ids := database.adapter.list_prepared():
+            adapter = database.adapter
+            if isinstance(adapter, SupportsPreparedTransactions) and (
+                transaction_ids := adapter.list_prepared()
+            ):
                 transaction_ids.difference_update(
                     list_live_transactions(self.mirror or self.local, database.position)
                 )
-                database.adapter.discard_prepared(transaction_ids)
+                adapter.discard_prepared(transaction_ids)
             cleanup.pop_all()
         return database
 
