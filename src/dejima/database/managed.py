@@ -21,9 +21,8 @@ from dejima.database.interface import (
 )
 from dejima.database.large_steps import capture_step, run_large_step
 from dejima.database.refusals import StepError
-from dejima.database.table_selection import KEPT_REASON
 from dejima.errors import ConfigurationError, StorageError
-from dejima.sql.catalog import Table
+from dejima.sql.catalog import KEPT_REASON, Table
 from dejima.transactions import RefusalError, Statement
 
 

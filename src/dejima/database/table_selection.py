@@ -7,12 +7,11 @@ from typing import NamedTuple
 
 from dejima.config.model import PeerConfig, Share
 from dejima.errors import ConfigurationError
+from dejima.sql.catalog import KEPT_REASON
 from dejima.sql.errors import StatementError
 from dejima.sql.parsing import parse_view
 from dejima.sql.tokens import fold_name, normalize_name, split_statements, split_tokens
 from dejima.sql.tree import exp
-
-KEPT_REASON = "it was managed before"
 
 _SOURCE_PATTERN = re.compile(r"(?:source|SOURCE|%s:)\s*(\w+)")
 

@@ -4,6 +4,8 @@ from typing import Literal
 
 from msgspec import Struct
 
+KEPT_REASON = "it was managed before"
+"""The value in `Catalog.management_reasons` of a table that only `keeps_managed_tables` selects."""
 NOTIFICATION_TABLE = "pg_catalog.pg_notify"
 """Is in no catalog. An operation that inserts a channel and a payload there stands for a notification."""
 
