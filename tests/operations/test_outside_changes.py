@@ -1,5 +1,9 @@
 """A change of shared rows that no guard can refuse is found without an operator, and stops its group."""
 
+from pathlib import Path
+
+import pytest
+
 from tests.support.alliances import create_item_alliance
 from tests.support.clusters import run_command, wait_until
 
@@ -23,6 +27,17 @@ def test_write_without_triggers_stops_the_group_until_it_is_undone(start_allianc
     cluster.corrupt_database("b", "UPDATE item SET value = 0 WHERE id = 7")
     assert run_command("reconfigure", cluster.directory).returncode == 0
     cluster.commit_when_available("a", INCREMENT)
+
+
+def test_own_migration_starts_no_comparison(start_alliance):
+    cluster = start_alliance(create_item_alliance("ab"))
+    version_file = Path(cluster.manifest.peers["a"].data_directory, "verified")
+    version, verified_time = version_file.read_text(), version_file.stat().st_mtime
+    (cluster.directory / "peers/a/migration.sql").write_text("ALTER TABLE item ADD note")
+    assert run_command("reconfigure", cluster.directory).returncode == 0
+    wait_until(lambda: version_file.read_text() != version)
+    cluster.commit_transaction("a", INCREMENT)
+    assert version_file.stat().st_mtime == pytest.approx(verified_time, abs=0.01)
 
 
 def test_periodic_comparison_finds_a_write_to_the_file_of_a_stopped_peer(start_alliance):

@@ -6,12 +6,14 @@ stopped. A comparison follows each sign of that. A periodic one also finds what 
 
 import asyncio
 import logging
+import os
 import time
 from contextlib import suppress
 from pathlib import Path
 
 from dejima.config.launch import PeerLaunch
 from dejima.config.model import Group
+from dejima.database.interface import Database
 from dejima.database.managed import ManagedDatabase
 from dejima.protocol.messages import Stage
 from dejima.protocol.peer import Peer
@@ -33,7 +35,7 @@ class CopyMonitor:
         self._name = launch.name
         self._interval_seconds = launch.alliance.settings.verify_interval_seconds
         self._version_file = Path(launch.data_directory, "verified")
-        """Has the outside version that the last complete comparison covered, and was written at its end."""
+        """Has the outside version that the last complete comparison covered, and the time of its end."""
         self._reconfiguration = peer.reconfiguration
         self._database = database
         self._service = service
@@ -42,6 +44,8 @@ class CopyMonitor:
             self._version_file.write_text(database.adapter.get_outside_version())
         self._version = self._version_file.read_text()
         self._verified_time = self._version_file.stat().st_mtime
+        self._verified_adapter: Database | None = None
+        """The adapter of the last poll, if that showed no sign of an outside change."""
 
     async def watch_copies(self) -> None:
         """Run the comparisons that are due, until canceled."""
@@ -56,7 +60,11 @@ class CopyMonitor:
             free_seconds = min(max(free_seconds, 0), _FREE_SECONDS)
 
     async def _compare_due_groups(self) -> None:
-        version = self._database.adapter.get_outside_version()
+        adapter = self._database.adapter
+        version = adapter.get_outside_version()
+        if self._verified_adapter not in (None, adapter):  # The peer has checked its own migration.
+            self._store_version(version, self._verified_time)
+        self._verified_adapter = adapter if version == self._version and not adapter.get_problem() else None
         if version == self._version and abs(time.time() - self._verified_time) < self._interval_seconds:
             return
         comparisons = [
@@ -66,9 +74,13 @@ class CopyMonitor:
             and (version != self._version or min(record.definition.members) == self._name)
         ]
         if all(await asyncio.gather(*comparisons)):
-            self._version, self._verified_time = version, time.time()
-            with suppress(OSError):  # The next start then repeats the comparison.
-                self._version_file.write_text(version)
+            self._store_version(version, time.time())
+
+    def _store_version(self, version: str, verified_time: float) -> None:
+        self._version, self._verified_time = version, verified_time
+        with suppress(OSError):  # The next start then repeats the comparison.
+            self._version_file.write_text(version)
+            os.utime(self._version_file, (verified_time, verified_time))
 
     async def _compare_group(self, name: str, group: Group) -> bool:
         """Stop or resume the group `name` as its copies require. Return False if they are still unknown."""

@@ -101,7 +101,10 @@ class Responder:
         elif (view := self._find_view(sender, request)) is None:
             return VerifyState.MISMATCHED
         else:
-            sql, table = self._database.adapter.describe_shared_table(view, request.table)
+            try:
+                sql, table = self._database.adapter.describe_shared_table(view, request.table)
+            except KeyError:  # A migration has removed the views.
+                return VerifyState.MISMATCHED
             reply.summary = await scanner.summarize_view(sql, table, request.ranges)
         return VerifyState.DONE
 
