@@ -103,7 +103,7 @@ def test_comparison_descends_until_the_samples_are_complete(monkeypatch):
         "g_t (id=1): present at a; missing at b",
         "g_t (id=2): present at a; 2 rows at b",
     )
-    assert list_differences([])[10:] == ["g_t: more rows differ"]
+    assert list_differences([])[10:] == ["g_t: more rows differ; `dejima diff` lists all"]
     assert list_differences(rows) == []
 
 
