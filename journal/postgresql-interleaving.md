@@ -112,4 +112,5 @@ With two jobs in flight, `benchmarks.dispatcher --skip-locked --fleets 2` restar
 
 One verified run each on 8 cores, which both saturated: 514 bookings/s with 229 lock waits and 5% refused before, and 629/s with 10 and none after.
 
-The filter of held keys still grows with the load. With 250 keys it takes a tenth of a booking's Python time.
+The filter of held keys grew with the load, so it now omits the rows that were claimed in other zones. With 250 held vehicles and batches of 32, a booking took
+325, 378 and 360 us of server time, against 471, 452 and 539 us in alternating runs.

@@ -72,6 +72,20 @@ def test_repeated_trial_claims_the_row_that_it_holds(database):
     assert get_claimed_cab(repeated) == get_claimed_cab(second)
 
 
+def test_claims_of_overlapping_ranges_take_different_rows_while_many_are_held(open_member):
+    rows = ", ".join(f"({number}, 0)" for number in range(50))
+    database = open_member(
+        f"CREATE TABLE job (id integer PRIMARY KEY, taken integer); INSERT INTO job VALUES {rows}"
+    ).database
+    sql = """UPDATE job SET taken = 1
+        WHERE id = (SELECT id FROM job WHERE taken = 0 AND id < :limit LIMIT 1 FOR UPDATE SKIP LOCKED)"""
+    trials = []
+    for limit in range(100, 145):
+        step = build_step(Statement(sql, {"limit": limit}))
+        trials += database.run_trials([TrialRequest([step], excluded_keys=list_written_keys(*trials))])
+    assert len(set(map(get_claimed_cab, trials))) == 45
+
+
 def test_query_returns_the_remaining_rows_of_a_composite_key(open_member):
     schema = """CREATE TABLE job (queue text NOT NULL, number integer NOT NULL, PRIMARY KEY (queue, number));
         INSERT INTO job VALUES ('A', 1), ('A', 2), ('7', 3)"""

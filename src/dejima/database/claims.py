@@ -27,6 +27,8 @@ from dejima.sql.tree import exp
 T = TypeVar("T")
 
 _MAX_OFFSET = 16
+_MAX_UNFILTERED_KEY_COUNT, _MAX_REMEMBERED_KEY_COUNT = 32, 4096
+_OVERLAP_SECONDS = 60.0
 _PENDING_CHECK_SECONDS, _MAX_PENDING_SECONDS = 0.001, 0.05
 
 current_request: ContextVar[TrialRequest | None] = ContextVar("current_request", default=None)
@@ -89,12 +91,35 @@ class ClaimRegistry:
         """Return the keys of the prefix `name` that `is_excluded` probably holds for."""
         if (cache_key := (id(request.excluded_keys), name)) not in self._excluded_keys:
             self._excluded_keys[cache_key] = [key for key in request.excluded_keys if key[0] == name]
-        keys = [key for key in self._excluded_keys[cache_key] if key not in request.held_locks]
+        keys = self._excluded_keys[cache_key]
+        if request.held_locks:
+            keys = [key for key in keys if key not in request.held_locks]
         return keys + [key for key, each in self.claimants.items() if key[0] == name and each is not request]
 
     def is_excluded(self, request: TrialRequest, key: LockKey) -> bool:
         is_held_by_other = key in request.excluded_keys and key not in request.held_locks
         return is_held_by_other or self.claimants.get(key, request) is not request
+
+
+class _ClaimedRanges:
+    """Remembers the range in which a row was claimed, so that other ranges' filters can omit its key."""
+
+    def __init__(self) -> None:
+        self._scopes: dict[LockKey, Row] = {}
+        self._overlap_time = -math.inf
+
+    def select_keys(self, keys: list[LockKey], scope: Row) -> list[LockKey]:
+        if len(keys) <= _MAX_UNFILTERED_KEY_COUNT or monotonic() < self._overlap_time + _OVERLAP_SECONDS:
+            return keys
+        return [key for key in keys if self._scopes.get(key, scope) == scope]
+
+    def record_keys(self, keys: list[LockKey], scope: Row, *, is_accepted: bool) -> None:
+        """A claim that is not accepted may have found the row of another range."""
+        if not is_accepted and any(self._scopes.get(key, scope) != scope for key in keys):
+            self._overlap_time = monotonic()
+        self._scopes.update(dict.fromkeys(keys, scope))
+        if len(self._scopes) > _MAX_REMEMBERED_KEY_COUNT:
+            self._scopes = dict(list(self._scopes.items())[-_MAX_REMEMBERED_KEY_COUNT // 2 :])
 
 
 class ClaimRunner(Generic[T]):
@@ -126,6 +151,7 @@ class ClaimRunner(Generic[T]):
         self._needs_key_query = has_joined_rows or not claim.is_written
         """Otherwise the statement's row operations reveal the claimed keys."""
         self._range_parameters = [get_parameter_key(node) for node in claim.select.find_all(exp.Placeholder)]
+        self._ranges = _ClaimedRanges()
         self._running_counts: dict[Row, Counter[int]] = {}
         """By the values of `_range_parameters` and the `id` of a request, the rows that are being claimed."""
 
@@ -148,7 +174,10 @@ class ClaimRunner(Generic[T]):
         rejected_keys: list[LockKey] = []
         uses_offset = self._needs_key_query and limit < math.inf  # A write sees those of its transaction.
         while True:
-            keys = self._registry.list_excluded_keys(request, name) + rejected_keys
+            keys = (
+                self._ranges.select_keys(self._registry.list_excluded_keys(request, name), scope)
+                + rejected_keys
+            )
             with self._reserve_rows(scope, request, int(limit) if uses_offset else 0) as offset:
                 result, claimed_keys = self._try_claim(
                     request,
@@ -157,6 +186,7 @@ class ClaimRunner(Generic[T]):
                     offset,
                     limit if offset or not accepts_fewer else 0,
                 )
+            self._ranges.record_keys(claimed_keys, scope, is_accepted=result is not None)
             if result is not None:
                 return result
             new_keys = {key for key in claimed_keys if self._registry.is_excluded(request, key)}.difference(
