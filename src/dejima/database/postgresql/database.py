@@ -202,7 +202,8 @@ class PostgresqlDatabase(Engine):
         return trials
 
     def _run_complete_trials(self, requests: Sequence[TrialRequest]) -> list[Trial]:
-        self._complete_trials(requests, trials := self._run_requests(requests))
+        start_time = monotonic()
+        self._complete_trials(requests, trials := self._run_requests(requests), start_time)
         return trials
 
     def unblock_trials(self, trials: Sequence[Trial]) -> None:
@@ -313,7 +314,9 @@ class PostgresqlDatabase(Engine):
         for totals in self._totals:
             totals.follow_trial()
 
-    def _complete_trials(self, requests: Sequence[TrialRequest], trials: Sequence[Trial]) -> None:
+    def _complete_trials(
+        self, requests: Sequence[TrialRequest], trials: Sequence[Trial], start_time: float
+    ) -> None:
         """Add the operations on sequences, and raise `StepError` if the trials ran on a changed schema."""
         monitor = self.pool.monitor
         pairs = [
@@ -323,8 +326,7 @@ class PostgresqlDatabase(Engine):
         ]
         try:
             if any(step.replay and not step.incoming for step, _ in pairs):
-                with self.pool.use_connection() as connection:  # Such a step may have run no statement.
-                    connection.fetch_rows(monitor.sentinel_sql)
+                self.pool.run_sentinel(start_time)  # Such a step may have run no statement.
             if monitor.notice_count != monitor.checked_notice_count:
                 with self.pool.use_connection() as connection:
                     self._check_schema(connection)

@@ -119,6 +119,13 @@ class RunnerPool:
         finally:
             _switches_role.reset(token)
 
+    def run_sentinel(self, min_time: float) -> None:
+        """Make `monitor` notice every change before `min_time`. A finished trial may already have."""
+        unused = (runner for runner in self.runners if runner not in self._used_runners)
+        if not any(runner.transaction.begin_time > min_time for runner in unused):
+            with self.use_connection() as connection:
+                connection.fetch_rows(self.monitor.sentinel_sql)
+
     def list_backend_pids(self) -> list[int]:
         return [runner.connection.backend_pid for runner in self.runners]
 

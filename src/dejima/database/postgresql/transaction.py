@@ -4,6 +4,8 @@ A trial's state is its list of operations. BEGIN, savepoints, rollbacks and repl
 they are queued in front of the next statement.
 """
 
+from time import monotonic
+
 from dejima.database.backend import Operation
 from dejima.database.postgresql.connection import Call, Connection, build_call, build_settings_call
 from dejima.database.postgresql.replay import Replayer
@@ -24,6 +26,8 @@ class TrialTransaction:
         self.savepoints: list[int] = []
         """The length of `operations` at each of the engine's savepoints."""
         self.is_open = False
+        self.begin_time = 0.0
+        """When the last server transaction was queued, and with it the schema monitor's sentinel."""
         self.sent_count = 0
         """The number of `operations` that the server's transaction holds, once the queue has run."""
         self.has_failed = False
@@ -38,7 +42,7 @@ class TrialTransaction:
     def queue_begin(self) -> None:
         if not self.is_open:
             self._queue += (_BEGIN, self._get_sentinel_call(), *self.first_calls)
-            self.is_open = True
+            self.is_open, self.begin_time = True, monotonic()
 
     def queue_state(self) -> None:
         """Queue the commands after which the server holds all `operations` and `savepoints`."""
