@@ -40,6 +40,8 @@ captured operation, and any other is `amendment_conflict`. The same operation ke
 - The same gap let two members amend `updated_at` without knowing of each other (seed 851). The lower name now wins at every member.
 - In a batch, a step copied a value that was then amended in an earlier step. Its second run differed from the row that had come back, and the
   fallback for constraints stored that stale row: a serializability violation in about one seed of 400. The fallback now needs every sent version to hold.
+- A member that waits for a round forwards nothing, so a neighbor that had sent half of a row never learned that it needs a hint. The amender now
+  merges the halves, and sends the whole row in its round.
 - Another seed refused a delegated write with `too_many_amendments`. Its host asked for a round for a step that it had not yet shared, which ends as a local refusal.
 
 ## `dejima_origin()` on PostgreSQL

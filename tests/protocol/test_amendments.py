@@ -1,13 +1,18 @@
 """A member with `amends` stores another value than the incoming one, and every member commits that value."""
 
+from dataclasses import replace
 from itertools import product
+from random import Random
 
 import pytest
 
 from dejima.config.model import RejectRule, Settings, Share
 from dejima.protocol.messages import Delta, RoundGrant
+from dejima.simulation.actions import UpdateItem
+from dejima.simulation.layout import PeerLayout
 from dejima.transactions import AmendedRow, Status
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
+from tests.protocol.test_hints import check_convergence, generate_cyclic_layout
 
 COLUMNS = ("id", "value", "note", "stamp")
 SCHEMA = """
@@ -319,3 +324,13 @@ def test_capped_value_still_counts_as_a_change_of_the_client(topology):
     rule = define_rejecter("dejima_origin() = 'a' AND new.value <> old.value")
     scenario = create_scenario(topology, b=CAP, c=rule)
     assert run_write(scenario, "UPDATE entry SET value = 120 WHERE id = 1").error.code == "rule_rejected"
+
+
+@pytest.mark.parametrize("seed", [21, 25, 30, 35, 48, 100, 115, 129])
+def test_amended_write_converges_although_it_splits_a_row(seed):
+    random = Random(seed)
+    layout = generate_cyclic_layout(random)
+    peers = {name: PeerLayout(stamp_increment=random.randrange(3)) for name in layout.peers}
+    check_convergence(
+        replace(layout, peers=peers, amender=random.choice(list(peers))), seed, [[UpdateItem(0, 3)]]
+    )

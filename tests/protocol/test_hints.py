@@ -38,17 +38,21 @@ def generate_cyclic_layout(random):
 
 @pytest.mark.parametrize("seed", range(40))
 def test_narrow_and_wide_views_converge_on_random_cyclic_layouts(seed):
-    random = Random(seed)
-    layout = generate_cyclic_layout(random)
+    other_actions = [[], [UpdateItem(0)], [UpdatePair(1, ("right",))]]
+    check_convergence(generate_cyclic_layout(Random(seed)), seed, other_actions)
+
+
+def check_convergence(layout, seed, other_actions):
+    """Change both sides of a pair from every origin, together with each list of `other_actions`."""
     scenario = Scenario(build_alliance(layout), open_databases(layout), STATE_QUERY, seed, write_trace=None)
     scenario.cluster.network.conditions = Conditions(0.0001, 0.01)
     for origin in layout.peers:
-        for others in [], [UpdateItem(0)], [UpdatePair(1, ("right",))]:
+        for others in other_actions:
             transaction = scenario.submit_transaction(origin, UpdatePair(0), *others)
             expected = (
                 {Status.COMMITTED} if layout.can_converge(origin) else {Status.COMMITTED, Status.REJECTED}
             )
-            assert scenario.wait_for_status(transaction) in expected, (origin, others)
+            assert scenario.wait_for_status(transaction) in expected, (origin, others, transaction.replies)
 
     scenario.heal_and_check()
     check_safety(layout, scenario.cluster, scenario.clients.transactions)

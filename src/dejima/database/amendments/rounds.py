@@ -1,6 +1,7 @@
 """Runs the putbacks of one step round by round, and derives what its groups must be told next."""
 
 from collections.abc import Iterable, Iterator, Sequence
+from functools import cached_property
 from itertools import groupby
 from typing import TypeVar
 
@@ -9,7 +10,6 @@ from dejima.database.amendments.cells import (
     AmendedCell,
     CellIndex,
     KnownAmendments,
-    get_key_space,
     list_base_columns,
 )
 from dejima.database.amendments.generated_values import overwrite_cells
@@ -22,6 +22,7 @@ from dejima.database.amendments.versions import (
     RowVersion,
     encode_version,
 )
+from dejima.database.amendments.writes import Write, find_deferred_rows, list_assignments
 from dejima.database.deltas import ViewMaintainer
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import Step
@@ -117,7 +118,7 @@ class RoundRunner:
                     if version.round_number == number:
                         self._amendments.add_version(row, version)
             assignments = [
-                _list_assignments(*each, separates_authors=separates_authors)
+                list_assignments(*each, separates_authors=separates_authors)
                 for each in _interleave_events(inputs)
             ]
             for author in sorted({author or "" for each in assignments for author in each}):
@@ -132,23 +133,22 @@ class RoundRunner:
                 self._restore_generated_values(number)
             self._check_round(number)
         self._attribute_cells()
+        if not self.round_number:
+            self._supersede_inputs()
 
-    def _apply_writes(
-        self, writes: list[tuple[SharedRow, RowVersion, list[int]]], author: str | None
-    ) -> None:
+    def _apply_writes(self, writes: list[Write], author: str | None) -> None:
         """A row that arrives through several views waits for the first putback that may amend it."""
         if self._backend.origin_readers:
             self._backend.set_origin(author or self._step.origin or self._peer)
         while writes:
-            deferred = _find_dependent_rows([row for row, _, _ in writes])
-            targets = [
-                (row, target)
-                for row, version, indexes in _interleave_events(writes)
-                if row not in deferred
-                and (target := self._build_target(row, version, indexes)) != row.current
-            ]
+            deferred = find_deferred_rows(writes)
+            images: dict[SharedRow, Row | None] = {}
+            for row, version, indexes in _interleave_events(writes):
+                if row not in deferred:
+                    images[row] = self._build_target(row, images.get(row, row.current), version, indexes)
+            targets = [(row, target) for row, target in images.items() if target != row.current]
             requests = [
-                (view, [(view.table, row.key, row.current, target) for row, target in dict(pairs).items()])
+                (view, [(view.table, row.key, row.current, target) for row, target in pairs])
                 for view, pairs in groupby(targets, lambda pair: pair[0].view)
             ]
             if requests:
@@ -160,11 +160,13 @@ class RoundRunner:
                 self._amendments.own.add_cells(self._list_deviations(row, target))
             writes = [write for write in writes if write[0] in deferred]
 
-    def _build_target(self, row: SharedRow, version: RowVersion, indexes: Sequence[int]) -> Row | None:
-        if row.current is None or version.after is None:
-            return row.current if self._amendments.is_overruled(row, version, WHOLE_ROW) else version.after
+    def _build_target(
+        self, row: SharedRow, image: Row | None, version: RowVersion, indexes: Sequence[int]
+    ) -> Row | None:
+        if image is None or version.after is None:
+            return image if self._amendments.is_overruled(row, version, WHOLE_ROW) else version.after
         assigned = {index for index in indexes if not self._amendments.is_overruled(row, version, index)}
-        pairs = enumerate(zip(row.current, version.after, strict=True))
+        pairs = enumerate(zip(image, version.after, strict=True))
         return tuple(requested if index in assigned else current for index, (current, requested) in pairs)
 
     def _list_deviations(self, row: SharedRow, requested: Row | None) -> Iterator[AmendedCell]:
@@ -232,7 +234,9 @@ class RoundRunner:
             amended = row.view.putback.amended_columns if self._step.origin else ()
             for version in row.received:
                 if version.round_number == round_number and any(
-                    index not in amended and not self._amendments.is_overruled(row, version, index)
+                    index not in amended
+                    and not self._amendments.is_overruled(row, version, index)
+                    and not self._is_partial(row, version, index)
                     for index in list_differences(row.current, version.after)
                 ):
                     raise build_mismatch_error(row.view, row.current, version.after, amended)
@@ -243,6 +247,43 @@ class RoundRunner:
                     for index in list_differences(row.current, version.after)
                 ):
                     self.withdrawn.add(encode_version(version))
+
+    def _is_partial(self, row: SharedRow, version: RowVersion, index: int) -> bool:
+        """Return whether `version` only lacks a change of the client that another input has brought."""
+        if not (row.before and row.current and version.after) or version.after[index] != row.before[index]:
+            return False
+        cell = self._client_cells.find_equal_cell(
+            AmendedCell(row.view, row.key, index, row.current[index], "", False)
+        )
+        return cell is not None and index not in version.authors and self._is_shown(cell)
+
+    @cached_property
+    def _client_cells(self) -> CellIndex:
+        cells = CellIndex()
+        cells.add_cells(
+            AmendedCell(row.view, row.key, index, version.after[index], "", False)
+            for row in self.iterate_rows()
+            for version in row.received
+            if row.before and version.after
+            for index in list_differences(row.before, version.after)
+            if index not in version.authors
+        )
+        return cells
+
+    def _is_shown(self, cell: AmendedCell) -> bool:
+        current = self.rows[cell.view, cell.key].current
+        return current is not None and current[cell.column_index] == cell.value
+
+    def _supersede_inputs(self) -> None:
+        """Enter a later round if a row differs from an input of the current one."""
+        if rows := [
+            row
+            for row in self.iterate_rows()
+            if any(
+                each.round_number == self.round_number and each.after != row.current for each in row.received
+            )
+        ]:
+            self._enter_granted_round(rows)
 
     def _attribute_cells(self) -> None:
         """Give each amended value its author in every view, and refuse the step if it needs a round."""
@@ -289,8 +330,7 @@ class RoundRunner:
         """Return whether some group knows the value of `cell` as an amendment."""
         if (known := known_cells.find_equal_cell(cell)) is None:
             return False
-        current = self.rows[known.view, known.key].current
-        if current and current[known.column_index] == known.value:
+        if self._is_shown(known):
             return True
         if known.author != self._peer:
             column = cell.view.plan.columns[cell.column_index]
@@ -303,14 +343,7 @@ class RoundRunner:
 
         Once a group knows exactly these changes, its last version of each row is this member's row.
         """
-        if contradicted := [
-            row
-            for row in self.iterate_rows()
-            if any(
-                each.round_number == self.round_number and each.after != row.current for each in row.received
-            )
-        ]:
-            self._enter_granted_round(contradicted)
+        self._supersede_inputs()
         deltas: dict[str, dict[RowChange, None]] = {}
         for row in self.iterate_rows():
             last_number = last.round_number if (last := row.find_version()) else -1
@@ -337,36 +370,3 @@ def _interleave_events(items: Iterable[T]) -> Iterator[T]:
     for item in items:
         yield_if_due()
         yield item
-
-
-def _list_assignments(
-    row: SharedRow, version: RowVersion, *, separates_authors: bool
-) -> dict[str, list[int]]:
-    """Return, by amender or "" for the client, the columns in which `version` tells something new."""
-    previous = row.find_version(version.round_number - 1) or RowVersion("", (), None, row.before)
-    row_author = version.authors.get(WHOLE_ROW, "")
-    if previous.after is None or version.after is None:
-        indexes, assignments = list(range(len(version.after or ()))), {row_author: list[int]()}
-    else:
-        indexes, assignments = list_differences(previous.after, version.after), {}
-        indexes += [index for index, _ in version.authors.items() - previous.authors.items()]
-    for index in indexes:
-        assignments.setdefault(version.authors.get(index, row_author), []).append(index)
-    return assignments if separates_authors or not assignments else {min(assignments): indexes}
-
-
-def _find_dependent_rows(rows: Sequence[SharedRow]) -> set[SharedRow]:
-    """Return the `rows` whose values the putback of another one, in another view, may amend."""
-    keys_by_view: dict[SharedView, set[Row]] = {}
-    dependent_rows = set()
-    for row in sorted(rows, key=lambda row: not row.view.putback.amended_columns):
-        if any(
-            view is not row.view
-            and not view.plan.row_tables.isdisjoint(row.view.plan.row_tables)
-            and (row.key in keys or get_key_space(view) != get_key_space(row.view))
-            for view, keys in keys_by_view.items()
-        ):
-            dependent_rows.add(row)
-        elif row.view.putback.amended_columns:
-            keys_by_view.setdefault(row.view, set()).add(row.key)
-    return dependent_rows
