@@ -8,6 +8,7 @@ Two lock sets can conflict through spans without a common key. Whatever compares
 complete trials must therefore ask a `SpanIndex` as well.
 """
 
+import math
 from array import array
 from bisect import bisect_left
 from collections import defaultdict
@@ -59,6 +60,28 @@ def _compute_checksum(key: LockKey) -> int:
     return crc32(_encode_key(key))
 
 
+Interval = tuple[LockKey, float, float, int]
+"""The name and the leading values, the first and the last value, and the mode."""
+
+
+def split_spans(locks: LockSet) -> tuple[list[Interval], list[Interval], bool]:
+    """Return the plain keys, the spans without codes, and whether some span has codes."""
+    points: list[Interval] = []
+    ranges: list[Interval] = []
+    has_codes = False
+    for key, mode in locks.items():
+        if key[0] == SPAN:
+            if key[4:] and key[4]:
+                has_codes = True
+            elif key != HAS_SPANS:
+                ranges.append(((key[1], *key[5:]), key[2], key[3], mode))
+        else:
+            value = key[-1]
+            low, high = (value, value) if type(value) is int else (-math.inf, math.inf)
+            points.append((key[:-1], low, high, mode))
+    return points, ranges, has_codes
+
+
 class SpanIndex:
     """The spans of one lock set."""
 
@@ -85,15 +108,29 @@ class SpanIndex:
         return False
 
 
+class ComparedLocks:
+    """A complete lock set that is compared with many others."""
+
+    __slots__ = ("locks", "spans")
+
+    def __init__(self, locks: LockSet) -> None:
+        self.locks = locks
+        self.spans = SpanIndex(locks) if HAS_SPANS in locks else None
+
+    def has_conflict(self, other: "ComparedLocks") -> bool:
+        """Return whether one of the two sets writes what the other reads."""
+        first, second = self.locks, other.locks
+        for key in first.keys() & second.keys():
+            if first[key] and second[key] and first[key] | second[key] == EXCLUSIVE:
+                return True
+        return bool(
+            (self.spans and self.spans.has_conflict(second.items()))
+            or (other.spans and other.spans.has_conflict(first.items()))
+        )
+
+
 def have_conflict(first: LockSet, second: LockSet) -> bool:
-    """Return whether one of two complete lock sets writes what the other reads."""
-    for key in first.keys() & second.keys():
-        if first[key] and second[key] and first[key] | second[key] == EXCLUSIVE:
-            return True
-    if HAS_SPANS not in first and HAS_SPANS not in second:
-        return False
-    pairs = (first, second), (second, first)
-    return any(HAS_SPANS in locks and SpanIndex(locks).has_conflict(other.items()) for locks, other in pairs)
+    return ComparedLocks(first).has_conflict(ComparedLocks(second))
 
 
 def _covers_key(span: LockKey, key: LockKey) -> bool:

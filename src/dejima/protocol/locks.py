@@ -4,7 +4,8 @@ from collections import deque
 from collections.abc import Container
 
 from dejima.changes import EXCLUSIVE, READ, WRITE, LockKey, LockSet
-from dejima.spans import HAS_SPANS, SPAN, SpanIndex
+from dejima.protocol.span_locks import SpanLocks
+from dejima.spans import HAS_SPANS, SPAN
 
 Rank = tuple[int, str, int]
 """(priority, coordinator, number). The lower rank is older."""
@@ -48,29 +49,23 @@ class _LockIndex:
         self._readers: dict[LockKey, list[LockOwner]] = {}
         self._writers: dict[LockKey, list[LockOwner]] = {}
         self.written_keys = self._writers.keys()
-        self._spans: dict[LockOwner, SpanIndex] = {}
-        self._span_names: set[str] = set()
-        """`SPAN` and the name of every span so far, once there is any."""
-        self._spanned_locks: dict[LockOwner, list[tuple[LockKey, int]]] = {}
-        """The locks that have one of those names."""
+        self._spans = SpanLocks[LockOwner]()
 
     def add(self, owner: LockOwner, locks: LockSet) -> None:
+        if HAS_SPANS in locks:
+            self._add_span_names(locks)
         readers, writers = self._readers, self._writers
         for key, mode in locks.items():
             if mode & READ:
                 readers.setdefault(key, []).append(owner)
             if mode & WRITE:
                 writers.setdefault(key, []).append(owner)
-        if HAS_SPANS in locks:
-            spans = self._spans.setdefault(owner, SpanIndex({}))
-            spans.add_spans(locks)
-            self._add_span_names(spans)
-        if self._span_names and (spanned := self._select_spanned(locks)):
-            self._spanned_locks.setdefault(owner, []).extend(spanned)
+        if self._spans.names:
+            self._spans.add_locks(owner, locks)
 
     def remove(self, owner: LockOwner, locks: LockSet) -> None:
-        if self._spanned_locks.pop(owner, None):
-            self._spans.pop(owner, None)
+        if self._spans.names:
+            self._spans.remove_owner(owner)
         for owners_by_key, bit in ((self._readers, READ), (self._writers, WRITE)):
             for key, mode in locks.items():
                 if mode & bit and len(owners := owners_by_key.pop(key)) > 1:
@@ -91,28 +86,19 @@ class _LockIndex:
                     conflicts += writers[key]
                 if mode & WRITE and key in readers:
                     conflicts += readers[key]
-        if self._spans and (spanned := self._select_spanned(locks)):
-            for owner, spans in self._spans.items():
-                if owner is not requester and spans.has_conflict(spanned):
-                    conflicts.append(owner)
         if HAS_SPANS in locks:
-            self._add_span_names(spans := SpanIndex(locks))
-            for owner, spanned in self._spanned_locks.items():
-                if owner is not requester and spans.has_conflict(spanned):
-                    conflicts.append(owner)
+            self._add_span_names(locks)
+        if self._spans.names:
+            conflicts += self._spans.find_conflicts(locks, requester)
         return conflicts
 
-    def _select_spanned(self, locks: LockSet) -> list[tuple[LockKey, int]]:
-        names = self._span_names
-        return [lock for lock in locks.items() if lock[0][0] in names]
-
-    def _add_span_names(self, spans: SpanIndex) -> None:
-        if new_names := {SPAN, *spans.names} - self._span_names:
-            self._span_names |= new_names
+    def _add_span_names(self, locks: LockSet) -> None:
+        if new_names := {name for key in locks if key[0] == SPAN for name in key[:2]} - self._spans.names:
+            self._spans.names |= new_names
             for owners_by_key, mode in ((self._readers, READ), (self._writers, WRITE)):
                 for key, owners in owners_by_key.items():
                     for owner in owners if key[0] in new_names else ():
-                        self._spanned_locks.setdefault(owner, []).append((key, mode))
+                        self._spans.add_locks(owner, {key: mode})
 
 
 class LockTable:

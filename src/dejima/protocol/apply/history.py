@@ -6,7 +6,7 @@ from itertools import islice
 from dejima.changes import LockSet
 from dejima.database.interface import Operations
 from dejima.protocol.locks import select_missing
-from dejima.spans import have_conflict
+from dejima.spans import ComparedLocks
 
 _MAX_KEY_COUNT = 50_000
 
@@ -19,7 +19,7 @@ class CommitHistory:
         """That of the last applied commit."""
         self.reader_count = 0
         """While it is 0, no lock set is kept, and so every older snapshot counts as stale."""
-        self._lock_sets: deque[tuple[LockSet, Operations | None]] = deque()
+        self._lock_sets: deque[tuple[ComparedLocks, Operations | None]] = deque()
         self._key_count = 0
 
     def add_commit(self, locks: LockSet, operations: Operations | None = None) -> None:
@@ -29,10 +29,10 @@ class CommitHistory:
             self._lock_sets.clear()
             self._key_count = 0
             return
-        self._lock_sets.appendleft((locks, operations))
+        self._lock_sets.appendleft((ComparedLocks(locks), operations))
         self._key_count += len(locks) + 1
         while self._key_count > _MAX_KEY_COUNT:
-            self._key_count -= len(self._lock_sets.pop()[0]) + 1
+            self._key_count -= len(self._lock_sets.pop()[0].locks) + 1
 
     def is_stale(self, locks: LockSet, snapshot_position: int, protected: LockSet) -> bool:
         """Return whether a commit after `snapshot_position` conflicts with `locks`.
@@ -47,13 +47,14 @@ class CommitHistory:
             locks = select_missing(locks, protected)
         if commit_count > len(self._lock_sets):
             return any(locks.values())
-        return any(have_conflict(locks, other) for other, _ in islice(self._lock_sets, commit_count))
+        compared = ComparedLocks(locks)
+        return any(compared.has_conflict(other) for other, _ in islice(self._lock_sets, commit_count))
 
     def list_conflicting_operations(self, locks: LockSet, snapshot_position: int) -> Operations | None:
         """Return the operations of the commits that make `locks` stale, or None if some are unknown."""
-        commit_count, result = self.position - snapshot_position, []
+        commit_count, compared, result = self.position - snapshot_position, ComparedLocks(locks), []
         for other, operations in islice(self._lock_sets, max(commit_count, 0)):
-            if have_conflict(locks, other):
+            if compared.has_conflict(other):
                 if operations is None:
                     return None
                 result += operations

@@ -11,7 +11,7 @@ from dejima.protocol.trial_runner import Evaluation, Wait
 
 MAX_CLAIM_TRIAL_COUNT = 5
 """After this many, the claim waits like any other lock request, which cannot starve."""
-MAX_CLAIM_BACKLOG = 128
+MAX_CLAIM_BACKLOG = 96
 MAX_ADMITTED_COUNT = pipeline.MAX_PREDECESSOR_COUNT * 3 // 4
 """A claim runs again once fewer than this many holders and older waiters are ahead of it."""
 
