@@ -70,4 +70,5 @@ class StandbyRun(Run):
         for each in replica_faults:
             each.is_active = False
         faults.heal_cluster()
+        cluster.scheduler.run_for(0.3)  # A resumed primary has yet to learn of its successor.
         self.wait_until_healthy()
