@@ -79,7 +79,7 @@ def test_trial_equals_that_of_the_sql(postgresql_url, schema, monkeypatch):
             for _ in range(3):
                 steps = generate_steps(random, dict(rows))
                 with pytest.MonkeyPatch.context() as patch:
-                    patch.setattr(database._copies, "find_plan", lambda *_, **__: None)
+                    patch.setattr(database.requests.copies, "find_plan", lambda *_, **__: None)
                     expected = database.run_trial(steps, base)
                 trial = database.run_trial(steps, base)
                 assert describe_trial(trial) == describe_trial(expected)
@@ -122,7 +122,7 @@ def test_batch_with_rules_and_predictions_equals_that_of_the_sql(postgresql_url,
             for step in steps:
                 step.is_probe = random.random() < 0.2
             with pytest.MonkeyPatch.context() as patch:
-                patch.setattr(database._copies, "find_plan", lambda *_, **__: None)
+                patch.setattr(database.requests.copies, "find_plan", lambda *_, **__: None)
                 for step, result in zip(steps, database.run_trial(steps, base).steps, strict=True):
                     if result.changes and random.random() < 0.3:
                         step.prediction, step.incoming = None, list(result.changes.items())[:1]
@@ -171,13 +171,13 @@ def test_copies_of_an_uncached_hot_row_between_statements_run_no_sql(member, mon
     for amount in range(2, 22, 2):
         steps.append(build_update((2, amount, "b"), (2, amount + 1, "b")))
         steps.append(build_step("UPDATE item SET amount = amount + 1 WHERE id = 2"))
-    run_sql = member.database._copies._run_sql
+    run_sql = member.database.requests.copies._run_sql
 
     def record_steps(steps, ends_trial):
         sql_steps.extend(steps)
         return run_sql(steps, ends_trial=ends_trial)
 
-    monkeypatch.setattr(member.database._copies, "_run_sql", record_steps)
+    monkeypatch.setattr(member.database.requests.copies, "_run_sql", record_steps)
     assert member.database.run_trial(steps).operations[-1][2][:2] == (2, 22)
     assert sql_steps == steps[1::2]
 

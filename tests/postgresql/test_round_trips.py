@@ -134,7 +134,7 @@ def test_interleaved_trials_equal_sequential_ones(database, arguments):
         for each in arguments
     ]
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(database._scheduler, "_can_interleave", False)
+        patch.setattr(database.requests._scheduler, "_can_interleave", False)
         requests.append(TrialRequest(requests[-1].steps, database.run_trial(requests[0].steps).operations))
         expected = database.run_trials(requests)
     for trial, expected_trial in zip(database.run_trials(requests), expected, strict=True):
