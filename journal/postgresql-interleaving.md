@@ -96,8 +96,8 @@ the one member without switches. A trace of every round trip found these causes:
 | A statement that ends four steps in five was presumed to end the fifth, and sent with its `ROLLBACK` | One such miss suspends the presumption for 64 steps. |
 | A putback on top of the client's own operations, as in a booking's second trial at its app | It still switches, but on a connection of its own. |
 
-In an unbatched loop, with server time relative to that of a dispatcher, the second change saved 18% at the fleet with a join view, and the
-second and last together 12% at the apps (one run each, on a busy machine).
+In an unbatched loop, with server time relative to that of a dispatcher, the second change saved 18% and 5% in two runs at the fleet with a join view.
+The second and the last together saved 12% at the apps in one run. The machine was busy.
 
 Replaying an insertion with its audit trigger on would remove the app's switch too. It was not built: that trial runs beside the fleets' trials and not
 before them, and the server would hold rows that no operation describes.

@@ -1,6 +1,6 @@
 """Opens a member's PostgreSQL database."""
 
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from itertools import chain
@@ -10,26 +10,22 @@ from typing import Any
 import psycopg
 from msgspec import structs
 
-from dejima.changes import LockSet
 from dejima.config.model import Alliance, PeerConfig
 from dejima.config.peer import NO_MIRROR
 from dejima.database import claims, waiting
-from dejima.database.column_copies import CopyPlan
 from dejima.database.engine import Engine
 from dejima.database.interface import Commit, OpenCommit, Refused, Step, Trial, TrialRequest
 from dejima.database.postgresql import installation, takeover
 from dejima.database.postgresql.attachment import Attachment
 from dejima.database.postgresql.backend import PostgresqlBackend
-from dejima.database.postgresql.bases import BaseDetacher, iterate_claim_runners
+from dejima.database.postgresql.bases import BaseDetacher
 from dejima.database.postgresql.blockers import BlockerRemover, LockClassifier
 from dejima.database.postgresql.capture import Capture
-from dejima.database.postgresql.checked_copies import CheckedCopyRunner
-from dejima.database.postgresql.column_copies import CachedCopyRunner, has_repeated_rows
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.errors import ServerError, translate_error
 from dejima.database.postgresql.pool import MAX_CONNECTION_COUNT, RunnerPool
 from dejima.database.postgresql.prerequisites import list_server_errors
-from dejima.database.postgresql.scheduling import StepScheduler
+from dejima.database.postgresql.requests import RequestRunner
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.sessions.database import SessionDatabase, build_ended_session_error
 from dejima.database.postgresql.sessions.host import SessionHost
@@ -92,14 +88,10 @@ class PostgresqlDatabase(Engine):
         self._bases = BaseDetacher(self._runner.views, self._executor)
         self._staged_writes = StagedWrites(url, self.store)
         self._lock_classifier = LockClassifier(self.pool.use_connection)
-        self._scheduler = StepScheduler(self.backend, self._runner, self._executor)
-        self._copies = CachedCopyRunner(
-            self._runner, self._executor, self._predictor, schema.tables, self._scheduler
+        self.requests = RequestRunner(
+            config.name, self.backend, self.pool, self._runner, self._executor, self._predictor, schema.tables
         )
-        self.row_cache = self._copies.cache
-        self._checked_copies = CheckedCopyRunner(
-            self._config.name, self._copies, self._executor, self.backend, self._predictor
-        )
+        self.row_cache = self.requests.copies.cache
         self.sessions = SessionDatabase(config, self, self.backend, self.pool, schema, self._run_in_session)
         self.session_host: SessionHost = self.sessions
         self.blockers.abort_session = lambda process_id: self.session_host.abort_session(process_id)
@@ -148,21 +140,6 @@ class PostgresqlDatabase(Engine):
                 with suppress(StepError):
                     self._executor.compile_client_statement(statement)
 
-    def may_be_copy(self, step: Step) -> bool:
-        """Return whether `step` probably runs on a cached row, which costs less than sending it elsewhere."""
-        match step.incoming:
-            case [(group, [(table, _, before, after)])] if not step.statements and step.replay is None:
-                plan = self._copies.plans.get((group, table))
-                return bool(before and after and plan and not plan.view.reject_checks)
-        return False
-
-    def has_claim(self, steps: Sequence[Step]) -> bool:
-        """Return whether `steps` probably claim rows."""
-        return bool(self._executor.claims.key_names) and (
-            any("locked" in each.sql.lower() for step in steps for each in step.statements)
-            or any(iterate_claim_runners(steps, self._runner.views, self._executor))
-        )
-
     def _is_trial_backend(self, pid: int) -> bool:
         return pid in chain(self.pool.list_backend_pids(), *self.attached_backend_pids.values())
 
@@ -198,7 +175,7 @@ class PostgresqlDatabase(Engine):
             self.unblock_trials(trials)
             self._classify_locks(trials)
         except StepError as error:
-            return [self._build_refused_trial(request, error, {}) for request in requests]
+            return [self.requests.build_refused_trial(request, error, {}) for request in requests]
         return trials
 
     def _run_complete_trials(self, requests: Sequence[TrialRequest]) -> list[Trial]:
@@ -218,78 +195,15 @@ class PostgresqlDatabase(Engine):
                 step.refusal = structs.replace(step.refusal, code="database_contended")
 
     def _run_requests(self, requests: Sequence[TrialRequest]) -> list[Trial]:
-        """Try cached rows first, then one transaction for all remaining trials, and then one for each."""
-        if any(request.connection_id is not None for request in requests):
-            others = iter(self._run_requests([each for each in requests if each.connection_id is None]))
-            return [
-                next(others) if each.connection_id is None else self._run_at_session_host(each)
-                for each in requests
-            ]
-        plans = [list(map(self._copies.find_plan, request.steps)) for request in requests]
-        trials: dict[int, Trial] = {}
-        if copy_indexes := [index for index, each in enumerate(plans) if all(each)]:
-            steps = [step for index in copy_indexes for step in requests[index].steps]
-            self._copies.load_rows(steps, [plan for index in copy_indexes for plan in plans[index]])
-        for index in copy_indexes:
-            with suppress(StepError):
-                if trial := self._copies.run_trial(requests[index].steps, plans[index], requests[index].base):
-                    trials[index] = trial
-        for index, request in enumerate(requests):
-            is_open_batch = len(request.steps) > 1 and index not in trials
-            if is_open_batch and (trial := self._checked_copies.run_trial(request)):
-                trials[index] = trial
-        remaining = {index: each for index, each in enumerate(requests) if index not in trials}
-        switching = {
-            index: remaining.pop(index) for index in list(remaining) if self._may_switch_role(requests[index])
-        }
-        trials |= self._run_as_sql(remaining, plans)
-        if switching:
-            with self.pool.expect_role_switch():
-                trials |= self._run_as_sql(switching, plans)
-        return [trials[index] for index in range(len(requests))]
-
-    def _may_switch_role(self, request: TrialRequest) -> bool:
-        """Return whether a write of `request` probably follows a replay with triggers off."""
-        replays = (
-            step.replay for step in request.steps if step.replay and (step.incoming or step.statements)
-        )
-        return any(map(self.store.replayer.needs_replica_role, (request.base, *replays)))
-
-    def _run_as_sql(
-        self, requests: Mapping[int, TrialRequest], plans: Sequence[Sequence[CopyPlan | None]]
-    ) -> dict[int, Trial]:
-        trials: dict[int, Trial] = {}
-        if self._executor.claims.pending_count and any(
-            self.has_claim(each.steps) for each in requests.values()
-        ):
-            self._executor.claims.wait_for_pending_claims()
-        if len(requests) > 1:
-            trials = self._scheduler.run_independent_trials(
-                {index: each for index, each in requests.items() if not any(plans[index])}
-            )
-        return {
-            index: trials.get(index) or self._run_request(each, plans[index])
-            for index, each in requests.items()
-        }
-
-    def _run_request(self, request: TrialRequest, plans: Sequence[CopyPlan | None]) -> Trial:
-        locks = self._executor.locks = {}
-        claims.current_request.set(request)
-        if is_hot := has_repeated_rows(request.steps, plans):
-            self._copies.load_rows(request.steps, plans)
-        try:
-            self.backend.begin_trial(request.base)
-            if request.steps[0].is_partial:
-                self.backend.get_runner().extend_timeout()
-            return Trial(self._copies.run_mixed_steps(request.steps, plans, request.base, is_hot), locks)
-        except StepError as error:
-            return self._build_refused_trial(request, error, locks)
-        finally:
-            self._end_trial(locks)
+        others = iter(self.requests.run_requests([each for each in requests if each.connection_id is None]))
+        return [
+            next(others) if each.connection_id is None else self._run_at_session_host(each)
+            for each in requests
+        ]
 
     def _run_at_session_host(self, request: TrialRequest) -> Trial:
         trial = self.session_host.run_trial(request)
-        return trial or self._build_refused_trial(request, build_ended_session_error(), {})
+        return trial or self.requests.build_refused_trial(request, build_ended_session_error(), {})
 
     def _run_in_session(self, request: TrialRequest, connection_id: int) -> Trial:
         locks = self._executor.locks = {}
@@ -298,21 +212,11 @@ class PostgresqlDatabase(Engine):
             with self.sessions.open_trial(connection_id):
                 return Trial([self._runner.run_step(step) for step in request.steps], locks)
         except StepError as error:
-            return self._build_refused_trial(request, error, locks)
+            return self.requests.build_refused_trial(request, error, locks)
         finally:
-            self._end_trial(locks)
+            self.requests.end_trial(locks)
             for totals in self._totals:
                 totals.forget_groups()  # The session's snapshot may be older than the committed state.
-
-    def _build_refused_trial(self, request: TrialRequest, error: StepError, locks: LockSet) -> Trial:
-        refusal = error.build_refusal(self._config.name)
-        return Trial([Refused(refusal) for _ in request.steps], locks)
-
-    def _end_trial(self, locks: LockSet) -> None:
-        self.backend.end_trial()
-        self._executor.add_intention_locks(locks)
-        for totals in self._totals:
-            totals.follow_trial()
 
     def _complete_trials(
         self, requests: Sequence[TrialRequest], trials: Sequence[Trial], start_time: float
@@ -410,7 +314,7 @@ class PostgresqlDatabase(Engine):
 
     def _check_schema(self, connection: Connection) -> None:
         self.pool.monitor.check_schema(connection)
-        self._copies.remove_plans(self.pool.monitor.tables_with_new_checks)
+        self.requests.copies.remove_plans(self.pool.monitor.tables_with_new_checks)
 
     def close(self) -> None:
         self.is_closed = True

@@ -65,10 +65,12 @@ class WorkerJobRunner(JobRunner):
         if not (channels := self._list_ready_channels()):
             return None
         adapter = channels[0].adapter
-        if adapter.get_problem() or all(map(adapter.may_be_copy, steps)):
+        if adapter.get_problem() or all(map(adapter.requests.may_be_copy, steps)):
             return None
         least_busy = min(channels, key=lambda each: len(each.running_jobs))
-        return least_busy if least_busy is channels[0] or not adapter.has_claim(steps) else channels[0]
+        return (
+            least_busy if least_busy is channels[0] or not adapter.requests.has_claim(steps) else channels[0]
+        )
 
     def _finish_apply(self, job: Apply, on_result: OnResult, result: Any) -> None:
         if channels := self._list_ready_channels():

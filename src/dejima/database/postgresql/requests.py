@@ -1,0 +1,127 @@
+"""Chooses how each trial of a job runs: on cached rows, interleaved with others, or alone."""
+
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+
+from dejima.changes import LockSet
+from dejima.database import claims
+from dejima.database.column_copies import CopyPlan
+from dejima.database.execution import SqlExecutor
+from dejima.database.interface import Refused, Step, Trial, TrialRequest
+from dejima.database.postgresql.backend import PostgresqlBackend
+from dejima.database.postgresql.bases import iterate_claim_runners
+from dejima.database.postgresql.checked_copies import CheckedCopyRunner
+from dejima.database.postgresql.column_copies import CachedCopyRunner, has_repeated_rows
+from dejima.database.postgresql.pool import RunnerPool
+from dejima.database.postgresql.scheduling import StepScheduler
+from dejima.database.postgresql.tables import StoredTable
+from dejima.database.prediction import Predictor
+from dejima.database.refusals import StepError
+from dejima.database.steps import StepRunner
+
+
+class RequestRunner:
+    def __init__(
+        self,
+        peer: str,
+        backend: PostgresqlBackend,
+        pool: RunnerPool,
+        runner: StepRunner,
+        executor: SqlExecutor,
+        predictor: Predictor,
+        tables: Mapping[str, StoredTable],
+    ) -> None:
+        self._peer, self._backend, self._pool = peer, backend, pool
+        self._runner, self._executor = runner, executor
+        self._scheduler = StepScheduler(backend, runner, executor)
+        self.copies = CachedCopyRunner(runner, executor, predictor, tables, self._scheduler)
+        self._checked_copies = CheckedCopyRunner(peer, self.copies, executor, backend, predictor)
+
+    def run_requests(self, requests: Sequence[TrialRequest]) -> list[Trial]:
+        """Try cached rows first, then one transaction for all remaining trials, and then one for each."""
+        plans = [list(map(self.copies.find_plan, request.steps)) for request in requests]
+        trials: dict[int, Trial] = {}
+        if copy_indexes := [index for index, each in enumerate(plans) if all(each)]:
+            steps = [step for index in copy_indexes for step in requests[index].steps]
+            self.copies.load_rows(steps, [plan for index in copy_indexes for plan in plans[index]])
+        for index in copy_indexes:
+            with suppress(StepError):
+                if trial := self.copies.run_trial(requests[index].steps, plans[index], requests[index].base):
+                    trials[index] = trial
+        for index, request in enumerate(requests):
+            is_open_batch = len(request.steps) > 1 and index not in trials
+            if is_open_batch and (trial := self._checked_copies.run_trial(request)):
+                trials[index] = trial
+        remaining = {index: each for index, each in enumerate(requests) if index not in trials}
+        switching = {
+            index: remaining.pop(index) for index in list(remaining) if self._may_switch_role(requests[index])
+        }
+        trials |= self._run_as_sql(remaining, plans)
+        if switching:
+            with self._pool.expect_role_switch():
+                trials |= self._run_as_sql(switching, plans)
+        return [trials[index] for index in range(len(requests))]
+
+    def may_be_copy(self, step: Step) -> bool:
+        """Return whether `step` probably runs on a cached row, which costs less than sending it elsewhere."""
+        match step.incoming:
+            case [(group, [(table, _, before, after)])] if not step.statements and step.replay is None:
+                plan = self.copies.plans.get((group, table))
+                return bool(before and after and plan and not plan.view.reject_checks)
+        return False
+
+    def has_claim(self, steps: Sequence[Step]) -> bool:
+        """Return whether `steps` probably claim rows."""
+        return bool(self._executor.claims.key_names) and (
+            any("locked" in each.sql.lower() for step in steps for each in step.statements)
+            or any(iterate_claim_runners(steps, self._runner.views, self._executor))
+        )
+
+    def build_refused_trial(self, request: TrialRequest, error: StepError, locks: LockSet) -> Trial:
+        refusal = error.build_refusal(self._peer)
+        return Trial([Refused(refusal) for _ in request.steps], locks)
+
+    def end_trial(self, locks: LockSet) -> None:
+        self._backend.end_trial()
+        self._executor.add_intention_locks(locks)
+        for totals in self._runner.totals:
+            totals.follow_trial()
+
+    def _may_switch_role(self, request: TrialRequest) -> bool:
+        """Return whether a write of `request` probably follows a replay with triggers off."""
+        replays = (
+            step.replay for step in request.steps if step.replay and (step.incoming or step.statements)
+        )
+        return any(map(self._backend.store.replayer.needs_replica_role, (request.base, *replays)))
+
+    def _run_as_sql(
+        self, requests: Mapping[int, TrialRequest], plans: Sequence[Sequence[CopyPlan | None]]
+    ) -> dict[int, Trial]:
+        trials: dict[int, Trial] = {}
+        if self._executor.claims.pending_count and any(
+            self.has_claim(each.steps) for each in requests.values()
+        ):
+            self._executor.claims.wait_for_pending_claims()
+        if len(requests) > 1:
+            trials = self._scheduler.run_independent_trials(
+                {index: each for index, each in requests.items() if not any(plans[index])}
+            )
+        return {
+            index: trials.get(index) or self._run_request(each, plans[index])
+            for index, each in requests.items()
+        }
+
+    def _run_request(self, request: TrialRequest, plans: Sequence[CopyPlan | None]) -> Trial:
+        locks = self._executor.locks = {}
+        claims.current_request.set(request)
+        if is_hot := has_repeated_rows(request.steps, plans):
+            self.copies.load_rows(request.steps, plans)
+        try:
+            self._backend.begin_trial(request.base)
+            if request.steps[0].is_partial:
+                self._backend.get_runner().extend_timeout()
+            return Trial(self.copies.run_mixed_steps(request.steps, plans, request.base, is_hot), locks)
+        except StepError as error:
+            return self.build_refused_trial(request, error, locks)
+        finally:
+            self.end_trial(locks)
