@@ -19,6 +19,9 @@ The protocol knows little of it. A member asks for a round by refusing the step,
 and its grant cost a round trip and a second trial, so an origin grants round 1 in advance if a step goes to a single member that has asked
 before. The host of a delegated write has that round too, because no other member has the step yet.
 
+A step that nobody amends pays one function call, of 101 for an incoming insert on SQLite. An amended step does not run in chunks. One of 45 MB
+overflowed the send buffer and made its amender look unreachable, which is why it has its own size limit.
+
 ## Who set which value
 
 A member behind the amender gets one row with the changes of both. If it counted as the amender's, an app could change the fare
