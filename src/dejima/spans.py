@@ -111,16 +111,17 @@ class SpanIndex:
 class ComparedLocks:
     """A complete lock set that is compared with many others."""
 
-    __slots__ = ("locks", "spans")
+    __slots__ = ("keys", "locks", "spans")
 
     def __init__(self, locks: LockSet) -> None:
         self.locks = locks
+        self.keys = frozenset(locks)  # Unlike a view, it intersects without hashing each tuple again.
         self.spans = SpanIndex(locks) if HAS_SPANS in locks else None
 
     def has_conflict(self, other: "ComparedLocks") -> bool:
         """Return whether one of the two sets writes what the other reads."""
         first, second = self.locks, other.locks
-        for key in first.keys() & second.keys():
+        for key in self.keys & other.keys:
             if first[key] and second[key] and first[key] | second[key] == EXCLUSIVE:
                 return True
         return bool(

@@ -195,7 +195,7 @@ class PeerAssembly:
             roster, clock, outbox, estimator, locks, hot_keys, transactions, retries, coordinator, delivery
         )
         self._scheduler = Scheduler(
-            roster, clock, estimator, hot_keys, transactions, retries, coordinator, coalescer
+            roster, clock, estimator, hot_keys, transactions, retries, coordinator, coalescer, runner
         )
         self._clients = clients = ClientRequests(
             roster, clock, outbox, detector, locks, hot_keys, transactions, coordinator, digester

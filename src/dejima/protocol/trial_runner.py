@@ -22,6 +22,8 @@ from dejima.protocol.outbox import Outbox
 _SLOW_JOB_SECONDS = 0.02
 """Further trials wait this long for a running job. Then they get a job of their own."""
 _MAX_JOB_COUNT = 4
+_MAX_REQUEST_COUNT = 48
+"""Per job. A longer one makes more trials stale, and handling its results delays pongs."""
 _MAX_STALE_COUNT = 3
 """After this many stale trials, an owner locks whole tables."""
 _MAX_BUSY_COST = 250
@@ -101,7 +103,9 @@ class TrialRunner:
     def advance_runnable(self) -> None:
         """Continue the runnable evaluations, unless they should still collect input for the next job."""
         while self.runnable and self._get_start_time() <= self._clock.now:
-            runnable, self.runnable = self.runnable, []
+            if (count := _MAX_REQUEST_COUNT - len(self._requests)) <= 0:
+                break
+            runnable, self.runnable = self.runnable[:count], self.runnable[count:]
             for task in runnable:
                 self._advance_task(task, None)
         if self.runnable and self._get_start_time() < math.inf:
@@ -120,6 +124,9 @@ class TrialRunner:
         self._alarm.time = self._get_start_time() if self.runnable else math.inf
         if self._deferred[Wait.POLL]:
             self._end_waits(Wait.POLL)
+
+    def has_jobs(self) -> bool:
+        return bool(self._job_start_times)
 
     def is_stale(self, owner: LockOwner, trial: Trial) -> bool:
         """Return whether an applied commit may have changed what `trial` read. Call it before locking."""

@@ -33,6 +33,8 @@ from dejima.protocol.transactions.transaction import Transaction, sort_steps
 MIN_COALESCED_COUNT = 2
 _SLOW_TICKS = 3
 _SUSPENSION_SECONDS = 1.0
+_SUSPENSION_WRITE_COUNT = 256
+"""A slow batch makes at most this many writes run alone, because more could overload a busy origin."""
 
 
 @dataclass(eq=False)
@@ -57,6 +59,7 @@ class Coalescer(BatchPolicy):
         """Start attempts for the shared and for the local `transactions`, and return the remainder."""
         if not self._roster.alliance.settings.coalescing:
             return transactions
+        self._suspended_until -= len(transactions) * _SUSPENSION_SECONDS / _SUSPENSION_WRITE_COUNT
         # The origin cannot know which writes will reach a slow member.
         is_suspended = self._clock.now < max(
             self._suspended_until, self._coordinator.straggler_time + 2 * _SUSPENSION_SECONDS

@@ -1,5 +1,6 @@
 """Takes runnable transactions from the queue, and selects the policy that gives each an attempt."""
 
+import math
 from dataclasses import dataclass
 
 from dejima.database.interface import Trial
@@ -22,8 +23,12 @@ from dejima.protocol.transactions.hot_keys import HotKeys
 from dejima.protocol.transactions.retries import RetryTable
 from dejima.protocol.transactions.table import TransactionTable
 from dejima.protocol.transactions.transaction import Transaction
+from dejima.protocol.trial_runner import TrialRunner
 
 _MAX_CACHED_HINTS = 128
+_BUSY_TRANSACTION_COUNT = 48
+"""With this many open writes, new ones wait for the running trials, so that more of them coalesce."""
+_MAX_HOLD_SECONDS = 0.005
 
 
 @dataclass(eq=False)
@@ -38,12 +43,20 @@ class Scheduler(BatchPolicy):
     _retries: RetryTable
     _coordinator: Coordinator
     _coalescer: Coalescer
+    _runner: TrialRunner
 
     def __post_init__(self) -> None:
         self._hints: RecentMap[int, tuple[Hint, ...]] = RecentMap(512)
         self._clock.add_timer(self._refuse_late)
+        self._hold_alarm = self._clock.create_alarm()
 
     def start_runnable(self) -> None:
+        now, alarm = self._clock.now, self._hold_alarm
+        is_busy = len(self._transactions.open_transactions) >= _BUSY_TRANSACTION_COUNT
+        if is_busy and self._runner.has_jobs() and now < alarm.time:
+            alarm.time = min(alarm.time, now + _MAX_HOLD_SECONDS)
+            return
+        alarm.time = math.inf
         runnable, capacity = self._transactions.runnable, self._get_capacity()
         if capacity < len(runnable):
             # Interactive transactions hold locks that others may wait for, and local ones wait for no member.
