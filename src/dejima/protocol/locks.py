@@ -125,7 +125,13 @@ class LockTable:
         self._exclusive_owners.add(owner)
         return not owner.blockers and self.acquire(owner, {PEER_LOCK: EXCLUSIVE})
 
-    def acquire(self, owner: LockOwner, locks: LockSet, inherited_from: Container[LockOwner] = ()) -> bool:
+    def acquire(
+        self,
+        owner: LockOwner,
+        locks: LockSet,
+        inherited_from: Container[LockOwner] = (),
+        may_grant: bool = True,
+    ) -> bool:
         """Grant `locks` and return True, or queue `owner`. Holders in `inherited_from` do not conflict."""
         if self._exclusive_owners:
             locks = {PEER_LOCK: READ} | locks
@@ -140,7 +146,7 @@ class LockTable:
         for waiter in self._waiters.find_conflicts(locks, owner):
             if waiter.rank < owner.rank and not waiter.may_be_overtaken:
                 blockers[waiter] = None
-        if not blockers:
+        if may_grant and not blockers:
             self.grant(owner, locks)
             return True
         owner.awaited_locks = locks
@@ -200,7 +206,7 @@ class LockTable:
     def _wake_waiters(self, owner: LockOwner) -> None:
         for waiter in owner.waiters:
             del waiter.blockers[owner]
-            if not waiter.blockers:
+            if waiter.is_claiming or not waiter.blockers:
                 self.woken.append(waiter)
         owner.waiters.clear()
 

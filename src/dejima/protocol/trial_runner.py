@@ -21,6 +21,7 @@ from dejima.protocol.outbox import Outbox
 
 _SLOW_JOB_SECONDS = 0.02
 """Further trials wait this long for a running job. Then they get a job of their own."""
+_MAX_IDLE_WAIT_SECONDS = 0.15
 _MAX_JOB_COUNT = 4
 _MAX_REQUEST_COUNT = 48
 """Per job. A longer one makes more trials stale, and handling its results delays pongs."""
@@ -36,6 +37,8 @@ class Wait(Enum):
     """Until `TrialRunner.resume_evaluation`. The caller must check again what it waits for."""
     DATABASE = auto()
     """Until the database is free for another job."""
+    IDLE = auto()
+    """Until no job runs."""
     POLL = auto()
     """Until another event has caused a poll."""
     TICK = auto()
@@ -75,6 +78,7 @@ class TrialRunner:
         self._deferred: dict[Wait, list[_Task]] = {Wait.POLL: [], Wait.TICK: []}
         self._requests: dict[_Task, TrialRequest] = {}
         self._job_start_times: list[float] = []
+        self._is_draining = False
         self._alarm = self._clock.create_alarm()
         self._clock.add_timer(partial(self._end_waits, Wait.TICK))
 
@@ -106,6 +110,7 @@ class TrialRunner:
             if (count := _MAX_REQUEST_COUNT - len(self._requests)) <= 0:
                 break
             runnable, self.runnable = self.runnable[:count], self.runnable[count:]
+            self._is_draining = False
             for task in runnable:
                 self._advance_task(task, None)
         if self.runnable and self._get_start_time() < math.inf:
@@ -119,8 +124,8 @@ class TrialRunner:
             requests, self._requests = self._requests, {}
             if urgent := [task for task in requests if task.is_urgent]:
                 self._submit_job(RunTrials(list(map(requests.pop, urgent))), urgent)
-            if requests:
-                self._submit_job(RunTrials(list(requests.values())), list(requests))
+            if tasks := sorted(requests, key=lambda task: not task.owner.is_claiming):
+                self._submit_job(RunTrials([requests[task] for task in tasks]), tasks)
         self._alarm.time = self._get_start_time() if self.runnable else math.inf
         if self._deferred[Wait.POLL]:
             self._end_waits(Wait.POLL)
@@ -144,7 +149,7 @@ class TrialRunner:
             self._outbox.counters["stale_trials"] += 1
             if task.stale_count + 1 >= _MAX_STALE_COUNT:
                 locks = self._estimator.coarsen_locks(locks, 0)
-        if not self._locks.acquire(owner, locks, predecessors):
+        if not self._locks.acquire(owner, locks, predecessors, not (is_stale and owner.is_claiming)):
             return Wait.RESUME
         if is_stale:
             task.stale_count += 1
@@ -160,6 +165,8 @@ class TrialRunner:
         start_times = self._job_start_times
         if self.is_paused or len(start_times) >= _MAX_JOB_COUNT:
             return math.inf
+        if self._is_draining and start_times:
+            return start_times[0] + _MAX_IDLE_WAIT_SECONDS
         return start_times[-1] + _SLOW_JOB_SECONDS if len(start_times) >= self.concurrent_job_count else 0.0
 
     def _advance_task(self, task: _Task, trial: Trial | None) -> None:
@@ -178,6 +185,9 @@ class TrialRunner:
             self._submit_job(awaited, [task])
         elif awaited is Wait.RESUME:
             task.is_suspended = True
+        elif awaited is Wait.IDLE:
+            self._is_draining = True
+            self.runnable.insert(0, task)
         else:
             self._deferred.get(awaited, self.runnable).append(task)
 

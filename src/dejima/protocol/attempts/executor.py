@@ -190,8 +190,6 @@ class Executor:
                 HAS_SPANS in run.trial.locks and claim_count < MAX_CLAIM_TRIAL_COUNT and not predecessors
             )
             participation.is_claiming = may_assume
-            if may_assume and run.is_stale and not self._locks.has_conflict(run.trial.locks, participation):
-                continue
             if (wait := self._trials.lock_run(participation, run)) is None:
                 if batch is not None and batch.is_contended:
                     self._hot_keys.record_conflict(run.trial.locks, host)
