@@ -34,7 +34,7 @@ class LockOwner:
         self.is_claiming = False
         """It expects to follow the holders that block it, so its request wounds none."""
         self.may_be_overtaken = False
-        """Its awaited locks are outdated, and block nobody."""
+        """Its awaited locks are outdated, and block no other claim."""
 
 
 def select_missing(locks: LockSet, held: LockSet) -> LockSet:
@@ -144,7 +144,7 @@ class LockTable:
             if holder is not owner and holder not in inherited_from:
                 blockers[holder] = None
         for waiter in self._waiters.find_conflicts(locks, owner):
-            if waiter.rank < owner.rank and not waiter.may_be_overtaken:
+            if waiter.rank < owner.rank and not (waiter.may_be_overtaken and owner.is_claiming):
                 blockers[waiter] = None
         if may_grant and not blockers:
             self.grant(owner, locks)

@@ -59,6 +59,11 @@ class _Task:
     busy_cost: int = 0
 
 
+def _get_request_order(task: _Task) -> float:
+    """A claim assumes those before it in its job, so repeated ones come first, ordered by age."""
+    return task.owner.rank[0] if task.owner.is_claiming else math.inf
+
+
 @dataclass(eq=False)
 class TrialRunner:
     _clock: Clock
@@ -124,7 +129,7 @@ class TrialRunner:
             requests, self._requests = self._requests, {}
             if urgent := [task for task in requests if task.is_urgent]:
                 self._submit_job(RunTrials(list(map(requests.pop, urgent))), urgent)
-            if tasks := sorted(requests, key=lambda task: not task.owner.is_claiming):
+            if tasks := sorted(requests, key=_get_request_order):
                 self._submit_job(RunTrials([requests[task] for task in tasks]), tasks)
         self._alarm.time = self._get_start_time() if self.runnable else math.inf
         if self._deferred[Wait.POLL]:

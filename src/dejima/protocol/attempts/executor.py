@@ -195,7 +195,7 @@ class Executor:
                     self._hot_keys.record_conflict(run.trial.locks, host)
                 return run
             if wait is Wait.RESUME and may_assume:
-                if not self._admit_claim(participation):
+                if not self._queue_claim(participation):
                     return None
                 yield from wait_for_range(participation, self._locks)
             elif wait is Wait.RESUME:
@@ -228,7 +228,7 @@ class Executor:
         error = build_row_limit_error(self._roster.max_inline_rows)
         self._attempts.fail_attempt(participation, Failure(error.build_refusal(self._roster.name)))
 
-    def _admit_claim(self, participation: ParticipantState) -> bool:
+    def _queue_claim(self, participation: ParticipantState) -> bool:
         """Return whether an ordered claim may wait for its range. If not, fail the attempt."""
         self._outbox.counters["claim_waits"] += 1
         if len(participation.blockers) >= MAX_CLAIM_BACKLOG:

@@ -10,7 +10,7 @@ from dejima.protocol.locks import LockTable
 from dejima.protocol.trial_runner import Evaluation, Wait
 from dejima.spans import HAS_SPANS
 
-MAX_CLAIM_TRIAL_COUNT = 8
+MAX_CLAIM_TRIAL_COUNT = 32
 """After this many, the claim waits like any other lock request, which cannot starve."""
 MAX_CLAIM_BACKLOG = 96
 MAX_ADMITTED_COUNT = pipeline.MAX_PREDECESSOR_COUNT * 3 // 4
@@ -19,19 +19,31 @@ MAX_ADMITTED_COUNT = pipeline.MAX_PREDECESSOR_COUNT * 3 // 4
 
 def wait_for_range(participation: ParticipantState, locks: LockTable) -> Evaluation[None]:
     participation.may_follow = True
-    while not _can_claim(participation):
+    while not _admit_claim(participation, locks):
         yield Wait.RESUME
-    participation.may_follow, participation.may_be_overtaken = False, True
-    locks.woken.extend(waiter for waiter in participation.waiters if waiter.is_claiming)
+    participation.may_follow = False
     # The claims of running jobs have assumed the failed one. Assuming those in turn would fail without end.
     yield Wait.IDLE
 
 
-def _can_claim(participation: ParticipantState) -> bool:
-    """A claim can skip the rows of other claims. Any other write of its range must be applied first."""
-    blockers = participation.blockers
-    if len(blockers) >= MAX_ADMITTED_COUNT:
+def _admit_claim(claim: ParticipantState, locks: LockTable) -> bool:
+    """Return whether `claim` and all older waiting claims may run again, which they then do together.
+
+    A claim can skip the rows of other claims. Any other write of its range must be applied first.
+    """
+    if claim.may_be_overtaken:
+        return True
+    if len(claim.blockers) >= MAX_ADMITTED_COUNT:
         return False
-    others = [blocker for blocker in blockers if blocker.held_locks or not blocker.is_claiming]
-    are_claims = all(HAS_SPANS in other.held_locks for other in others)
-    return are_claims and pipeline.extend_predecessors(participation, others) is not None
+    holders = []
+    for blocker in claim.blockers:
+        if HAS_SPANS in blocker.held_locks:
+            holders.append(blocker)
+        elif not (
+            isinstance(blocker, ParticipantState) and blocker.is_claiming and _admit_claim(blocker, locks)
+        ):
+            return False
+    claim.may_be_overtaken = pipeline.extend_predecessors(claim, holders) is not None
+    if claim.may_be_overtaken:
+        locks.woken.extend(waiter for waiter in (claim, *claim.waiters) if waiter.is_claiming)
+    return claim.may_be_overtaken

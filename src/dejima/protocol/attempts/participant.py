@@ -41,6 +41,8 @@ _COORDINATOR_PROBE_TICKS = 3
 _NEIGHBOUR_PROBE_TICKS = 4
 _QUERY_INTERVAL_TICKS = 15
 _PROGRESS_INTERVAL_TICKS = 5
+_BACKLOG_COUNT = 256
+"""With this many open attempts, slow ones are checked once per progress interval instead of each tick."""
 
 
 @dataclass(eq=False)
@@ -203,13 +205,16 @@ class Participant:
         clock = self._clock
         if not self._fencing.is_registered:
             return
+        checks_attempts = (
+            len(self._attempts.participations) < _BACKLOG_COUNT or clock.tick % _PROGRESS_INTERVAL_TICKS == 0
+        )
         for attempt_id, participation in list(self._attempts.participations.items()):
             age_ticks = clock.tick - participation.start_tick - clock.slack_ticks
             if participation.is_decided or (participation.origin and not participation.predecessors):
                 continue
             if participation.phase is Phase.RECOVERED:
                 self._seal_attempt(participation)
-            elif age_ticks >= _COORDINATOR_PROBE_TICKS:
+            elif age_ticks >= _COORDINATOR_PROBE_TICKS and checks_attempts:
                 self._check_slow_attempt(participation, age_ticks)
             if age_ticks > 0 and age_ticks % _QUERY_INTERVAL_TICKS == _QUERY_INTERVAL_TICKS - 1:
                 self._outbox.send(attempt_id[0], Query(attempt_id[1]))
@@ -262,14 +267,20 @@ class Participant:
         return waiting_ticks >= self._detector.seal_ticks + clock.slack_ticks + allowance_ticks
 
     def _is_working(self, participation: ParticipantState) -> bool:
-        """Return whether the next vote waits only for this peer's database or log."""
+        """Return whether the next vote waits only for this peer's database, its log or advancing claims."""
         is_syncing = (
             participation.vote_record_count > self._outbox.durable_count
             and not participation.is_speculative()
         )
         if self.refusal is not None and self.refusal.code == "database_unavailable":
             return False  # The vote deadline must free the locks at the other members.
-        return is_syncing or (self._executor.is_evaluating(participation) and not participation.blockers)
+        is_advancing = (
+            participation.is_claiming
+            and self._clock.tick < participation.progress_tick + _QUERY_INTERVAL_TICKS
+        )
+        return is_syncing or (
+            self._executor.is_evaluating(participation) and (is_advancing or not participation.blockers)
+        )
 
     def _check_receivers(self, participation: ParticipantState, allowance_ticks: int) -> None:
         """The coordinator cannot see a broken link between two participants."""
