@@ -33,6 +33,8 @@ class Clock:
         self.now = now
         """Like `wall_time`, but it never decreases."""
         self.tick = 0
+        self.failover_end_time = 0.0
+        """Until then, delays count as the backlog of a failover, and not as overload or a slow node."""
         self.typical_seconds = 0.002
         """A moving average of the time from this peer's vote to the decision."""
         self.slack_ticks = 0

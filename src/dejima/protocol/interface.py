@@ -75,6 +75,9 @@ class Node(Protocol):
     def handle_unreachable(self, node: str, now: float) -> None:
         """Connecting to `node` failed."""
 
+    def handle_failover(self, node: str, now: float) -> None:
+        """A standby of `node`, which may be this one, has taken over."""
+
     def poll(self, now: float) -> Effects:
         """Run due timers and batched work, and return the effects accumulated since the last call."""
 

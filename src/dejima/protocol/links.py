@@ -98,6 +98,8 @@ class LinkMonitor:
 
     def handle_pong(self, node: str, pong: Pong) -> None:
         now, link = self._clock.now, self._watched.get(node)
+        if pong.send_time < self._clock.failover_end_time:
+            return
         seconds = now - pong.send_time
         if node in self._witness_seconds:
             self._witness_seconds[node] = seconds

@@ -6,7 +6,7 @@ from functools import partial
 from typing import Any
 
 from dejima.changes import LockSet
-from dejima.config.model import Alliance
+from dejima.config.model import FAILOVER_TIMEOUT_SECONDS, Alliance
 from dejima.database.jobs import CheckServer, Procedure
 from dejima.protocol import messages
 from dejima.protocol.assembly import PeerAssembly
@@ -95,6 +95,11 @@ class Peer(PeerAssembly):
 
     def handle_unreachable(self, node: str, now: float) -> None:
         self._detector.handle_connection_failure(node)
+
+    def handle_failover(self, node: str, now: float) -> None:
+        self._clock.set_time(now)
+        self._clock.failover_end_time = self._clock.now + FAILOVER_TIMEOUT_SECONDS
+        self._coordinator.handle_failover(node)
 
     def poll(self, now: float) -> Effects:
         if now != self._clock.wall_time:

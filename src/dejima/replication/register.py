@@ -64,6 +64,9 @@ class ConfigurationRegister:
     def handle_unreachable(self, node: str) -> None:
         """Requests are repeated on a timer."""
 
+    def handle_failover(self, node: str) -> None:
+        """Witnesses have no standbys."""
+
     async def _ask_majority(self, ballot: int, value: ReplicaConfiguration | None) -> list[ReplicaReply]:
         self._nonce, self._replies = self.random.getrandbits(63), {}
         request = ReplicaRequest(self._nonce, ballot, value)

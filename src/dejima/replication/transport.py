@@ -53,6 +53,7 @@ class PrimaryTransport(Transport):
             route.next_connect_time = 0.0
             for connection in route.connections:
                 connection.send_frame(self._greeting)
+        receiver.handle_failover(self._identity.name)
         await super().start(listen_address, receiver)
 
     async def announce_epoch(self, is_ready: Callable[[], bool]) -> None:

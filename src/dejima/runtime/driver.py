@@ -67,11 +67,17 @@ class Driver:
             self.report_failure(error)
 
     def handle_unreachable(self, node: str) -> None:
+        self._notify_node(self._node.handle_unreachable, node)
+
+    def handle_failover(self, node: str) -> None:
+        self._notify_node(self._node.handle_failover, node)
+
+    def _notify_node(self, handler: Callable[[str, float], None], node: str) -> None:
         if self.is_stopped:
             return
         self.schedule_poll()
         try:
-            self._node.handle_unreachable(node, time())
+            handler(node, time())
         except Exception as error:
             self.report_failure(error)
 

@@ -35,6 +35,8 @@ class Receiver(Protocol):
 
     def handle_unreachable(self, node: str) -> None: ...
 
+    def handle_failover(self, node: str) -> None: ...
+
 
 @dataclass(slots=True)
 class _Route:
@@ -131,6 +133,8 @@ class Transport:
             connection.is_established = False
             raise ProtocolViolationError(f"the primary of epoch={connection.origin.epoch} has been replaced")
         if connection.origin.epoch > route.epoch:
+            if route.epoch:
+                self._receiver.handle_failover(connection.node)
             route.epoch = connection.origin.epoch
             route.queued_payloads[:0] = route.sent_payloads
             for older_connection in route.connections.copy():

@@ -219,6 +219,14 @@ class Coordinator:
         if (attempt := self.collecting.get(message.number)) is not None:
             attempt.is_blocking = True
 
+    def handle_failover(self, node: str) -> None:
+        """The former primary may have lost a turn's delta, and all later turns would await its timeout."""
+        for attempt in list(self.collecting.values()):
+            batch = attempt.participation.header.batch
+            is_open_turn = batch is not None and batch.host and attempt.phase is CoordinatorPhase.COLLECTING
+            if is_open_turn and node in self._list_awaited_peers(attempt):
+                self.abort_attempt(attempt, Interrupted())
+
     def handle_query(self, sender: str, query: Query) -> None:
         self._delivery.answer_query(sender, query.number)
         consensus = self._consensus

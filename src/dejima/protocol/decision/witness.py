@@ -111,6 +111,9 @@ class Witness:
     def handle_unreachable(self, node: str, now: float) -> None:
         self._notified_peers.add(node)
 
+    def handle_failover(self, node: str, now: float) -> None:
+        """The new primary registers like a restarted peer."""
+
     def poll(self, now: float) -> Effects:
         if self._has_unsynced_heartbeat and abs(now - self._heartbeat_sync_time) >= _HEARTBEAT_SYNC_SECONDS:
             self._has_unsynced_heartbeat, self._heartbeat_sync_time = False, now

@@ -156,7 +156,9 @@ class TransactionTable:
         self.refuse_transaction(transaction, Refusal(Status.OVERLOADED, code, message, self._roster.name))
 
     def refuse_if_full(self, transaction: Transaction) -> bool:
-        limit = self._admission.compute_limit(self._clock.now, len(self.open_transactions))
+        limit = self._roster.alliance.settings.max_queued_transactions
+        if self._clock.now >= self._clock.failover_end_time:
+            limit = self._admission.compute_limit(self._clock.now, len(self.open_transactions))
         transaction.is_likely_local = self.shared_templates.get(transaction.get_template()) is False
         if transaction.is_likely_local:
             limit = self._roster.alliance.settings.max_queued_transactions  # It waits for no other member.
@@ -167,7 +169,8 @@ class TransactionTable:
 
     def refuse_if_late(self, transaction: Transaction) -> bool:
         limit_ms = self._roster.alliance.settings.max_queue_delay_ms
-        if is_late := self._clock.now - transaction.arrival_time > limit_ms / 1000:
+        start_time = max(transaction.arrival_time, self._clock.failover_end_time)
+        if is_late := self._clock.now - start_time > limit_ms / 1000:
             message = f"the write could not start within max_queue_delay_ms={limit_ms}"
             self.refuse_overloaded(transaction, "queue_timeout", message)
         return is_late

@@ -159,7 +159,8 @@ class TurnQueue(BatchPolicy):
 
     def _record_duration(self, attempt: CoordinatorState) -> None:
         seconds = self._clock.now - attempt.participation.start_time
-        self._size_limit.record_batch(len(attempt.participation.transactions), seconds)
+        if attempt.participation.start_time >= self._clock.failover_end_time:
+            self._size_limit.record_batch(len(attempt.participation.transactions), seconds)
 
     def _remove_blocking_sessions(self) -> None:
         """An interactive transaction cannot wait for its turn while an earlier turn waits for its locks."""

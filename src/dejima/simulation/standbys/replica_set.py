@@ -108,6 +108,9 @@ class ReplicaSet:
 
     def _learn_epoch(self, name: str, epoch: int) -> bool:
         """Return False if node `name` knows of a later primary."""
+        if 0 < self._known_epochs[name] < epoch:
+            call_node = self._cluster.processes[name].call_node
+            self._scheduler.schedule(0.0, call_node, lambda node, now: node.handle_failover(self.name, now))
         self._known_epochs[name] = max(epoch, self._known_epochs[name])
         return epoch == self._known_epochs[name]
 
