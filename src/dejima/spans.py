@@ -149,6 +149,8 @@ def _covers_key(span: LockKey, key: LockKey) -> bool:
 def _overlaps_span(first: LockKey, second: LockKey) -> bool:
     if (first[2] is None) != (second[2] is None) or len(first) != len(second):
         return True
+    if first[5:] != second[5:]:
+        return False
     if first[2] is not None:
         low, high = max(first[2], second[2]), min(first[3], second[3])
         if low > high or not (first[4] or second[4]):
