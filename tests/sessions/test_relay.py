@@ -100,6 +100,16 @@ def assert_same_responses(cluster, plain_url, requests):
 
 
 SCRIPTS = {
+    "prepared_begin": [
+        build_parse("BEGIN", "start") + wire.SYNC,
+        build_bind("start") + build_message(b"D", b"P\0") + build_execute() + wire.SYNC,
+        build_bind("start") + build_execute() + wire.SYNC,
+        "INSERT INTO note VALUES (1); ROLLBACK",
+        build_bind("start", values=[b"1"]) + build_execute() + wire.SYNC,
+        build_bind("start") + build_execute() + wire.SYNC,
+        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; INSERT INTO note VALUES (2)",
+        "COMMIT",
+    ],
     "errors": [
         "SELECT 1; SELECT missing FROM item",
         "wat",

@@ -22,9 +22,13 @@ MAX_PIPELINE_BYTES = 1024 * 1024
 _QUERY, _PARSE, _BIND, _DESCRIBE, _EXECUTE, _CLOSE, _SYNC, _FLUSH, _TERMINATE, _FUNCTION_CALL = b"QPBDECSHXF"
 _COPY_TYPES = b"dcf"
 _MAX_SCRIPT_STATEMENT_COUNT = 10 * limits.MAX_STATEMENT_COUNT
+_BIND_COMPLETE, _NO_DATA = wire.build_message(b"2"), wire.build_message(b"n")
+_DESCRIBE_PORTAL = wire.build_message(b"D", b"P\0")
+_EMPTY_ARGUMENTS = (bytes(6), bytes(4) + wire.COUNT.pack(1) + bytes(2))
+"""No parameters, and results as text."""
 _USUAL_ENDINGS = {
     describe + execute + wire.SYNC: (len(describe), execute)
-    for describe in (b"", wire.build_message(b"D", b"P\0"))
+    for describe in (b"", _DESCRIBE_PORTAL)
     for execute in (wire.build_message(b"E", b"\0" + wire.LENGTH.pack(row_count)) for row_count in (0, 1))
 }
 """What drivers send after binding the unnamed portal, with the length of its Describe and its Execute."""
@@ -158,6 +162,16 @@ def _add_message(commands: list[Command], message: bytes) -> None:
         commands.append(Command(is_simple=True))
     else:
         raise ValueError
+
+
+def predict_bind_response(command: Command) -> bytes | None:
+    """Return the server's answer to the `messages` of a statement without parameters or rows, if certain."""
+    if command.is_simple:
+        return b""
+    if command.arguments not in _EMPTY_ARGUMENTS:
+        return None
+    bind = wire.build_message(b"B", b"\0%b\0%b" % (command.statement_name or b"", command.arguments))
+    return {bind: _BIND_COMPLETE, bind + _DESCRIBE_PORTAL: _BIND_COMPLETE + _NO_DATA}.get(command.messages)
 
 
 def split_query(command: Command, codec: str) -> list[Command]:

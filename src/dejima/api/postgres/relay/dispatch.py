@@ -13,7 +13,12 @@ from dejima.api.context import RelayContext
 from dejima.api.postgres import errors
 from dejima.api.postgres.errors import FatalError, SqlError, convert_refusal
 from dejima.api.postgres.relay.channel import BackendLostError, Channel, RelayedError
-from dejima.api.postgres.relay.commands import MAX_INLINE_SQL_BYTES, Command, replace_sql
+from dejima.api.postgres.relay.commands import (
+    MAX_INLINE_SQL_BYTES,
+    Command,
+    predict_bind_response,
+    replace_sql,
+)
 from dejima.api.postgres.relay.commit import Committer
 from dejima.api.postgres.relay.hot_rows import HotRowWriter
 from dejima.api.postgres.relay.prepared import Execution, Prepared, PreparedStatements
@@ -157,7 +162,7 @@ class Dispatcher:
         ):
             await self._provide_shared_tables(execution)
         if statement.kind is Kind.BEGIN and command.execution:
-            return await self._begin_explicitly(execution)
+            return await self._begin_explicitly(execution, is_alone=is_alone)
         if statement.is_bare and command.is_simple:
             await state.record_assignments(statement, [])
             self._backend.output += _SET_COMPLETE
@@ -187,7 +192,8 @@ class Dispatcher:
             return await self.statements.send_command(command, execution.prepared)
         if transaction is not None and self._has_write_token and await transaction.can_relay(statement):
             return await transaction.relay_statement(execution)
-        if is_bound and (transaction is not None or statement.assignments or statement.outcome_key):
+        needs_locks = transaction is not None and statement.kind not in _ENDING_KINDS
+        if is_bound and (needs_locks or statement.assignments or statement.outcome_key):
             execution.values = await self.statements.decode_arguments(
                 command, execution.prepared, state.database
             )
@@ -293,11 +299,15 @@ class Dispatcher:
             if statement.keyword == "listen":
                 self._channel.client.idle_timeout_seconds = math.inf
 
-    async def _begin_explicitly(self, execution: Execution) -> None:
-        if self.transaction is None and execution.command.is_simple and execution.statement.is_bare:
+    async def _begin_explicitly(self, execution: Execution, *, is_alone: bool) -> None:
+        command = execution.command
+        can_defer = (
+            self.transaction is None and execution.statement.is_bare and (is_alone or command.is_simple)
+        )
+        if can_defer and (bind_response := predict_bind_response(command)) is not None:
             self.begin_transaction()
             self._backend.defer_begin()
-            self._backend.output += _BEGIN_COMPLETE
+            self._backend.output += bind_response + _BEGIN_COMPLETE
             return
         transaction = self.transaction or self.begin_transaction()
         transaction.add_command(execution, has_effect=False)
