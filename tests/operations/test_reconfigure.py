@@ -265,7 +265,7 @@ def test_restart_with_edited_files_never_diverges(start_alliance):
     cluster.corrupt_database("a", "ALTER TABLE item RENAME value TO amount")
     alliance.get_share("a", "abc")["view"] = "SELECT id, amount + 1 AS value FROM item"
     cluster.write_configuration("a")
-    with pytest.raises(DejimaError, match="the copies would differ"):
+    with pytest.raises(DejimaError, match="group abc cannot start: the copies differ"):
         cluster.start_node("a")
     assert cluster.submit_transaction("b", "INSERT INTO item VALUES (0, 0)")["status"] == "unavailable"
     alliance.get_share("a", "abc")["view"] = "SELECT id, amount AS value FROM item"
