@@ -39,6 +39,7 @@ FUNCTIONS = READS | EFFECTS | {"set_user": "PERFORM set_config('app.user', 'ann'
 def member(create_postgresql_database):
     schema = f"""{CAB_SCHEMA} CREATE TABLE cache (id int); CREATE TABLE note (id int PRIMARY KEY, n int);
     INSERT INTO note VALUES (1), (2); CREATE EXTENSION tablefunc; CREATE EXTENSION "uuid-ossp";
+    CREATE EXTENSION citext;
     CREATE FUNCTION add_fare(int, int) RETURNS int STABLE RETURN $1 + (SELECT fare FROM cab WHERE id = $2);
     CREATE AGGREGATE sum_fare(int) (SFUNC = add_fare, STYPE = int, INITCOND = 0);
     CREATE OPERATOR + (FUNCTION = add_fare, LEFTARG = int, RIGHTARG = int);

@@ -8,6 +8,7 @@ import psycopg
 import pytest
 
 from tests.support.alliances import AllianceBuilder
+from tests.support.clusters import wait_until
 from tests.support.proxies import record_traffic
 
 PEERS, GROUPS = "abc", ("ab", "bc")
@@ -92,14 +93,15 @@ def run_workload(cluster, sqlite_peer):
             yield peer, (outcome, str(error.value))
     with ThreadPoolExecutor(12) as pool:
         yield from pool.map(lambda peer: (peer, cluster.commit_transaction(peer, INCREMENT)), PEERS * 30)
-    cluster.corrupt_database(sqlite_peer, "UPDATE item SET value = 7 WHERE id = 2")
-    for peer in PEERS:
-        for path in ("/v1/verify", "/v1/status", "/metrics", "/console", "/console/overview"):
-            yield peer, cluster.send_request(peer, "GET", path).raise_for_status().text
     cluster.kill_node("b")
     yield "a", cluster.submit_transaction("a", INCREMENT)
     cluster.start_node("b")
     yield "a", cluster.commit_when_available("a", INCREMENT)
+    cluster.corrupt_database(sqlite_peer, "UPDATE item SET value = 7 WHERE id = 2")
+    wait_until(lambda: "(id=2)" in str(cluster.get_status(sqlite_peer)["groups"]))
+    for peer in PEERS:
+        for path in ("/v1/verify", "/v1/status", "/metrics", "/console", "/console/overview"):
+            yield peer, cluster.send_request(peer, "GET", path).raise_for_status().text
 
 
 @pytest.mark.parametrize("postgresql_peers", [("b",), ("a", "c")], ids=["relay", "ends"], indirect=True)

@@ -58,6 +58,7 @@ WITH function AS (
             SELECT FROM pg_depend JOIN pg_extension AS extension ON extension.oid = refobjid
             WHERE classid = p.tableoid AND objid = p.oid AND deptype = 'e' AND (provolatile = 'i'
                 OR (proargtypes::oid[] || prorettype) && '{{cstring,internal}}'::regtype[]::oid[]
+                OR lanname = 'internal' OR p.oid IN (SELECT typsend FROM pg_type WHERE oid >= 16384)
                 OR lanname = 'c' AND extname = ANY ('{{{_EXTENSIONS_WITHOUT_QUERIES}}}'))))
 SELECT CASE WHEN lanname IN ('sql', 'plpgsql') THEN 'function' ELSE 'opaque' END, proname::text,
     concat_ws(';', coalesce(pg_get_function_sqlbody(oid), prosrc) || chr(10), array_to_string(proconfig, ';'),
