@@ -58,6 +58,14 @@ processes offered all 7,000 operations/s with 2.4 cores and a lag p99 of 1.7 ms,
 - A first mock assigned every ride to one fleet, whose pool then queued for 0.9 s. In a real run, each of the 20 busiest origins had
   within 1.5 percentage points of the share that sizes its pool.
 
+## The share of bookings
+
+A ride arrival used to become a booking whenever no ride was due, and rides waited only 50 ms. So a slow system got more of its most
+expensive write. In quarter seconds around a simulated stall of 300 ms, bookings were 0 to 3.4 times their nominal share. With a drawn share and a
+reserve of 0.5 s of waiting rides, they were 0.88 to 1.21 times. The mix over a whole run is the same, but tail latencies from before
+this change are not comparable. A reserve of 1 s would not fill within the default warm-up. Making an arrival wait for a due ride was rejected on paper: one member's
+outage would then count in the latency of all others. A longer stall therefore still raises the share.
+
 ## Wrong guesses and regressions
 
 - Leads looked like the cause of the slower `minimal` profile. At 5f6e0fa it had 86/172 and 80/194 with them, 82/180 and 85/159 without, and

@@ -1,12 +1,17 @@
 """The generated alliance and the mix of operations have the documented shape."""
 
 import tomllib
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 
 import pytest
 
 from dejima.bench.benchmarks import create_workload, generate_directory
-from dejima.bench.gimlet.assignments import is_zone_barred
+from dejima.bench.gimlet.assignments import (
+    CANCELLED_RIDE,
+    COMPLETED_RIDE,
+    MEAN_RIDE_STEP_COUNT,
+    is_zone_barred,
+)
 from dejima.bench.gimlet.templates import TAKEN_MESSAGE
 from dejima.bench.parameters import ChainParameters, GimletParameters
 from dejima.bench.workload import Shard, sample_operations
@@ -94,3 +99,19 @@ def test_only_busy_origins_get_http_workers(tmp_path, parameters, expected_peers
     peers = {file.parent.name: tomllib.loads(file.read_text()) for file in tmp_path.glob("peers/*/peer.toml")}
     worker_counts = {name: peer["http_workers"] for name, peer in peers.items() if "http_workers" in peer}
     assert worker_counts == dict.fromkeys(expected_peers, 2)
+
+
+def test_share_of_bookings_does_not_follow_a_stall():
+    workload = create_workload(GimletParameters(scale=0.04), Shard(0, 1), 0)
+    open_operations, ride_kinds = deque(), defaultdict(list)
+    for now in (index / 7000 for index in range(-28_000, 21_000)):
+        while open_operations and open_operations[0][0] <= now and not 1 <= now < 1.3:
+            workload.handle_commit(open_operations.popleft()[1], now)
+        operation = workload.create_operation(0, now)
+        open_operations.append((now + 0.07, operation))
+        if now >= 0 and operation.kind in {*COMPLETED_RIDE, *CANCELLED_RIDE}:
+            ride_kinds[now // 0.25].append(operation.kind)
+
+    shares = [MEAN_RIDE_STEP_COUNT * kinds.count("book") / len(kinds) for kinds in ride_kinds.values()]
+    assert shares == [pytest.approx(1, abs=0.3)] * 12
+    assert sum(shares) / 12 == pytest.approx(1, abs=0.05)

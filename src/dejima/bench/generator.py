@@ -29,6 +29,8 @@ MIN_PROGRESS_REQUEST_COUNT = 100
 PROGRESS_SECONDS = 0.5
 CLEANUP_CONCURRENCY = 64
 TIMER_RESOLUTION_SECONDS = 0.001
+MIN_RAMP_FRACTION = 0.2
+"""The rate rises from this fraction during the first half of the warm-up."""
 
 
 class Endpoint(Protocol):
@@ -206,6 +208,8 @@ class LoadGenerator:
             rate, burst = self._arrival_rate, self._load.burst
             if burst and 0 <= arrival_time - burst.at_seconds < burst.duration_seconds:
                 rate *= burst.factor
+            elif arrival_time < -(ramp_seconds := self._load.warmup_seconds / 2):
+                rate *= max(MIN_RAMP_FRACTION, 2 + arrival_time / ramp_seconds)
             self._arrival_time += self._random.expovariate(rate)
             self._start_next_operation(self._request_count, arrival_time)
 

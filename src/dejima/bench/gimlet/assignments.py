@@ -25,6 +25,10 @@ RACING_FRACTION = 0.005
 """Bookings that name the vehicle of the previous claim, which is usually still undecided."""
 STEP_INTERVAL_SECONDS = 0.05
 """The least time between the outcome of one step of an assignment and its next step."""
+RESERVE_SECONDS = 0.5
+"""Rides wait about this long for their next step, so a shorter stall does not turn arrivals into bookings."""
+SHARE_CORRECTION, WARMUP_SHARE_CORRECTION = 0.1, 0.3
+"""The share of bookings deviates by this fraction in order to keep that reserve, and to build it."""
 
 
 def is_zone_barred(booking: dict[str, int]) -> bool:
@@ -54,7 +58,7 @@ class Assignment:
 
 
 class AssignmentTracker:
-    """Turns each arrival into the next step of an assignment that is due, or else into a new assignment."""
+    """Turns each arrival into a new assignment, or into the next step of one that is due."""
 
     def __init__(
         self,
@@ -72,13 +76,18 @@ class AssignmentTracker:
         shuffled = [Vehicle(fleet, vehicle_id) for fleet, vehicle_id in vehicles]
         random.shuffle(shuffled)
         self._free_vehicles = deque(shuffled)
+        self._min_free_count = len(shuffled) / 2
         self._last_claimed = shuffled[0]
         self._assignments: dict[int, Assignment] = {}
         self._waiting_rides: deque[tuple[float, Assignment]] = deque()
         self._waiting_breaks: deque[tuple[float, Assignment]] = deque()
 
     def create_ride_operation(self, now: float) -> Operation:
-        return self._resume_assignment(self._waiting_rides, now) or self._start_ride()
+        rides, has_spare_vehicles = self._waiting_rides, len(self._free_vehicles) > self._min_free_count / 2
+        has_choice = has_spare_vehicles and rides and rides[0][0] <= now
+        if has_choice and self._random.random() < self._get_booking_share(now):
+            return self._start_ride()
+        return self._resume_assignment(rides, now) or self._start_ride()
 
     def create_status_operation(self, now: float) -> Operation:
         return self._resume_assignment(self._waiting_breaks, now) or self._start_break()
@@ -106,6 +115,13 @@ class AssignmentTracker:
         if message == ZONE_MESSAGE:
             return is_zone_barred(assignment.parameters)
         return assignment.is_contested and message == TAKEN_MESSAGE
+
+    def _get_booking_share(self, now: float) -> float:
+        """`now` is negative during the warm-up."""
+        has_reserve = now - self._waiting_rides[0][0] >= RESERVE_SECONDS - STEP_INTERVAL_SECONDS
+        if has_reserve or len(self._free_vehicles) < self._min_free_count:
+            return (1 - SHARE_CORRECTION) / MEAN_RIDE_STEP_COUNT
+        return (1 + (WARMUP_SHARE_CORRECTION if now < 0 else SHARE_CORRECTION)) / MEAN_RIDE_STEP_COUNT
 
     def _start_break(self) -> Operation:
         self._require_free_vehicle(self.create_status_operation)
