@@ -43,6 +43,7 @@ series, so compare only within a row.
 | | TPC-B, unmanaged | 1,893, 1,963, 2,022 | 2,135, 2,091, 2,228 |
 | That and fewer waits | TPC-B, managed | 431, 413, 443 | 485, 458, 480 |
 | | ORM, shared row | 499, 442, 460 | 468, 458, 481 |
+| Deferring a prepared `BEGIN` | TPC-B, unmanaged | 1,743, 1,763, 1,712 | 1,929, 2,051, 2,000 |
 
 Matching a driver's usual request in one step, with smaller changes, took a `production` worker from 4,338 to 3,480 executed lines
 per interactive transaction, including its share of the other requests. Its effect on the rates is within the noise.
