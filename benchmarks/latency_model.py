@@ -103,7 +103,7 @@ class Machine:
             self._run_pass()
 
     def start_fault(self, arguments):
-        self.sync_seconds, self.link_seconds = arguments.slow_sync_ms / 1000, arguments.slow_link_ms / 2000
+        self.sync_seconds, self.link_seconds = arguments.slow_sync_ms / 1000, arguments.slow_link_ms / 1000
         self.work["pause"] = arguments.pause_seconds
 
     def receive_frame(self, sender, messages, now):
@@ -192,11 +192,7 @@ class Model:
         now, machine = self.scheduler.now, self.machines[receiver]
         arrival_time = self._arrival_times[sender, receiver] = max(
             self._arrival_times[sender, receiver] + 1e-7,
-            now
-            + ONE_WAY_SECONDS
-            + machine.link_seconds
-            + self.machines[sender].link_seconds
-            + self.draw_delay(JITTER_SECONDS),
+            now + ONE_WAY_SECONDS + self.machines[sender].link_seconds + self.draw_delay(JITTER_SECONDS),
         )
         self.scheduler.schedule(
             arrival_time - now, machine.add_event, partial(machine.receive_frame, sender, messages)
@@ -274,7 +270,7 @@ def main():
     parser.add_argument("--slow-node", help="the node that has the faults below, from the second 1")
     parser.add_argument("--slow-sync-ms", type=float, default=1000 * SYNC_SECONDS)
     parser.add_argument("--pause-seconds", type=float, default=0)
-    parser.add_argument("--slow-link-ms", type=float, default=0, help="added to the slow node's round trips")
+    parser.add_argument("--slow-link-ms", type=float, default=0, help="added to what the slow node sends")
     parser.add_argument("--no-delegation", action="store_true")
     arguments = parser.parse_args()
     parameters = GimletParameters(scale=0.05, rides_per_vehicle=1, delegation=not arguments.no_delegation)

@@ -6,7 +6,7 @@ from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.attempts.executor import Executor
 from dejima.protocol.attempts.participant_state import Failure, ParticipantState, Phase
 from dejima.protocol.attempts.table import AttemptTable
-from dejima.protocol.clock import Clock, get_size_allowance
+from dejima.protocol.clock import TICK_SECONDS, Clock, get_size_allowance
 from dejima.protocol.decision.consensus import Consensus
 from dejima.protocol.decision.delivery import Delivery
 from dejima.protocol.decision.fencing import Fencing
@@ -240,8 +240,10 @@ class Participant:
         if is_awaited and participation.header.batch is None and not participation.is_blocking:
             participation.is_blocking = True
             self._outbox.send(coordinator, Blocking(number))
+        round_trip_ticks = int(participation.header.round_trip_ms / 1000 / TICK_SECONDS)
+        is_late = age_ticks >= 2 * round_trip_ticks
         if coordinator != self._roster.name and (
-            self._detector.is_suspected(coordinator, allowance)
+            (is_late and self._detector.is_suspected(coordinator, allowance + round_trip_ticks))
             or self._blocks_commits(participation, allowance)
         ):
             self._seal_attempt(participation)
