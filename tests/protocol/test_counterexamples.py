@@ -2,6 +2,8 @@
 
 import dataclasses
 
+import pytest
+
 from dejima.protocol.messages import Confirm, Decision, Delta, Vote, VoteType
 from dejima.protocol.recovery import recover_state
 from dejima.protocol.witness_messages import (
@@ -146,7 +148,8 @@ def test_duplicate_delta_of_a_confirmed_attempt_holds_no_lock_while_another_part
     scenario.heal_and_check()
 
 
-def test_witness_replaces_an_incarnation_that_a_delayed_request_superseded():
+@pytest.mark.parametrize("loses_reply", [False, True])
+def test_witness_replaces_an_incarnation_that_a_delayed_request_superseded(loses_reply):
     scenario = LayoutScenario("ab")
     witness = scenario.nodes["w1"]
     delayed = scenario.hold_messages(Recover, sender="w1")
@@ -160,6 +163,11 @@ def test_witness_replaces_an_incarnation_that_a_delayed_request_superseded():
     scenario.wait_until(lambda: not witness.node.is_recovering)
 
     scenario.cluster.network.send_message("w1", "w2", request)
+    if loses_reply:
+        lost_reply = scenario.hold_messages(RecoverReply, sender="w2")
+        scenario.wait_until(lambda: lost_reply.packets)
+        scenario.release_messages(lost_reply, drop=True)
+        scenario.restart_node("w2")
     scenario.run_for(0.5)
     scenario.nodes["w3"].crash()
 

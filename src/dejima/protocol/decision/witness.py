@@ -287,10 +287,11 @@ class Witness:
             self._start_incarnation()
             return
         sender_index = self._members.index(sender)
-        is_outdated = (
-            reported < own or reply.incarnations[sender_index] < self._stamp.incarnations[sender_index]
-        )
-        if is_outdated or not self._stamp.is_recovering or sender in self._merged_from:
+        if reply.incarnations[sender_index] < (known := self._stamp.incarnations[sender_index]):
+            # After a disk loss, the sender may have recovered without learning of its higher incarnation.
+            self._handle_recover(sender, witness_messages.Recover(known))
+            return
+        if reported < own or not self._stamp.is_recovering or sender in self._merged_from:
             return
         self.store.merge_state(reply.logs, reply.marks)
         self._outbox.log(self.store.create_checkpoint())
