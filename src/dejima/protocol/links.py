@@ -21,6 +21,8 @@ _LOSS_COUNT = 3
 _LOSS_WINDOW_SECONDS = 5.0
 """A link that needed `_LOSS_COUNT` separate retransmissions within this time counts as slow too."""
 _MIN_SLOW_VOTE_SECONDS = 0.06
+_MAX_VOTE_DELAY_SECONDS = 0.25
+"""Slower votes mostly wait in a queue. A longer lead would hold more locks, and lengthen that queue."""
 _VOTE_MEMORY_SECONDS = 2.0
 _PING_INTERVAL_SECONDS = 0.1
 _REFRESH_INTERVAL_SECONDS = 0.4
@@ -60,6 +62,11 @@ class LinkMonitor:
         self.own_round_trip_ms = 0
         """To a majority of this peer's witnesses, if that is persistently slow."""
         clock.add_timer(self._ping_watched, lambda: self._watched)
+
+    def get_delay(self, node: str) -> float:
+        """Return the seconds by which an attempt that needs `node` should lead, or 0.0."""
+        link_seconds = self.slow_links.get(node, 0.0)
+        return min(self.slow_nodes.get(node, 0.0), link_seconds + _MAX_VOTE_DELAY_SECONDS)
 
     def record_demand(self) -> None:
         """A transaction waits for some node."""

@@ -290,9 +290,8 @@ class Coordinator:
 
     def _get_slowest_round_trip(self, attempt: CoordinatorState) -> float:
         """Return the round-trip time of the slowest awaited peer that counts as slow, or 0.0."""
-        slow_nodes = self._links.slow_nodes
-        peers = self._list_awaited_peers(attempt) if slow_nodes else ()
-        return max((slow_nodes.get(peer, 0.0) for peer in peers), default=0.0)
+        peers = self._list_awaited_peers(attempt) if self._links.slow_nodes else ()
+        return max(map(self._links.get_delay, peers), default=0.0)
 
     def abort_attempt(self, attempt: CoordinatorState, reason: AbortReason) -> None:
         """End an attempt that has not been proposed."""

@@ -192,13 +192,13 @@ class Participant:
 
     def _compute_lead(self, participation: ParticipantState) -> float:
         """Return the expected time until the decision if the attempt needs a slow link, and else 0.0."""
-        header, slow_nodes = participation.header, self._links.slow_nodes
+        header = participation.header
         round_trip_seconds = header.round_trip_ms / 1000
         # The vote and the decision each take half a round trip, and the witnesses one.
         delay_seconds = 2 * round_trip_seconds if round_trip_seconds > self._links.threshold_seconds else 0.0
         for group in participation.cascade.checksums.keys() & self._groups.states.keys():
             for member in self._groups.states[group].others:
-                delay_seconds = max(delay_seconds, slow_nodes.get(member, 0.0))
+                delay_seconds = max(delay_seconds, self._links.get_delay(member))
         return delay_seconds and delay_seconds + self._clock.typical_seconds
 
     def _handle_tick(self) -> None:
