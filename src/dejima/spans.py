@@ -82,6 +82,16 @@ def split_spans(locks: LockSet) -> tuple[list[Interval], list[Interval], bool]:
     return points, ranges, has_codes
 
 
+def _add_span(spans: list[tuple[LockKey, int]], span: LockKey, mode: int) -> None:
+    """Extend the last of `spans` if `span` continues it, as those of successive chunks usually do."""
+    if spans and span[4:] == (b"",):
+        last, last_mode = spans[-1]
+        if last[3:] == (span[2] - 1, b"") and last_mode == mode and last[2] <= last[3] < span[3]:
+            spans[-1] = create_range_span(span[1], last[2], span[3]), mode
+            return
+    spans.append((span, mode))
+
+
 class SpanIndex:
     """The spans of one lock set."""
 
@@ -93,7 +103,7 @@ class SpanIndex:
     def add_spans(self, locks: LockSet) -> None:
         for key, mode in locks.items():
             if key[0] == SPAN and key != HAS_SPANS:
-                self._spans.setdefault(key[1], []).append((key, mode))
+                _add_span(self._spans.setdefault(key[1], []), key, mode)
 
     def has_conflict(self, locks: Iterable[tuple[LockKey, int]]) -> bool:
         """Return whether a span conflicts with one of `locks`, whose keys may be spans too."""

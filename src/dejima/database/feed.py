@@ -13,6 +13,7 @@ from msgspec import Raw, Struct, msgpack
 from dejima.database.chunks import split_rows
 from dejima.database.interface import Commit, CommittedChanges, Operations
 from dejima.database.refusals import StepError
+from dejima.database.waiting import yield_if_due
 from dejima.sql.catalog import Table
 from dejima.transactions import Status
 
@@ -76,6 +77,7 @@ def _iterate_encoded_operations(commit: Commit) -> Iterator[tuple[str, list[Raw]
     for part in chain([unpacked], map(split_rows, commit.chunks)):
         for head, rows in groupby(part, _decode_head):
             yield head.table, list(rows)
+        yield_if_due()
 
 
 def add_feed_schema(encoded_schemas: bytes, position: int, tables: Iterable[Table]) -> bytes:

@@ -15,6 +15,8 @@ from dejima.database.refusals import (
 from dejima.transactions import Status
 
 _ROW_OVERHEAD_BYTES = 64
+_ENCODED_VALUE_OVERHEAD_BYTES = VALUE_OVERHEAD_BYTES - 5
+"""The encoding of a value has about five bytes besides its text."""
 
 
 class MemoryBudget:
@@ -36,7 +38,7 @@ class MemoryBudget:
     def add_operation(self, operation: tuple[str, Row | None, Row | None]) -> None:
         """Like `add_rows` for its images, with their encoded size as a quicker measure of the values."""
         _, old, new = operation
-        image_bytes = _ROW_OVERHEAD_BYTES + VALUE_OVERHEAD_BYTES * len(old or new or ())
+        image_bytes = _ROW_OVERHEAD_BYTES + _ENCODED_VALUE_OVERHEAD_BYTES * len(old or new or ())
         self.byte_count += len(encode(operation)) + (2 * image_bytes if old and new else image_bytes)
         if self.byte_count > self.max_bytes:
             raise self.build_error()

@@ -108,7 +108,7 @@ class Executor:
             else:
                 self._propagator.propagate_changes(participation, execution, execution.results)
             if execution.chunks and execution.vote_type is VoteType.YES:
-                yield from self._stager.stage_chunks(participation, execution.chunks)
+                yield from self._stager.wait_for_stage(participation, execution.chunks)
             if not (
                 cascade.pending_deltas
                 and cascade.consume_deltas(self._roster.alliance.settings.max_transaction_bytes)
@@ -134,7 +134,7 @@ class Executor:
         may_assume = may_follow and participation.origin is None
         conflict_count = claim_count = 0
         if self._stager.stages:
-            self._stager.discard_stage(participation)
+            self._stager.cancel_stage(participation)
         while True:
             if cascade.pending_deltas or not cascade.may_stay_packed:
                 cascade.consume_deltas(self._roster.alliance.settings.max_transaction_bytes)
@@ -277,7 +277,7 @@ class Executor:
             participation, step, first.trial.locks if first else {}
         )
         if trial.chunks and participation.origin is not None and not trial.steps[0].changes:
-            yield from self._stager.stage_chunks(participation, trial.chunks)
+            yield from self._stager.wait_for_stage(participation, trial.chunks)
         run = TrialRun(trial, {0: trial.steps[0]}, (), False, None)
         return run if self._check_run(participation, run) else None
 

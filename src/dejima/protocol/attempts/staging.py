@@ -32,7 +32,7 @@ class Stager:
         self._stage_ids = count()
         self._clock.add_timer(self._discard_outdated, lambda: self.stages)
 
-    def stage_chunks(self, participation: ParticipantState, chunks: tuple[bytes, ...]) -> Evaluation[None]:
+    def wait_for_stage(self, participation: ParticipantState, chunks: tuple[bytes, ...]) -> Evaluation[None]:
         """Wait until the database has written or declined `chunks`, whose locks `participation` holds."""
         if participation.connection_id is not None:
             return  # The transaction of its session has the rows.
@@ -41,7 +41,7 @@ class Stager:
         while stage.is_writing:
             yield Wait.RESUME
 
-    def discard_stage(self, participation: ParticipantState) -> None:
+    def cancel_stage(self, participation: ParticipantState) -> None:
         """Call this before another trial of `participation`, which the staged rows would block."""
         if stage := self.stages.pop(participation, None):
             self._jobs.submit_job(DiscardStage(stage.stage_id), lambda _: None)
@@ -59,4 +59,4 @@ class Stager:
     def _discard_outdated(self) -> None:
         for participation in list(self.stages):
             if participation.phase is Phase.FAILED or not participation.held_locks:
-                self.discard_stage(participation)
+                self.cancel_stage(participation)
