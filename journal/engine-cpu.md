@@ -115,3 +115,11 @@ Two further changes were timed in a loop, in three alternating runs, in µs:
 | No expiry of idempotency results, as an upper bound for a cheaper one | At most 2% of the engine's time |
 | No `BEGIN IMMEDIATE` for a trial of column copies | Not built. While another connection holds the write lock, the peer would block in the apply instead of refusing. |
 | A Bloom filter of idempotency keys | Not built. A lookup is 1.5 to 3% of an origin's CPU time, and a day of keys would saturate a small filter. |
+
+## After the memory budget and the lanes
+
+`benchmarks.engine gimlet` took 1,080 µs per write against 855 at befe0ab. Time in SQLite and in the kernel was unchanged. A count of bytecodes found
+one large item, the budget's loop over each captured value (8%), which now measures the encoded operation instead. No other function exceeds 4%, apart from generated code.
+
+Three alternating runs on a slower machine then gave 1,321, 1,239 and 1,449 µs against 1,172, 965 and 1,300, so it remains 11 to 28% slower.
+Database jobs are 14% of a dispatcher's profile, which bounds the gain of closing that gap at about 2%.

@@ -135,3 +135,54 @@ Seconds per statement of `dejima bench large`, in two alternating pairs of runs 
 | PostgreSQL, 50,000 rows | 9.9 to 13.3; 11.5 to 17.6 | 6.1 to 8.4; 10.9 to 16.9 |
 
 So SQLite became slower. A sampled profile of its peers showed no single cause.
+
+## Peers that work at the same time
+
+Microseconds per row of a three-peer chain's update, with all stages in one process:
+
+| | Statement | Origin's chunks | Each receiver | Each apply |
+|---|---:|---:|---:|---:|
+| SQLite | 2.7 | 7.9 | 7 to 15 | 3.2 |
+| PostgreSQL | 20 | 6 | 39 | 14 |
+
+No function had more than a sixth of the profile, so trimming could not give 3x. Running the stages together could give 2x.
+
+| Option | Verdict |
+|---|---|
+| Send the real delta as an open stream | Not built. A sender whose chunks turn out to conflict would have to withdraw it. |
+| **Chosen:** a speculation outside the attempt | Votes and checksums are unchanged. It is a cache of locked trials, keyed by the chunks' bytes. |
+| Offer every chunk early | Breaks P6: a second statement, a trigger or a join can hide or replace what an earlier chunk shows. |
+| Name the stream by the attempt | The origin's attempt has only a private number until its trial ends, and that number counts local writes. The priority names it instead. |
+
+The origin's check that no row is written twice costs about 1 µs per row. On SQLite's lane it lengthened the stall of other writes, so it runs beside them.
+
+## Staging on PostgreSQL
+
+Commits apply in timestamp order, so every write waited for the large apply: 4.1 s for 200,000 updated rows. Giving that commit a lead would not help,
+because a lead ends at 1.5 s. The rows are now written before the vote, while the peer's locks protect them. A sender stages while its receivers run.
+Only the last peer's staging adds to the time, as its apply did.
+
+Seconds per statement of `dejima bench large --rows 200000`, one run each on the same 8 virtual cores:
+
+| | SQLite | PostgreSQL | Longest other write on PostgreSQL |
+|---|---|---|---|
+| befe0ab | 7.6, 9.1, 7.5 | 28.5, 41.5, 29.4 | 4.6 |
+| 96eab02 | 8.0, 8.9, 8.2 | 20.1, 29.5, 20.9 | 4.1 |
+| With speculation and staging, under a profiler | 5.1, 5.7, 4.4 | 12.4, 17.7, 11.9 | 0.39 |
+
+The last row has 60 small writes per second in an open loop, to other rows of the same table. The others had 12 to 32, to another table.
+The statement, the slowest receiver and the apply remain serial. Two trials of chunks at once, and staging between them, were not built.
+
+The new probes found two other faults. `WHERE id = -1` locked the table. A large write that was coalesced with a small one ran undivided.
+
+## Wide rows
+
+100 rows of 1 MB were an ordinary write, because only rows were counted. They peaked at 664 MB from SQLite and 778 MB from PostgreSQL,
+and the first was refused because its receiver seemed unreachable.
+
+| Change | Peak from SQLite | From PostgreSQL |
+|---|---:|---:|
+| A step above 4 MiB is large; chunks of 512 KiB; equal chunks share memory; the feed does not decode them | 486 | 473 |
+| The log and the archive do not copy a large frame; timeouts grow with compressed bytes | 369 | 433 |
+
+Each ordinary step pays for one encoding of its operations.

@@ -67,3 +67,27 @@ connection runs the next checkpoint copies the whole log again.
 
 A full integrity check at each start would take time in proportion to the database. Instead, a connection that meets
 corruption leaves a marker, and only a marked file is checked. Each copy for a mirror or a backup gets a `quick_check`.
+
+## The cost of the sync before a confirmation
+
+On 76 machines, that sync added 14 ms to the p50 and 23 ms to the p99 of `minimal`.
+
+| Option | Verdict |
+|---|---|
+| Confirm once the log and the mirror have the commit | No. After a power loss, a direct reader would miss acknowledged commits until the peer starts. |
+| Apply first, and sync the database together with the log | Not built. A reader sees commit C, and a power loss undoes it in both files. The mirror process or the neighbors vouch for the restart while the witnesses are down, and a local write L takes that position. A reader then sees L without C, which breaks P3. Waiting for every undecided attempt instead would keep peers from starting while a witness is down. Feed cursors after C would expire too. |
+| Sync the frames together with the log, and publish them after both | Not built. SQLite does both within `COMMIT`, so every trial would wait for the sync. |
+| Submit the sync last in the pass, and poll it first in the next | No gain |
+| **Chosen:** zeros ahead of the log's end, so that a sync allocates nothing | An `fdatasync` of 4 KB takes 0.15 ms instead of 0.34. It helps until the file has reached its usual size. |
+
+Standard p50/p99 in ms of `gimlet --apps 2 --dispatchers 2 --fleets 4 --rate 500`, in three alternating runs on 8 virtual cores that were 60 to 78% busy:
+
+| Variant | Runs | Dispatchers' CPU seconds |
+|---|---|---|
+| Appending | 29/72, 26/65, 39/105 | 5.9 |
+| With zeros ahead | 24/70, 32/65, 38/82 | 6.1 |
+| Also last in the pass | 35/64, 31/58, 30/61 | 6.2 |
+| No sync, which breaks P1 | 27/52, 16/46, 22/47 | 5.7 |
+| befe0ab, which has none | 13/27, 17/37, 14/31 | 4.6 |
+
+These runs cannot resolve the gain of the zeros. They do show that about half of the gap to befe0ab remains without the sync.
