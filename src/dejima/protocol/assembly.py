@@ -17,6 +17,7 @@ from dejima.protocol.attempts.chunk_trials import ChunkTrials
 from dejima.protocol.attempts.coordinator import Coordinator
 from dejima.protocol.attempts.executor import Executor
 from dejima.protocol.attempts.large_trials import LargeTrials
+from dejima.protocol.attempts.lock_waits import LockWaits
 from dejima.protocol.attempts.participant import Participant
 from dejima.protocol.attempts.prepared_sessions import SessionPreparer
 from dejima.protocol.attempts.propagation import Propagator
@@ -137,18 +138,17 @@ class PeerAssembly:
         large_trials = LargeTrials(roster, outbox, estimator, chunk_trials, speculator)
         round_grants = RoundGrants(outbox)
         propagator = Propagator(roster, outbox, random, groups, steps, trials, transfer, round_grants)
+        lock_waits = LockWaits(roster, outbox, locks, hot_keys, attempts, trials)
         executor = Executor(
             roster,
             clock,
-            outbox,
             history,
-            locks,
             runner,
             detector,
             fencing,
             consensus,
             groups,
-            hot_keys,
+            lock_waits,
             attempts,
             steps,
             trials,

@@ -1,6 +1,6 @@
 """The coordinator role: collects votes until an attempt is quiescent, and proposes its commit."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import partial
 
@@ -21,6 +21,7 @@ from dejima.protocol.attempts.coordinator_state import (
     Yielded,
 )
 from dejima.protocol.attempts.executor import Executor
+from dejima.protocol.attempts.leads import Leads
 from dejima.protocol.attempts.participant import Participant
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.attempts.table import AttemptTable
@@ -71,9 +72,6 @@ _MAX_UNORDERED_ABORT_COUNT = 4
 """After this many aborts, a write follows only older attempts, so that it cannot starve."""
 _PROBE_TICKS = 4
 _LATE_VOTE_SECONDS = 0.04
-_MIN_LEAD_MICROSECONDS = 25_000
-_MAX_STRAGGLER_RATIO = 0.2
-"""A slow node that more attempts need may be overloaded, and then batches help it."""
 _REPORT_MARGIN_TICKS = 10
 _VOTE_TIMEOUT_MARGIN_TICKS = 15
 """The vote deadline exceeds the unreachable timeout by this much, so that it catches only lost messages."""
@@ -107,9 +105,7 @@ class Coordinator:
         self.collecting: dict[int, CoordinatorState] = {}
         """Attempts that this peer may still abort, or promise a floor for."""
         self._proposed: dict[int, CoordinatorState] = {}
-        self.straggler_time = 0.0
-        """When one of the few attempts that need a slow node last committed."""
-        self._slow_ratio = 0.0
+        self.leads = Leads(self._clock, self._outbox, self._links, self._order)
         self._private_count = 0
         self._clock.add_timer(self._handle_tick)
 
@@ -267,18 +263,10 @@ class Coordinator:
             if self._abort_if_unreachable(attempt) or self._yield_if_suspected(attempt):
                 continue
             if self._links.own_round_trip_ms:
-                self._extend_lead(attempt, self._links.own_round_trip_ms / 1000)
+                self.leads.extend_lead(attempt, self._links.own_round_trip_ms / 1000)
             if min(age_ticks, clock.tick - attempt.progress_tick) > self._compute_vote_timeout(attempt):
                 self._outbox.counters["vote_timeouts"] += 1
                 self.abort_attempt(attempt, Interrupted(is_vote_timeout=True))
-
-    def _extend_lead(self, attempt: CoordinatorState, round_trip_seconds: float) -> None:
-        """Send a floor before a lead ends, because a request for it would cross this peer's slow link."""
-        proposals = [vote.proposal for vote in attempt.votes.values() if vote.proposal > vote.clock]
-        if proposals and max(attempt.floor, min(proposals)) < self._order.read_clock(
-            1.5 * round_trip_seconds
-        ):
-            self._announce_floor(attempt, self._order.read_clock(2 * round_trip_seconds), attempt.votes)
 
     def _compute_vote_timeout(self, attempt: CoordinatorState) -> float:
         ticks = self._detector.timeout_ticks + self._clock.slack_ticks + _VOTE_TIMEOUT_MARGIN_TICKS
@@ -321,17 +309,7 @@ class Coordinator:
         if self._clock.now - attempt.participation.start_time > _LATE_VOTE_SECONDS:
             self._links.sample_node(sender)
         attempt.record_vote(sender, vote, self._groups)
-        if vote.proposal > max(vote.clock, attempt.floor) + _MIN_LEAD_MICROSECONDS:
-            self._announce_floor(attempt, vote.proposal, attempt.votes)
-        elif 0 < vote.proposal < attempt.floor - _MIN_LEAD_MICROSECONDS:
-            self._announce_floor(attempt, attempt.floor, [sender])
-
-    def _announce_floor(self, attempt: CoordinatorState, timestamp: int, voters: Iterable[str]) -> None:
-        """Spare `voters` the wait that precedes a request for the floor."""
-        attempt.floor = timestamp
-        for peer in voters:
-            if attempt.votes[peer].proposal < timestamp - _MIN_LEAD_MICROSECONDS:
-                self._outbox.send(peer, Floor(attempt.participation.header.number, timestamp, is_lead=True))
+        self.leads.announce_lead(attempt, sender, vote)
 
     def _evaluate(self, attempt: CoordinatorState) -> None:
         if self._detector.unreachable and self._abort_if_unreachable(attempt):
@@ -444,21 +422,10 @@ class Coordinator:
             return
         attempt.enter_phase(CoordinatorPhase.ENDED)
         self._outbox.counters["committed_attempts"] += 1
-        self._record_slow_nodes(attempt)
+        self.leads.record_slow_nodes(attempt)
         origins = [peer for peer, vote in attempt.votes.items() if vote.has_clients]
         self._delivery.deliver_commit(attempt_id, record, origins)
         attempt.policy.handle_commit(attempt)
-
-    def _record_slow_nodes(self, attempt: CoordinatorState) -> None:
-        links, transactions, step_mask = self._links, attempt.participation.transactions, 0
-        for peer in links.slow_nodes.keys() & attempt.votes.keys() if links.slow_nodes else ():
-            step_mask |= attempt.votes[peer].step_mask or (1 << len(transactions)) - 1
-        self._slow_ratio += (step_mask.bit_count() / max(len(transactions), 1) - self._slow_ratio) / 64
-        if step_mask and self._slow_ratio < _MAX_STRAGGLER_RATIO:
-            self.straggler_time = self._clock.now
-        if links.own_round_trip_ms or (step_mask and not links.slow_links.keys().isdisjoint(attempt.votes)):
-            for transaction in transactions.values():
-                transaction.needs_slow_link = True
 
     def _list_awaited_peers(self, attempt: CoordinatorState) -> Iterator[str]:
         yield from attempt.non_yes_votes

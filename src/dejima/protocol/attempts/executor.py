@@ -7,16 +7,10 @@ from functools import partial
 from dejima.database.interface import Accepted
 from dejima.database.refusals import TRANSACTION_TOO_LARGE, build_row_limit_error
 from dejima.protocol.apply.history import CommitHistory
-from dejima.protocol.attempts import pipeline
 from dejima.protocol.attempts.cascade import Results
 from dejima.protocol.attempts.client_run import ClientRun
 from dejima.protocol.attempts.large_trials import LargeTrials
-from dejima.protocol.attempts.ordered_claims import (
-    MAX_ADMITTED_COUNT,
-    MAX_CLAIM_BACKLOG,
-    MAX_CLAIM_TRIAL_COUNT,
-    wait_for_range,
-)
+from dejima.protocol.attempts.lock_waits import FollowPolicy, LockWaits
 from dejima.protocol.attempts.participant_state import Execution, Failure, ParticipantState, Phase
 from dejima.protocol.attempts.propagation import Propagator
 from dejima.protocol.attempts.staging import Stager
@@ -27,40 +21,29 @@ from dejima.protocol.clock import Clock
 from dejima.protocol.decision.consensus import Consensus
 from dejima.protocol.decision.fencing import Fencing
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.locks import LockTable
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.roster import Roster
-from dejima.protocol.messages import Contended, VoteType
-from dejima.protocol.outbox import Outbox
+from dejima.protocol.messages import VoteType
 from dejima.protocol.refusals import (
     create_conflict_refusal,
     create_unreachable_refusal,
     create_witness_refusal,
 )
-from dejima.protocol.transactions.hot_keys import MIN_RIVAL_COUNT, HotKeys
 from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
-from dejima.spans import HAS_SPANS
-from dejima.transactions import Refusal, Status
-
-_MAX_PIPELINED_TRIAL_SECONDS = 0.1
-"""A trial delays the apply of its predecessors, so a slower one waits for their locks instead."""
-_MAX_PIPELINED_CONFLICT_COUNT = 6
-"""Each set of predecessors can make a trial need the locks of another set, without end."""
+from dejima.transactions import Refusal
 
 
 @dataclass(eq=False)
 class Executor:
     _roster: Roster
     _clock: Clock
-    _outbox: Outbox
     _history: CommitHistory
-    _locks: LockTable
     _runner: TrialRunner
     _detector: FailureDetector
     _fencing: Fencing
     _consensus: Consensus
     _groups: Groups
-    _hot_keys: HotKeys
+    _waits: LockWaits
     _attempts: AttemptTable
     _steps: StepBuilder
     _trials: AttemptTrials
@@ -129,10 +112,9 @@ class Executor:
     def _run_inputs(self, participation: ParticipantState) -> Evaluation[TrialRun | None]:
         """Return a valid and locked trial of all inputs so far, or None if the attempt has ended."""
         cascade, batch = participation.cascade, participation.header.batch
-        host, client_run = batch.host if batch else "", participation.client_run
+        client_run = participation.client_run
         may_follow = self._roster.alliance.settings.pipelining and participation.may_pipeline
-        may_assume = may_follow and participation.origin is None
-        conflict_count = claim_count = 0
+        policy = FollowPolicy(may_follow, may_follow and participation.origin is None)
         if self._stager.stages:
             self._stager.cancel_stage(participation)
         while True:
@@ -145,11 +127,7 @@ class Executor:
                 return None
             if cascade.is_packed:
                 return (yield from self._run_large_step(participation, None))
-            predecessors: pipeline.Predecessors | None = ()
-            may_assume = may_assume and not participation.held_locks
-            if host or (participation.awaited_locks and not may_assume) or participation.predecessors:
-                predecessors = self._select_predecessors(participation, host, may_follow)
-            if predecessors is None:
+            if (predecessors := self._waits.select_predecessors(participation, policy)) is None:
                 yield Wait.POLL
                 continue
             steps, start_time = self._steps.build_steps(participation), self._clock.now
@@ -157,9 +135,8 @@ class Executor:
             may_rerun = batch is not None and cascade.input_count and not is_replayed
             if may_rerun and self._unbatch_sessions(participation, steps):
                 return None
-            run = yield from self._trials.run_steps(
-                participation, steps, predecessors, may_assume and not predecessors
-            )
+            policy.may_assume &= not predecessors
+            run = yield from self._trials.run_steps(participation, steps, predecessors, policy.may_assume)
             if run is None:
                 continue
             if client_run is not None and is_replayed:
@@ -179,36 +156,19 @@ class Executor:
                 if not origin.accept_trial(participation, run.trial):
                     return None
                 if not _has_changes(run.results):
-                    may_follow = False  # A local commit does not wait for any decision.
+                    policy.may_follow = False  # A local commit does not wait for any decision.
                     if participation.predecessors:
                         self._attempts.fail_attempt(participation, Failure())
                         return None
                     if predecessors:
                         continue
-            claim_count += 1
-            may_assume &= (
-                HAS_SPANS in run.trial.locks and claim_count < MAX_CLAIM_TRIAL_COUNT and not predecessors
-            )
-            participation.is_claiming = may_assume
-            if (wait := self._trials.lock_run(participation, run)) is None:
-                if batch is not None and batch.is_contended:
-                    self._hot_keys.record_conflict(run.trial.locks, host)
+            if (wait := self._waits.lock_run(participation, run, policy)) is None:
                 return run
-            if wait is Wait.RESUME and may_assume:
-                if not self._queue_claim(participation):
-                    return None
-                yield from wait_for_range(participation, self._locks)
-            elif wait is Wait.RESUME:
-                self._outbox.counters["lock_waits"] += 1
-                self._hot_keys.record_conflict(run.trial.locks, host if batch and batch.is_contended else "")
-                if not host and participation.origin is None:
-                    self._report_contention(participation)
-                conflict_count += bool(predecessors)
-                may_follow &= conflict_count < _MAX_PIPELINED_CONFLICT_COUNT
-                may_follow &= self._clock.now - start_time < _MAX_PIPELINED_TRIAL_SECONDS
-                yield from _wait_for_blockers(participation, may_follow)
-            else:
+            seconds = self._clock.now - start_time
+            if wait is not Wait.RESUME:
                 yield wait
+            elif not (yield from self._waits.wait_for_locks(participation, run, policy, seconds)):
+                return None
 
     def _unbatch_sessions(self, participation: ParticipantState, steps: Steps) -> bool:
         """Fail the attempt and return True if a change has returned to a step before an interactive one.
@@ -227,45 +187,6 @@ class Executor:
         """Only a write that runs alone can travel in chunks. A failure without steps has each retried so."""
         error = build_row_limit_error(self._roster.max_inline_rows)
         self._attempts.fail_attempt(participation, Failure(error.build_refusal(self._roster.name)))
-
-    def _queue_claim(self, participation: ParticipantState) -> bool:
-        """Return whether an ordered claim may wait for its range. If not, fail the attempt."""
-        self._outbox.counters["claim_waits"] += 1
-        if len(participation.blockers) >= MAX_CLAIM_BACKLOG:
-            message = "too many writes wait for the same rows"
-            refusal = Refusal(Status.OVERLOADED, "queue_full", message, self._roster.name)
-            self._attempts.fail_attempt(participation, Failure(refusal))
-            self._locks.cancel_wait(participation)
-            return False
-        if len(participation.blockers) >= MAX_ADMITTED_COUNT:
-            self._report_contention(participation)
-        return True
-
-    def _report_contention(self, participation: ParticipantState) -> None:
-        """Tell the origin of contention that it cannot see in its own locks."""
-        rivals = [rival for rival in participation.blockers if isinstance(rival, ParticipantState)]
-        if len(rivals) >= MIN_RIVAL_COUNT:
-            keys = participation.cascade.list_row_keys()
-            if all(keys.isdisjoint(rival.cascade.list_row_keys()) for rival in rivals[:MIN_RIVAL_COUNT]):
-                self._outbox.send(participation.header.coordinator, Contended(participation.header.number))
-
-    def _select_predecessors(
-        self, participation: ParticipantState, host: str, may_follow: bool
-    ) -> pipeline.Predecessors | None:
-        """Return None while an earlier turn of the same queue waits only for its trial."""
-        linked = pipeline.list_unapplied(participation.predecessors)
-        if not may_follow:
-            return linked
-        if participation.awaited_locks:
-            return (
-                pipeline.extend_predecessors(participation, self._locks.list_holders(participation)) or linked
-            )
-        if not host or participation.held_locks:
-            return linked
-        earlier_turns = self._attempts.list_earlier_turns(participation, host)
-        if any(other.phase is Phase.EVALUATING and not other.awaited_locks for other in earlier_turns):
-            return None
-        return pipeline.extend_predecessors(participation, earlier_turns) or linked
 
     def _run_large_step(
         self, participation: ParticipantState, first: TrialRun | None
@@ -316,14 +237,6 @@ class Executor:
             if group in self._groups.unstarted:
                 return self._groups.create_refusal(group)
         return None
-
-
-def _wait_for_blockers(participation: ParticipantState, may_follow: bool) -> Evaluation[None]:
-    """Wait until the blockers are gone, or until the attempt can execute on top of them."""
-    blockers, participation.may_follow = participation.blockers, may_follow
-    while blockers and not (may_follow and pipeline.extend_predecessors(participation, blockers)):
-        yield Wait.RESUME
-    participation.may_follow = False
 
 
 def _has_large_step(results: Results) -> bool:

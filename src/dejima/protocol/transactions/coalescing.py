@@ -62,7 +62,7 @@ class Coalescer(BatchPolicy):
         self._suspended_until -= len(transactions) * _SUSPENSION_SECONDS / _SUSPENSION_WRITE_COUNT
         # The origin cannot know which writes will reach a slow member.
         is_suspended = self._clock.now < max(
-            self._suspended_until, self._coordinator.straggler_time + 2 * _SUSPENSION_SECONDS
+            self._suspended_until, self._coordinator.leads.straggler_time + 2 * _SUSPENSION_SECONDS
         )
         candidates: dict[tuple[bool, int], list[Transaction]] = {}
         remainder = []
