@@ -38,7 +38,7 @@ FUNCTIONS = READS | EFFECTS | {"set_user": "PERFORM set_config('app.user', 'ann'
 @pytest.fixture(scope="module")
 def member(create_postgresql_database):
     schema = f"""{CAB_SCHEMA} CREATE TABLE cache (id int); CREATE TABLE note (id int PRIMARY KEY, n int);
-    INSERT INTO note VALUES (1), (2); CREATE EXTENSION tablefunc; CREATE EXTENSION "uuid-ossp";
+    INSERT INTO note VALUES (1), (2); CREATE EXTENSION tablefunc;
     CREATE EXTENSION citext;
     CREATE FUNCTION add_fare(int, int) RETURNS int STABLE RETURN $1 + (SELECT fare FROM cab WHERE id = $2);
     CREATE AGGREGATE sum_fare(int) (SFUNC = add_fare, STYPE = int, INITCOND = 0);
@@ -61,8 +61,13 @@ def test_hazard_60_server_reports_the_reads_that_no_plan_has(member, call):
     assert have_conflict(trial, member.run_statements("DELETE FROM cab WHERE id = 1"))
 
 
-def test_extension_function_without_queries_needs_no_report(member):
-    assert member.database.pool.auditor.find_scope("SELECT uuid_generate_v4()") is None
+def test_extension_function_without_queries_needs_no_report(postgresql_url):
+    """The shared `member` has an operator that reads a table, so all its statements need a report."""
+    schema = f'{CAB_SCHEMA} CREATE EXTENSION tablefunc; CREATE EXTENSION "uuid-ossp"'
+    with closing(Member(postgresql_url, schema)) as member:
+        find_scope = member.database.pool.auditor.find_scope
+        assert find_scope("SELECT uuid_generate_v4()") is None
+        assert find_scope(f"SELECT {CROSSTAB}").reachable_tables == {"cab"}
 
 
 def test_reported_reads_keep_the_row_locks_of_the_statement_itself(member):
