@@ -5,7 +5,9 @@ Usage: python -m benchmarks.restart_with_keys [--key-count 20000000] [--database
 
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from itertools import repeat
 from pathlib import Path
 
 import psycopg
@@ -53,12 +55,14 @@ def measure_restarts(
     with create_cluster(ChainParameters(database=database), directory) as cluster:
         start_all_nodes(cluster)
         histories = []
-        for label in ("first start", "restart", f"restart with {key_count=}", "later"):
+        phases = {"first start": 0, "restart": 0, f"restart with {key_count=}": key_count, "later": 0}
+        for label, new_key_count in phases.items():
             start_time = time.time()
             if label.startswith("restart"):
                 with cluster.stop_nodes(ORIGINS):
-                    for origin in ORIGINS if "key_count" in label else ():
-                        insert_keys(cluster.manifest.peers[origin].database_url, key_count)
+                    urls = [cluster.manifest.peers[origin].database_url for origin in ORIGINS]
+                    with ThreadPoolExecutor() as executor:
+                        list(executor.map(insert_keys, urls if new_key_count else (), repeat(new_key_count)))
                     os.sync()
                     start_time = time.time()
                 wait_until_ready(cluster.directory, cluster.manifest.nodes, 600)
