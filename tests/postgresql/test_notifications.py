@@ -5,6 +5,8 @@ from contextlib import closing
 import psycopg
 import pytest
 
+from dejima.database.interface import Commit
+from dejima.database.postgresql.installation import uninstall_objects
 from tests.database.members import Member, build_step
 from tests.database.test_postgresql import CAB_SCHEMA, CAB_SHARE, INCREMENT, define_trigger
 from tests.postgresql.test_member_code import UNDONE, define_function
@@ -13,6 +15,9 @@ DELIVERED = {
     "plain_call": """PERFORM pg_notify('events', E'a "b" \\\\ (c),\\n''é'''), pg_notify('events', NULL)""",
     "plain_statement": """NOTIFY events; NOTIFY "Events", 'it''s "a" \\ b\n(c)'""",
     "dynamic_statement": "EXECUTE format('NOTIFY %I, %L', 'Events', 'a\\b''c')",
+    "own_search_path": "PERFORM pg_notify('events', 'a')",
+    "empty_path": "PERFORM pg_notify('events', 'a')",
+    "dollar_quotes": "NOTIFY events /* why */, $p$it''s$p$",
     "undone_call": UNDONE.format("PERFORM pg_notify('events', 'no')")
     + "; PERFORM pg_notify('events', 'yes')",
     "mixed": "NOTIFY events, '1'; PERFORM pg_notify('events', '2'), undone_call(); NOTIFY events, '3'",
@@ -22,14 +27,16 @@ REFUSED = {
     "undone_statement": UNDONE.format("NOTIFY events"),
     "undone_by_caller": UNDONE.format("PERFORM plain_statement()"),
     "hidden_statement": "SET LOCAL client_min_messages = error; NOTIFY events",
-    "own_search_path": "PERFORM pg_notify('events', 'a')",
+    "reordered_path": "PERFORM pg_notify('events', 'a')",
 }
 
 
 @pytest.fixture(scope="module")
 def member(create_postgresql_database):
     schema = CAB_SCHEMA + "".join(define_function(*item) for item in (DELIVERED | REFUSED).items())
-    schema += "ALTER FUNCTION own_search_path SET search_path = public;"
+    schema += "ALTER FUNCTION own_search_path SET search_path = public SECURITY DEFINER;"
+    schema += "ALTER FUNCTION empty_path SET search_path = '';"
+    schema += "ALTER FUNCTION reordered_path SET search_path = public, pg_catalog;"
     schema += define_trigger("AFTER UPDATE", "PERFORM pg_notify('events', NEW.fare::text)")
     with closing(Member(create_postgresql_database(), schema, CAB_SHARE)) as member:
         yield member
@@ -69,19 +76,31 @@ def test_incoming_change_notifies_and_a_refused_step_does_not(member, listener):
     assert [payload for _, payload in collect_notifications(listener)] == ["70", "71", "73"]
 
 
+def test_equal_notifications_of_different_transactions_are_all_sent(member, listener):
+    expected = collect_notifications(listener, "SELECT plain_call(), plain_call()")
+    trial = member.run_steps([build_step("SELECT plain_call(), plain_call()")] * 3)
+    sizes = {index: len(step.operations) for index, step in enumerate(trial.steps)}
+    commit = Commit("batch", trial.operations, [], step_sizes=sizes)
+    member.database.apply_commits([commit] * 2, member.database.get_applied_position() + 2, 1000.0)
+    assert collect_notifications(listener) == expected * 6
+
+
 @pytest.mark.parametrize("call", [*(f"{name}()" for name in REFUSED), "current_schema"])
 def test_write_that_cannot_be_reproduced_is_refused(member, call):
     assert member.get_refusal(INCREMENT, f"SELECT {call}").code == "uncaptured_effect"
     assert member.get_refusal(INCREMENT) is None
 
 
-def test_warning_names_a_trigger_whose_notification_cannot_be_captured(postgresql_url):
+def test_search_path_of_a_function_is_extended_until_the_peer_is_uninstalled(postgresql_url):
     schema = CAB_SCHEMA + define_trigger("AFTER UPDATE", "PERFORM pg_notify('events', '')")
-    setting = "ALTER FUNCTION react SET search_path = {}public".format
-    with closing(Member(postgresql_url, schema + setting(""), CAB_SHARE)) as member:
+    with closing(
+        Member(postgresql_url, schema + "ALTER FUNCTION react SET search_path = public", CAB_SHARE)
+    ) as member:
         [warning] = member.database.list_schema_warnings()
         assert "trigger react on table cab" in warning and "dejima_internal_notify, pg_catalog" in warning
-        with psycopg.connect(postgresql_url) as connection:
-            connection.execute(setting("dejima_internal_notify, pg_catalog, "))
         member.restart()
         assert not member.database.list_schema_warnings() and member.get_refusal(INCREMENT) is None
+    uninstall_objects(postgresql_url)
+    with psycopg.connect(postgresql_url) as connection:
+        [(settings,)] = connection.execute("SELECT proconfig FROM pg_proc WHERE proname = 'react'")
+    assert settings == ["search_path=public"]

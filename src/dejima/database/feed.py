@@ -50,7 +50,7 @@ def encode_batch(commits: Sequence[Commit]) -> tuple[bytes, int]:
 def _create_entry(commit: Commit) -> tuple[Any, ...]:
     if commit.chunks or len(commit.operations) > MAX_FEED_ROW_COUNT:
         return _create_bounded_entry(commit, MAX_ENTRY_BYTES)
-    return _split_operations(commit, commit.operations), commit.timestamp, commit.delegated_origins
+    return split_operations(commit, commit.operations), commit.timestamp, commit.delegated_origins
 
 
 def _create_bounded_entry(commit: Commit, max_bytes: int) -> tuple[Any, ...]:
@@ -67,7 +67,7 @@ def _create_bounded_entry(commit: Commit, max_bytes: int) -> tuple[Any, ...]:
     operations: list[Any] = []
     for table, rows in _iterate_encoded_operations(commit) if row_counts else ():
         operations += map(Raw.copy, rows) if table in row_counts else [None] * len(rows)
-    steps = {name: list(filter(None, each)) for name, each in _split_operations(commit, operations).items()}
+    steps = {name: list(filter(None, each)) for name, each in split_operations(commit, operations).items()}
     return steps, commit.timestamp, commit.delegated_origins, omitted_tables
 
 
@@ -150,7 +150,7 @@ def list_schemas(
     return [*(msgpack.decode(encoded_schemas) if encoded_schemas else ()), [end_position, columns]]
 
 
-def _split_operations(commit: Commit, operations: Operations) -> dict[str, Operations]:
+def split_operations(commit: Commit, operations: Operations) -> dict[str, Operations]:
     """Return the `operations` of `commit` by transaction id."""
     if commit.step_sizes is None:
         return {commit.transaction_id: operations}

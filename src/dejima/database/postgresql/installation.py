@@ -11,7 +11,7 @@ from dejima.database.origin import ORIGIN_FUNCTION
 from dejima.database.postgresql import queries
 from dejima.database.postgresql.connection import Connection, Session, build_call, build_settings_call
 from dejima.database.postgresql.errors import ServerError
-from dejima.database.postgresql.notifications import install_notify_function
+from dejima.database.postgresql.notifications import install_notify_function, restore_search_paths
 from dejima.database.postgresql.origin import DROP_UNUSED_FUNCTION_SQL, define_origin_function
 from dejima.database.postgresql.prepared import CREATE_MARKERS_SQL
 from dejima.database.postgresql.queries import CREATE_VIEW_ANCHOR, NOTIFY_SCHEMA, OWN_SCHEMA, VIEW_ANCHOR
@@ -121,6 +121,8 @@ def uninstall_objects(url: str) -> None:
     try:
         with closing(Connection(url)) as connection:
             lock_database(connection)
+            with connection.open_session() as session:
+                restore_search_paths(session)
             connection.execute_command(
                 *build_call(f"DROP SCHEMA IF EXISTS {OWN_SCHEMA}, {NOTIFY_SCHEMA} CASCADE")
             )

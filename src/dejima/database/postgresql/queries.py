@@ -5,7 +5,7 @@ NOTIFY_SCHEMA = f"{OWN_SCHEMA}_notify"
 """Holds only the function that captures calls of `pg_notify`, so it can be first in a search path."""
 NOTIFY_REMEDY = (
     "call pg_notify without a schema name, and begin a search_path that the function sets with "
-    f"{NOTIFY_SCHEMA}, pg_catalog"
+    f"{NOTIFY_SCHEMA}, pg_catalog, which the peer does itself if its role owns the function"
 )
 VIEW_ANCHOR = f"{OWN_SCHEMA}.shared_table"
 """An empty type on which every shared table depends. Dropping it drops them in all sessions."""

@@ -22,6 +22,7 @@ from dejima.database.postgresql.errors import DEADLOCK_DETECTED, QUERY_CANCELED,
 from dejima.database.postgresql.expiry import RowExpiry
 from dejima.database.postgresql.installation import lock_database
 from dejima.database.postgresql.key_filter import KeyFilter
+from dejima.database.postgresql.notifications import SEND_SQL, list_repetitions
 from dejima.database.postgresql.prepared import DELETE_MARKER_SQL, PreparedTransactions
 from dejima.database.postgresql.queries import COMMITS_TABLE, OWN_SCHEMA, RESULTS_TABLE
 from dejima.database.postgresql.replay import ROW_COUNT_MISMATCH, Replayer
@@ -170,6 +171,9 @@ class PostgresqlStore:
             prepared_ids.discard(commits[0].transaction_id)
         else:
             self._store_state(partial(self._try_statements, statements + replay), state)
+            if replay and replay[0][0] == SEND_SQL:
+                for sql, rows in list_repetitions(commits):
+                    self._try_statements([(sql, [rows])])
 
     def _try_prepared(
         self, commit: Commit, statements: list[Statement], replay: list[Statement]
