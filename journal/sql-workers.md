@@ -60,3 +60,5 @@ client needs 8 to 12 ms per transaction, against 2.9 ms on unmanaged tables. The
   virtual CPU. With an idle-priority loop on every core, TPC-B fell to 241/s.
 - **More workers for writes.** From one to three, select-only rose from 18,600 to 27,200/s, and the workers' CPU time per TPC-B
   transaction from 1.8 to 2.6 ms, for 409 against 498/s.
+  Against a direct connection, four workers instead of two took select-only from 0.41x to 0.49x, and unmanaged TPC-B from 0.55x to
+  0.51x. The default on 8 cores stays two.
