@@ -27,6 +27,7 @@ from dejima.transactions import Statement
 _LIMIT_CODES = (TRANSACTION_TOO_LARGE, "statement_timeout", "result_too_large")
 
 _APPLY_RETRY_SECONDS = 0.05
+_LONG_TRIAL_OPERATION_COUNT = 250
 
 _memory_database_numbers = count()
 
@@ -56,7 +57,11 @@ class SqliteDatabase(Engine):
         if not requests:
             self._release_connection()
         if not requests or requests[-1].connection_id is None:
-            return super().run_trials(requests)
+            trials = super().run_trials(requests)
+            for trial in trials:
+                if trial.steps and len(trial.steps[0].operations) >= _LONG_TRIAL_OPERATION_COUNT:
+                    waiting.sleep(0)  # The event loop runs before the next chunk of a large transaction.
+            return trials
         trials = super().run_trials(requests[:-1])
         self._sqlite.keeps_trial_open = True
         try:
