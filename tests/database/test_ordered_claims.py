@@ -86,7 +86,7 @@ def test_trial_that_is_valid_on_a_base_equals_the_trial_after_its_commit(databas
     random, assuming_count = Random(order), 0
     with open_member(database_url, order) as member:
         for first_ride in range(0, 800, 8):
-            member.commit_statements("UPDATE cab SET ride = NULL")
+            member.commit_statements(f"UPDATE cab SET ride = NULL WHERE ride < {first_ride - 8}")
             steps = [generate_step(random, ride) for ride in range(first_ride, first_ride + 8)]
             trials = request_trials(member, steps[:3])
             trials += request_trials(member, steps[3:], trials)
@@ -99,6 +99,21 @@ def test_trial_that_is_valid_on_a_base_equals_the_trial_after_its_commit(databas
                     assuming_count += bool(trial.assumed_rows)
 
     assert assuming_count > 10
+
+
+def test_claims_follow_an_uncommitted_cancellation(postgresql_url):
+    with open_member(postgresql_url, "since, name") as member:
+        [booking] = request_trials(member, [request_ride(1, 1)])
+        member.apply_trial(booking)
+        trials = request_trials(member, [build_step("UPDATE cab SET ride = NULL WHERE ride = 1")])
+        trials += request_trials(member, [request_ride(2, 1), request_ride(3, 1)], trials)
+        cancellation, first, second = trials
+
+        assert first.operations[0][1] == booking.operations[0][1]
+        assert member.database.is_valid_on_base(first, cancellation.operations)
+        assert member.database.is_valid_on_base(second, cancellation.operations + first.operations)
+        assert not member.database.is_valid_on_base(first, [])
+        assert not member.database.is_valid_on_base(second, cancellation.operations)
 
 
 def test_claims_of_one_range_share_a_round_trip(postgresql_url):
@@ -119,8 +134,7 @@ def test_claim_does_not_silently_skip_a_row_that_moved_ahead_since_its_last_clai
         [aborted] = request_trials(member, [request_ride(1, 1)])
         name = aborted.operations[0][1][0]
         member.commit_statements(f"UPDATE cab SET since = CASE name WHEN '{name}' THEN {since} ELSE 8 END")
-        holder = member.run_statements(f"UPDATE cab SET zone = 0 WHERE name = '{name}'")
 
-        [trial] = request_trials(member, [request_ride(2, 1)], [holder])
+        [trial] = request_trials(member, [request_ride(2, 1)], holders=[aborted])  # Any writer has that key.
 
         assert trial.operations[0][1][0] == name

@@ -127,6 +127,10 @@ class Trial(Struct, gc=False):
     """The trial saw at least the commits up to this position."""
     assumed_rows: Collection[Row] = ()
     """Rows that its ordered claims left to uncommitted ones. It counts only if `is_valid_on_base`."""
+    assumed_operations: Sequence[Any] = ()
+    """Uncommitted operations on some of `assumed_rows` that it replayed, so as to claim those rows."""
+    changes_ordered_range: bool = False
+    """It changes a row in a range that has ordered claims, on top of which it is probably valid."""
 
     @property
     def operations(self) -> Operations:

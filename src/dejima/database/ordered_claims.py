@@ -11,11 +11,20 @@ from typing import Any
 
 from dejima.changes import EXCLUSIVE, READ, LockKey, LockSet, Row
 from dejima.database.backend import Backend
-from dejima.database.claims import ClaimRegistry, add_named_parameters, bind_filter, current_request
+from dejima.database.claims import (
+    ClaimRegistry,
+    RunningClaim,
+    add_named_parameters,
+    bind_filter,
+    current_request,
+)
 from dejima.database.interface import Trial, TrialRequest
+from dejima.database.range_changes import RangeChanges
+from dejima.database.refusals import StepError
 from dejima.rules.locks.planner import LockPlanner
 from dejima.rules.locks.statements import OrderedClaimPlan
-from dejima.spans import have_conflict
+from dejima.spans import HAS_SPANS, have_conflict
+from dejima.transactions import Status
 
 _MAX_RANGE_COUNT = 10_000
 
@@ -31,8 +40,11 @@ def is_valid_on_base(planner: LockPlanner, trial: Trial, base: Sequence[Any]) ->
     changed_rows = {
         order.get_row_id(old) for table, old, _ in base if old for order in planner.orders.get(table, ())
     }
-    return changed_rows.issuperset(trial.assumed_rows) and not have_conflict(
-        trial.locks, planner.lock_skipped_rows(base)
+    unseen = [each for each in base if each not in trial.assumed_operations]
+    return (
+        changed_rows.issuperset(trial.assumed_rows)
+        and all(base.count(each) == 1 for each in trial.assumed_operations)
+        and not have_conflict(trial.locks, planner.lock_skipped_rows(unseen))
     )
 
 
@@ -44,6 +56,7 @@ class OrderedClaimRunner:
             (each.prefix or plan.order.table).name for each in plan.range_reads.accesses
         )
         registry.key_names.add(plan.claim.identity.name)
+        registry.ranges.add_order(plan.order, plan.claim)
         self._plan = plan
         self._backend = backend
         self._registry = registry
@@ -58,6 +71,9 @@ class OrderedClaimRunner:
             return None
         plan.other_reads.add_locks(parameters, locks)
         order_key = order.name, *range_key[1:]
+        changes = self._registry.ranges.use_range(order_key)
+        changes.drop_unlocked_rows(request.excluded_keys)
+        self._ask_for_returned_row(request, changes)
         locks[order_key] = EXCLUSIVE  # Interleaved steps of one trial then claim one after another.
         taken_rows, claimed_rows = self._list_taken_rows(request, order_key), []
         try:
@@ -65,10 +81,13 @@ class OrderedClaimRunner:
             rows = self._run_statement(request, parameters, taken_rows)
             operations = self._backend.operations[start:]
             claimed_rows = [old for name, old, _ in operations if old and name == order.table.name]
+        except StepError:
+            locks[HAS_SPANS] = 0  # The protocol repeats a claim that a server lock has stopped.
+            raise
         finally:
             taken_rows += self._list_taken_rows(request, order_key)  # It may share a transaction with others.
             if claimed_rows and len(claimed_rows) == plan.claim.evaluate_limit(parameters):
-                ranks = order.add_claim_locks(
+                changes.claimed_ranks = ranks = order.add_claim_locks(
                     range_key[1:], claimed_rows, locks, is_descending=plan.is_descending
                 )
                 taken_rows = [row for row in taken_rows if order.may_have_rank(row, *ranks)]
@@ -117,35 +136,25 @@ class OrderedClaimRunner:
         )
 
     def _list_taken_rows(self, request: TrialRequest, order_key: LockKey) -> list[Row]:
-        """Return the rows of the range that other uncommitted transactions have claimed."""
+        """Return the rows of the range that other uncommitted transactions have changed."""
         if not request.may_assume:
             return []
-        recent_rows, running_claims = (
-            self._registry.claimed_rows.get(order_key, {}),
-            self._registry.running_claims,
-        )
-        rows = [
-            row
-            for key, row in recent_rows.items()
-            if key in request.excluded_keys and key not in request.held_locks
-        ]
-        return rows + [row for other, key, row in running_claims if key == order_key and other is not request]
+        rows = self._registry.ranges.use_range(order_key).list_removed_rows(request)
+        return rows + self._registry.list_running_claims(request, order_key)
+
+    def _ask_for_returned_row(self, request: TrialRequest, changes: RangeChanges) -> None:
+        """Raise `StepError` if the trial should run again on an operation that returns a row to the range."""
+        needed = self._registry.needed_operations.get(id(request))
+        if needed is not None and (operation := changes.take_returning_operation(request)):
+            needed.append(operation)
+        if needed:
+            raise StepError("conflict", "an uncommitted write precedes the claim", status=Status.OVERLOADED)
 
     def _record_claim(self, request: TrialRequest, order_key: LockKey, claimed_rows: Sequence[Row]) -> None:
-        """Omit a row whose key JSON may not hold exactly."""
-        registry = self._registry
-        rows = registry.claimed_rows[order_key] = {
-            key: row
-            for key, row in registry.claimed_rows.pop(order_key, {}).items()
-            if key in registry.claimants or key in request.excluded_keys
-        }
-        for row in claimed_rows:
-            if all(type(value) in (int, str) for value in self._plan.order.get_row_id(row)):
-                key = self._plan.claim.encode_key(self._plan.order.get_row_id(row)[1:])
-                rows[key], registry.claimants[key] = row, request
-                registry.running_claims.append((request, order_key, row))
-        if len(registry.claimed_rows) > _MAX_RANGE_COUNT:
-            del registry.claimed_rows[next(iter(registry.claimed_rows))]
+        for row in filter(self._plan.order.has_exact_key, claimed_rows):
+            row_id = self._plan.order.get_row_id(row)
+            self._registry.claimants[self._plan.claim.encode_key(row_id[1:])] = request
+            self._registry.running_claims.append(RunningClaim(request, order_key, row, row_id))
 
     @cached_property
     def _filtered_statement(self) -> Any:

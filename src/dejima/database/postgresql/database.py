@@ -172,15 +172,16 @@ class PostgresqlDatabase(Engine):
                 )
                 for index, trial in zip(indexes, repeated, strict=True):
                     trials[index] = trial
-            self.unblock_trials(trials)
-            self._classify_locks(trials)
         except StepError as error:
             return [self.requests.build_refused_trial(request, error, {}) for request in requests]
         return trials
 
     def _run_complete_trials(self, requests: Sequence[TrialRequest]) -> list[Trial]:
         start_time = monotonic()
-        self._complete_trials(requests, trials := self._run_requests(requests), start_time)
+        trials = self._bases.run_with_returned_rows(requests, self._run_requests)
+        self._complete_trials(requests, trials, start_time)
+        self.unblock_trials(trials)
+        self._classify_locks(trials)
         return trials
 
     def unblock_trials(self, trials: Sequence[Trial]) -> None:

@@ -1,6 +1,6 @@
 """Chooses how each trial of a job runs: on cached rows, interleaved with others, or alone."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 
 from dejima.changes import LockSet
@@ -98,11 +98,8 @@ class RequestRunner:
         self, requests: Mapping[int, TrialRequest], plans: Sequence[Sequence[CopyPlan | None]]
     ) -> dict[int, Trial]:
         trials: dict[int, Trial] = {}
-        if self._executor.claims.pending_count and any(
-            self.has_claim(each.steps) for each in requests.values()
-        ):
-            self._executor.claims.wait_for_pending_claims()
         if len(requests) > 1:
+            self._wait_for_other_claims(requests.values())
             trials = self._scheduler.run_independent_trials(
                 {index: each for index, each in requests.items() if not any(plans[index])}
             )
@@ -111,16 +108,22 @@ class RequestRunner:
             for index, each in requests.items()
         }
 
+    def _wait_for_other_claims(self, requests: Iterable[TrialRequest]) -> None:
+        if self._executor.claims.pending_count and any(self.has_claim(each.steps) for each in requests):
+            self._executor.claims.wait_for_pending_claims()
+
     def _run_request(self, request: TrialRequest, plans: Sequence[CopyPlan | None]) -> Trial:
         locks = self._executor.locks = {}
         claims.current_request.set(request)
         if is_hot := has_repeated_rows(request.steps, plans):
             self.copies.load_rows(request.steps, plans)
+        self._wait_for_other_claims([request])
         try:
             self._backend.begin_trial(request.base)
             if request.steps[0].is_partial:
                 self._backend.get_runner().extend_timeout()
-            return Trial(self.copies.run_mixed_steps(request.steps, plans, request.base, is_hot), locks)
+            with self._executor.claims.isolate_request(request):
+                return Trial(self.copies.run_mixed_steps(request.steps, plans, request.base, is_hot), locks)
         except StepError as error:
             return self.build_refused_trial(request, error, locks)
         finally:

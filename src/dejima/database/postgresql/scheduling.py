@@ -112,7 +112,7 @@ class StepScheduler:
         if not ranges:
             return False
         running_claims = self._executor.claims.running_claims if request.may_assume else ()
-        assumable = {(key[0], id(row)) for _, key, row in running_claims}
+        assumable = {(each.order_key[0], id(each.old_image)) for each in running_claims}
         writers = (
             task
             for each in sequences

@@ -29,7 +29,8 @@ def wait_for_range(participation: ParticipantState, locks: LockTable) -> Evaluat
 def _admit_claim(claim: ParticipantState, locks: LockTable) -> bool:
     """Return whether `claim` and all older waiting claims may run again, which they then do together.
 
-    A claim can skip the rows of other claims. Any other write of its range must be applied first.
+    A claim can skip the rows of other claims. Any other write of its range must be applied first, unless a
+    claim already follows it.
     """
     if claim.may_be_overtaken:
         return True
@@ -37,7 +38,8 @@ def _admit_claim(claim: ParticipantState, locks: LockTable) -> bool:
         return False
     holders = []
     for blocker in claim.blockers:
-        if HAS_SPANS in blocker.held_locks:
+        successors = blocker.successors if isinstance(blocker, ParticipantState) else ()
+        if any(HAS_SPANS in each.held_locks for each in (blocker, *successors)):
             holders.append(blocker)
         elif not (
             isinstance(blocker, ParticipantState) and blocker.is_claiming and _admit_claim(blocker, locks)

@@ -13,6 +13,9 @@ from dejima.protocol.attempts.steps import StepBuilder, Steps
 from dejima.protocol.locks import LockTable
 from dejima.protocol.membership.tracking import Tracker
 from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
+from dejima.spans import HAS_SPANS
+
+_MAX_BUSY_CLAIM_COUNT = 4
 
 
 @dataclass(slots=True)
@@ -53,12 +56,17 @@ class AttemptTrials:
             may_assume=may_assume,
         )
         withdrawn_steps: dict[int, Refused] = {}
+        busy_count = 0
         while True:
             trial = (
                 (yield from _run_on_predecessors(request, predecessors)) if predecessors else (yield request)
             )
             if trial is None:
                 return None
+            if may_assume and busy_count < _MAX_BUSY_CLAIM_COUNT and _is_blocked_claim(trial):
+                busy_count += 1  # Its locks would stop or wound the chain of its range.
+                yield Wait.DATABASE
+                continue
             withdrawn = self._tracker.is_enabled and self._tracker.find_withdrawn_step(request.steps, trial)
             if not withdrawn or withdrawn[0] == len(request.steps) - 1:
                 break
@@ -72,11 +80,13 @@ class AttemptTrials:
             self._tracker.extract_changes(request.steps, trial) if self._tracker.is_enabled else None
         )
         results = self._steps.collect_results(participation, steps, trial)
-        if not trial.assumed_rows:
-            is_stale = self._runner.is_stale(participation, trial)
-            return TrialRun(trial, results, predecessors, is_stale, view_changes)
-        assumed = self._find_assumed_predecessors(participation, trial)
-        return TrialRun(trial, results, assumed or (), assumed is None, view_changes)
+        if trial.assumed_rows or (may_assume and trial.changes_ordered_range):
+            assumed = self._find_assumed_predecessors(participation, trial)
+            if trial.assumed_rows or assumed is not None:
+                return TrialRun(trial, results, assumed or (), assumed is None, view_changes)
+        return TrialRun(
+            trial, results, predecessors, self._runner.is_stale(participation, trial), view_changes
+        )
 
     def _find_assumed_predecessors(
         self, participation: ParticipantState, trial: Trial
@@ -105,6 +115,13 @@ class AttemptTrials:
             if (wait := self.lock_run(participation, run)) is None:
                 return run.results
             yield wait
+
+
+def _is_blocked_claim(trial: Trial) -> bool:
+    """Return whether a lock in the database server has stopped a trial with an ordered claim."""
+    return HAS_SPANS in trial.locks and any(
+        step.refusal and step.refusal.code in ("database_busy", "database_contended") for step in trial.steps
+    )
 
 
 def _run_on_predecessors(

@@ -65,12 +65,20 @@ class RowOrder:
 
     def add_row_locks(self, image: Image, locks: LockSet) -> None:
         """Lock the rank of the old or the new row of an operation."""
-        if any(self._encode_value(image, name) not in values for name, values in self.filters):
-            return
-        key = (self.name, *(self._encode_value(image, name) for name in self.range_columns))
-        if None not in key:
+        if key := self.find_range_key(image):
             locks[key] = locks.get(key, 0) | WRITE
             locks[(*key, compute_rank(image[self.table.image_indexes[self.column]]))] = WRITE
+
+    def find_range_key(self, image: Image) -> LockKey:
+        """Return the key of the range whose claims may match a row, or () if there is none."""
+        if any(self._encode_value(image, name) not in values for name, values in self.filters):
+            return ()
+        key = (self.name, *(self._encode_value(image, name) for name in self.range_columns))
+        return () if None in key else key
+
+    def has_exact_key(self, image: Image) -> bool:
+        """Return whether JSON holds the key of a row exactly."""
+        return all(type(image[index]) in (int, str) for index in self._identity_indexes)
 
     def get_row_id(self, image: Image) -> tuple[Any, ...]:
         """Return the table's name and the stored key of a row. A lock key may stand for several rows."""

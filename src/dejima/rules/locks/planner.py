@@ -80,11 +80,16 @@ class LockPlanner:
     def lock_skipped_rows(self, operations: Sequence[RowOperation]) -> LockSet:
         """Return the row locks of `operations` for a trial whose ordered claims skip their old rows."""
         locks: LockSet = {}
+        final_images: dict[tuple[object, ...], tuple[RowOrder, Image]] = {}
         for table, old, new in operations:
             self._get_row_function(table)(old, new, locks)
-            if new and table in self.orders:
-                for order in self.orders[table]:
-                    order.add_row_locks(new, locks)
+            for index, order in enumerate(self.orders.get(table, ())):
+                if old and final_images:
+                    final_images.pop((index, *order.get_row_id(old)), None)
+                if new and order.find_range_key(new):
+                    final_images[index, *order.get_row_id(new)] = order, new
+        for order, image in final_images.values():
+            order.add_row_locks(image, locks)
         return locks
 
     def _compile_row_function(self, table: str) -> Callable[[Image | None, Image | None, LockSet], None]:
