@@ -1,5 +1,7 @@
+import pytest
+
 from dejima.protocol.messages import Decision, Delta, Vote
-from dejima.protocol.witness_messages import Accept, BallotReply, Voided
+from dejima.protocol.witness_messages import Accept, BallotReply, Promise, Voided, Watch
 from dejima.simulation.actions import IncrementCounter, UpdateItem
 from dejima.simulation.log import SimulatedLog
 from dejima.transactions import Status
@@ -82,6 +84,36 @@ def test_peer_is_fenced_by_the_commit_of_a_lost_vote_that_a_witness_forgot_to_vo
     participant.resynchronize()
     scenario.heal_and_check()
     assert scenario.get_values("ab") == [1, 1]
+
+
+@pytest.mark.parametrize("resynchronizes", [False, True])
+def test_recovering_witness_does_not_void_a_chosen_record_that_its_disk_lost(resynchronizes):
+    scenario = LayoutScenario("abc")
+    participant, witness = scenario.nodes["a"], scenario.nodes["w3"]
+    backup = participant.create_backup()
+    lost_accepts = scenario.hold_messages(Accept, receiver="w1")
+    scenario.hold_messages(Decision, receiver="b")
+    requests_of_b = scenario.hold_messages((Accept, Promise, Watch), sender="b")
+    scenario.submit_transaction("c", UpdateItem(0))
+    scenario.wait_until(lambda: scenario.get_values("bc") == [0, 1])
+    for receiver in ("a", "w3"):
+        scenario.hold_messages(sender="w2", receiver=receiver)
+    scenario.hold_messages(sender="c")
+    participant.restore_database_and_log(backup)
+    witness.restore_log(SimulatedLog())
+    scenario.release_messages(lost_accepts, drop=True)
+    scenario.cluster.start_processes()
+    if resynchronizes:
+        participant.resynchronize()
+    scenario.run_for(0.5)
+
+    scenario.release_messages(requests_of_b)
+    scenario.run_for(0.5)
+    if not resynchronizes:
+        participant.resynchronize()
+
+    scenario.heal_and_check()
+    assert scenario.get_values("abc") == [1, 1, 1]
 
 
 def test_hazard_20_peer_with_an_old_disk_reuses_no_attempt_number():

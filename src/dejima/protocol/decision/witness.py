@@ -51,6 +51,8 @@ class Witness:
                 self._stamp = IncarnationVector(record.incarnations, is_recovering=True)
             else:
                 self.store.add_record(record)
+        self._deferred_losses: set[tuple[str, tuple[int, int]]] = set()
+        """Peers' lost revisions. A recovery may still copy a chosen record that names one of them."""
         self._merged_from: dict[str, bool] = {}
         """For each member whose state was merged, whether it had finished its own recovery."""
         self._notified_peers: set[str] = set()
@@ -164,9 +166,13 @@ class Witness:
             self._outbox.send(sender, witness_messages.Forgotten(coordinator, number, position))
             return
         entry = log.ballots.get(number)
-        if cast.record and not (entry and entry.record) and self.store.names_lost_revision(cast.record):
-            self._send_when_durable(sender, witness_messages.Voided(coordinator, number))
-            return
+        if cast.record and not (entry and entry.record):
+            if self.store.names_lost_revision(cast.record):
+                self._send_when_durable(sender, witness_messages.Voided(coordinator, number))
+                return
+            for peer, (low, high) in self._deferred_losses:
+                if low < cast.record.revisions.get(peer, 0) < high:
+                    return
         if (
             entry is None
             or cast.ballot > entry.promised
@@ -210,7 +216,10 @@ class Witness:
             mark.boot < request.boot and (is_current or request.is_resynchronizing)
         )
         if is_approved:
-            self._store_record(PeerMarked(sender, PeerMark(request.boot, request.nonce), lost_revisions))
+            if self._stamp.is_recovering:
+                self._deferred_losses.add((sender, lost_revisions))
+            stored_range = None if self._stamp.is_recovering else lost_revisions
+            self._store_record(PeerMarked(sender, PeerMark(request.boot, request.nonce), stored_range))
         numbers = []
         if request.is_resynchronizing:
             numbers = [number for number, entry in self.store.logs[sender].ballots.items() if entry.record]
@@ -302,6 +311,10 @@ class Witness:
         merged = self._merged_from
         is_recovered = sum(merged.values()) >= self._majority or len(merged) == len(self._members) - 1
         self._stamp = replace(self._stamp, is_recovering=not is_recovered)
+        if is_recovered:
+            for peer, lost_revisions in sorted(self._deferred_losses):
+                self._store_record(PeerMarked(peer, PeerMark(), lost_revisions))
+            self._deferred_losses.clear()
         self._is_starting = True
         if self.is_serving():
             for peer in self._list_peers():
