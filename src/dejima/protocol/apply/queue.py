@@ -17,7 +17,6 @@ from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import Applied, Prepared, Written
 from dejima.protocol.witness_messages import CommitRecord
-from dejima.spans import HAS_SPANS
 
 ViewChanges = dict[str, list[RowChange]]
 
@@ -134,8 +133,8 @@ class ApplyQueue:
         transaction_count = 0
         for commit in commits:
             locks = self.queue.popleft().locks
-            is_ordered_claim = HAS_SPANS in locks and not (commit.chunks or commit.configuration)
-            history.add_commit(locks, commit.operations if is_ordered_claim else None)
+            is_complete = connection_id is None and not (commit.chunks or commit.configuration)
+            history.add_commit(locks, commit.operations if is_complete else None)
             transaction_count += len(commit.step_sizes or ()) or bool(commit.operations or commit.chunks)
         self._outbox.counters["applied_transactions"] += transaction_count
         self._outbox.counters["database_commits"] += 1
