@@ -138,3 +138,14 @@ def test_claim_does_not_silently_skip_a_row_that_moved_ahead_since_its_last_clai
         [trial] = request_trials(member, [request_ride(2, 1)], holders=[aborted])  # Any writer has that key.
 
         assert trial.operations[0][1][0] == name
+
+
+def test_claim_does_not_assume_a_later_writer_of_an_applied_claim(database_url):
+    with open_member(database_url, "since, name") as member:
+        for ride in (1, 2, 3):  # On SQLite, the cabs of the first two share a lock key.
+            member.apply_trial(*request_trials(member, [request_ride(ride, 1)]))
+        holder = member.run_statements("UPDATE cab SET since = since + 1 WHERE ride = 1")
+
+        [trial] = request_trials(member, [request_ride(4, 1)], [holder])
+
+        assert member.database.is_valid_on_base(trial, [])
