@@ -2,8 +2,9 @@
 
 import pytest
 
-from dejima.changes import EXCLUSIVE, READ
-from dejima.spans import SpanIndex, create_range_span
+from dejima.changes import EXCLUSIVE, READ, WRITE
+from dejima.rules.locks.escalation import LockEscalator
+from dejima.spans import HAS_SPANS, SpanIndex, create_range_span
 
 
 @pytest.mark.parametrize(
@@ -19,3 +20,11 @@ from dejima.spans import SpanIndex, create_range_span
 def test_reader_conflicts_with_the_written_ranges(ranges, expected_keys):
     index = SpanIndex({create_range_span("id", low, high): mode for low, high, mode in ranges})
     assert [key for key in range(8) if index.has_conflict([(("id", key), READ)])] == expected_keys
+
+
+def test_coarsening_turns_a_span_into_a_table_lock_and_keeps_a_key_of_no_table():
+    locks = {HAS_SPANS: 0, create_range_span("item(id)", 1, 9): READ, ("session",): WRITE}
+
+    coarse_locks = LockEscalator({"item": "item", "item(id)": "item"}).coarsen_locks(locks, 100)
+
+    assert coarse_locks == {("item",): READ, ("session",): WRITE}

@@ -52,6 +52,14 @@ def test_idempotency_key_covers_unmanaged_rows(connect, other_write):
     assert get_result(connection, "TABLE cache") == [(0,)]
 
 
+@pytest.mark.parametrize("effect", ["INSERT INTO cache VALUES (1)", "NOTIFY events"])
+def test_large_serializable_transaction_commits_in_its_backend(connect, effect):
+    connection, insertion = connect(), "INSERT INTO note SELECT generate_series(1, 5000)"
+    connection.execute(f"BEGIN ISOLATION LEVEL SERIALIZABLE; {insertion}; {effect}")
+    assert get_result(connection, "COMMIT") == "COMMIT"
+    assert get_result(connection, "SELECT count(*) FROM note") == [(5000,)]
+
+
 @pytest.mark.parametrize("effect", ["NOTIFY events", "CREATE TEMP TABLE staging ()"])
 def test_refusal_names_the_table_and_both_remedies(cluster, connect, effect):
     with pytest.raises(

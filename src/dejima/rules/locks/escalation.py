@@ -58,22 +58,26 @@ class LockEscalator:
         self._lock_tables(locks, escalated_tables)
 
     def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet:
-        """Return a copy of `locks` that locks each table with a span or over `max_key_count` keys."""
+        """Return a copy of `locks` that locks each table with a span or over `max_key_count` keys.
+
+        A key that belongs to no table stays as it is.
+        """
         key_counts: Counter[str] = Counter()
         coarse_locks = locks.copy()
-        if coarse_locks.pop(HAS_SPANS, None):
+        if coarse_locks.pop(HAS_SPANS, None) is not None:
             for span in [key for key in coarse_locks if key[0] == SPAN]:
                 coarse_locks[span[1:]] = coarse_locks.pop(span)
                 key_counts[self._tables[span[1]]] += max_key_count + 1
         for name, key_count in Counter(map(_get_name, coarse_locks)).items():
-            key_counts[self._tables[name]] += key_count
+            if name in self._tables:
+                key_counts[self._tables[name]] += key_count
         self._lock_tables(coarse_locks, {table for table in key_counts if key_counts[table] > max_key_count})
         return coarse_locks
 
     def _lock_tables(self, locks: LockSet, escalated_tables: set[str]) -> None:
         escalated_tables.discard(SPAN)
         replaced = [
-            (key[0], locks.pop(key)) for key in list(locks) if self._tables[key[0]] in escalated_tables
+            (key[0], locks.pop(key)) for key in list(locks) if self._tables.get(key[0]) in escalated_tables
         ]
         for name, mode in dict.fromkeys(replaced):
             table_key, intention_key = self._table_keys[name]
