@@ -170,8 +170,11 @@ def create_predicate(message_type, sender=None, receiver=None, **fields):
     return is_match
 
 
-def create_rule_scenario(settings=None, columns=("id", "value"), **peers):
-    """Each peer is (schema SQL, *shares). Each group has one table, `entry`, of integer `columns`."""
+def create_rule_scenario(settings=None, columns=("id", "value"), options=None, **peers):
+    """Each peer is (schema SQL, *shares). Each group has one table, `entry`, of integer `columns`.
+
+    `options` are arguments of `Scenario`.
+    """
     table = SharedTable(("id",), dict.fromkeys(columns, ColumnType.INTEGER))
     members = {}
     for name, (_, *shares) in peers.items():
@@ -189,4 +192,4 @@ def create_rule_scenario(settings=None, columns=("id", "value"), **peers):
         name: ReusableDatabase(alliance, PeerConfig(name, "peer.toml", tuple(shares), schema_sql))
         for name, (schema_sql, *shares) in peers.items()
     }
-    return Scenario(alliance, databases, state_query="SELECT 1")
+    return Scenario(alliance, databases, **({"state_query": "SELECT 1"} | (options or {})))

@@ -6,8 +6,10 @@ import pytest
 
 from dejima.config.model import RejectRule, Settings, Share
 from dejima.database.jobs import RunTrials
+from dejima.database.managed import ManagedDatabase
 from dejima.simulation.network import Conditions
 from dejima.transactions import Status
+from tests.protocol.claim_runs import run_claim_seed
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 
 RIDES = "CREATE TABLE ride (id INTEGER PRIMARY KEY, value INTEGER);"
@@ -72,3 +74,15 @@ def test_vehicle_of_a_rejected_claim_goes_to_the_next_one(seed):
     _, statuses = book_rides([random.expovariate(200) for _ in range(79)], "new.id % 8 = 3")
 
     assert statuses == [Status.REJECTED if index % 8 == 3 else Status.COMMITTED for index in range(80)]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_random_claims_equal_serial_execution(seed):
+    assert run_claim_seed(seed)["committed_attempts"] > 0
+
+
+def test_random_claims_detect_a_trial_on_a_wrong_base(monkeypatch):
+    monkeypatch.setattr(ManagedDatabase, "is_valid_on_base", lambda *_: True)
+
+    with pytest.raises(AssertionError, match="differs after"):
+        list(map(run_claim_seed, range(40)))
