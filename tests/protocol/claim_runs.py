@@ -39,7 +39,7 @@ UPDATE vehicle SET owner = NULL, value = value + old.id % 3 * 10 WHERE owner = o
 STATE_QUERY = "SELECT * FROM ride ORDER BY id; SELECT * FROM vehicle ORDER BY id"
 REJECTED_MODULUS = 11
 MAX_STALL_SECONDS = 0.5
-"""Below the vote deadline, which would end a deadlock. That deadline also expires in a queue that advances."""
+"""Below the vote deadline, which would end a deadlock. It can also expire in a queue that advances."""
 
 
 @dataclass(frozen=True)

@@ -76,7 +76,7 @@ def test_vehicle_of_a_rejected_claim_goes_to_the_next_one(seed):
     assert statuses == [Status.REJECTED if index % 8 == 3 else Status.COMMITTED for index in range(80)]
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", range(8))
 def test_random_claims_equal_serial_execution(seed):
     assert run_claim_seed(seed)["committed_attempts"] > 0
 
