@@ -143,7 +143,8 @@ class LockTable:
         for holder in self._holders.find_conflicts(locks, owner):
             if holder is not owner and holder not in inherited_from:
                 blockers[holder] = None
-        for waiter in self._waiters.find_conflicts(locks, owner):
+        blocks_all_waiters = self._exclusive_owners and held.get(PEER_LOCK) == EXCLUSIVE
+        for waiter in () if blocks_all_waiters else self._waiters.find_conflicts(locks, owner):
             if waiter.rank < owner.rank and not (waiter.may_be_overtaken and owner.is_claiming):
                 blockers[waiter] = None
         if may_grant and not blockers:
