@@ -61,12 +61,24 @@ class LinkMonitor:
         self.threshold_seconds = _MIN_SLOW_SECONDS
         self.own_round_trip_ms = 0
         """To a majority of this peer's witnesses, if that is persistently slow."""
+        self._own_lead_time = -math.inf
         clock.add_timer(self._ping_watched, lambda: self._watched)
 
     def get_delay(self, node: str) -> float:
         """Return the seconds by which an attempt that needs `node` should lead, or 0.0."""
         link_seconds = self.slow_links.get(node, 0.0)
         return min(self.slow_nodes.get(node, 0.0), link_seconds + _MAX_VOTE_DELAY_SECONDS)
+
+    def record_lead(self, seconds: float) -> None:
+        """A vote for an attempt of this peer leads by `seconds`."""
+        if 0 < 1.5 * self.own_round_trip_ms / 1000 < seconds:
+            self._own_lead_time = self._clock.now
+
+    def get_own_delay(self) -> float:
+        """Return this peer's round-trip time if others treat it as slow. On a slow network, they do not."""
+        return (
+            self.own_round_trip_ms / 1000 if self._clock.now < self._own_lead_time + _WATCH_SECONDS else 0.0
+        )
 
     def record_demand(self) -> None:
         """A transaction waits for some node."""
@@ -97,11 +109,13 @@ class LinkMonitor:
     def record_delta_age(self, node: str, seconds: float) -> None:
         """A delta took `seconds` by the clock of `node`. That is a round trip sooner than a pong can tell."""
         if (
-            _LONG_ROUND_TRIP_SECONDS <= 2 * seconds < self._unreachable_seconds
+            _LONG_ROUND_TRIP_SECONDS / 2 <= seconds < self._unreachable_seconds
             and node not in self.slow_links
         ):
             self.record_demand()
-            self._add_sample(self._watched.setdefault(node, _Link()), 2 * seconds)
+            self._add_sample(
+                self._watched.setdefault(node, _Link()), min(2 * seconds, self._unreachable_seconds)
+            )
 
     def handle_pong(self, node: str, pong: Pong) -> None:
         now, link = self._clock.now, self._watched.get(node)

@@ -28,6 +28,7 @@ class Leads:
     def announce_lead(self, attempt: CoordinatorState, sender: str, vote: Vote) -> None:
         """Pass the lead of `vote` on to the earlier voters, or theirs on to `sender`."""
         if vote.proposal > max(vote.clock, attempt.floor) + _MIN_LEAD_MICROSECONDS:
+            self._links.record_lead((vote.proposal - vote.clock) / 1e6)
             self._announce_floor(attempt, vote.proposal, attempt.votes)
         elif 0 < vote.proposal < attempt.floor - _MIN_LEAD_MICROSECONDS:
             self._announce_floor(attempt, attempt.floor, [sender])

@@ -169,7 +169,7 @@ class Participant:
     def _send_yes_vote(self, participation: ParticipantState, vote: Vote) -> None:
         header = participation.header
         if participation.revision is None:
-            may_lead = header.round_trip_ms or self._links.slow_nodes
+            may_lead = header.round_trip_ms or self._links.slow_nodes or self._links.own_round_trip_ms
             self._attempts.prepare_revision(
                 participation, self._compute_lead(participation) if may_lead else 0.0
             )
@@ -199,7 +199,7 @@ class Participant:
         for group in participation.cascade.checksums.keys() & self._groups.states.keys():
             for member in self._groups.states[group].others:
                 delay_seconds = max(delay_seconds, self._links.get_delay(member))
-        return delay_seconds and delay_seconds + self._clock.typical_seconds
+        return delay_seconds + self._clock.typical_seconds if delay_seconds else self._links.get_own_delay()
 
     def _handle_tick(self) -> None:
         clock = self._clock

@@ -98,6 +98,7 @@ class Consensus:
         if reply.accepted >= 0 and 2 * len(votes) > len(instance.witnesses):
             self._finish(instance, None if reply.accepted % 2 else instance.record)
         elif self._select_request(instance, replies, _LAST_IMMEDIATE_BALLOT):
+            instance.start_tick = self._clock.tick  # A quorum answers, however slowly.
             self._send_request(instance)
 
     def handle_voided(self, sender: str, reply: Voided) -> None:
