@@ -19,3 +19,7 @@ def test_large_statements_commit_without_the_undone_ones(cluster, connect, effec
     ]
     assert connection.execute("DELETE FROM archive.item WHERE id > %s", [1000]).rowcount == 9002
     assert get_result(connection, "SELECT count(*) FROM archive.item WHERE id > 1000") == [(0,)]
+
+
+def test_statement_over_the_size_limit_is_54000(connect):
+    assert get_result(connect(), f"SELECT '{'x' * 2**20}'") == "54000"

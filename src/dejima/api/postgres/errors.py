@@ -49,6 +49,7 @@ SQLSTATES_BY_CODE = {
     "check_violation": "23514",
     "read_only": READ_ONLY_SQL_TRANSACTION,
     "forbidden_statement": "42501",
+    "statement_too_large": PROGRAM_LIMIT_EXCEEDED,
     "transaction_too_large": PROGRAM_LIMIT_EXCEEDED,
     "query_canceled": QUERY_CANCELED,
     "query_timeout": QUERY_CANCELED,
