@@ -7,6 +7,7 @@ import pytest
 
 from dejima.config.model import RejectRule, Settings, Share
 from dejima.database.chunks import MAX_CHUNK_BYTES, unpack_changes
+from dejima.database.jobs import RunTrials
 from dejima.protocol.attempts.transfer import WINDOW_CHUNK_COUNT
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.protocol.messages import ChunkReply, ChunkRequest, Confirm, Decision, Delta, DeltaOffer, Vote
@@ -396,3 +397,32 @@ def test_few_wide_rows_run_in_chunks_of_bounded_size():
     [record] = [each for each in scenario.nodes["a"].log.read_records() if isinstance(each, Prepared)]
     assert len(record.commit.chunks) == 9
     assert count_updated_rows(scenario, "ab") == [9] * 2
+
+
+def test_trial_of_a_later_chunk_runs_again_if_a_commit_overtakes_it():
+    putback = "UPDATE item SET value = new.value, note = coalesce(note, 0) + 1 WHERE id = new.id"
+    scenario = create_scenario(
+        "ab", schemas={"b": "ALTER TABLE item ADD note INTEGER"}, rules={("b", "ab"): {"on_update": putback}}
+    )
+    receiver, held_results = scenario.nodes["b"], []
+    receiver.node.set_trial_concurrency(2)
+
+    def deliver_result(job, deliver):
+        steps = job.requests[0].steps if isinstance(job, RunTrials) else ()
+        if not held_results and any(changes[0][1] == (31,) for step in steps for _, changes in step.incoming):
+            held_results.append(deliver)
+        else:
+            deliver()
+
+    receiver.deliver_result = deliver_result
+    offers = scenario.hold_messages(DeltaOffer, is_complete=False)
+    large = scenario.submit_transaction("a", UPDATE)
+    scenario.wait_until(lambda: held_results)
+    scenario.run_for(0.01)
+    local = scenario.submit_transaction("b", SqlAction("UPDATE item SET note = 10 WHERE id IN (31, 34)"))
+    assert scenario.wait_for_status(local) is Status.COMMITTED
+    held_results[0]()
+    assert scenario.wait_for_status(large) is Status.COMMITTED
+    assert scenario.select_rows("b", "SELECT id, note FROM item WHERE note <> 1") == [(31, 11), (34, 11)]
+    scenario.release_messages(offers)
+    scenario.heal_and_check()

@@ -131,7 +131,7 @@ class PeerAssembly:
         steps = StepBuilder(roster, transactions)
         trials = AttemptTrials(locks, runner, tracker, steps, history, estimator)
         self._transfer = transfer = DeltaTransfer(clock, outbox, random, detector, groups, attempts)
-        chunk_trials = ChunkTrials(roster, jobs, locks, runner, tracker, transfer)
+        chunk_trials = ChunkTrials(roster, jobs, history, locks, runner, tracker, transfer)
         speculator = Speculator(
             clock, outbox, fencing, locks, runner, tracker, attempts, transfer, chunk_trials
         )

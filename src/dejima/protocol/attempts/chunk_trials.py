@@ -1,6 +1,6 @@
 """Runs the chunks of a large step as one trial each, so that other transactions run in between."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -9,6 +9,8 @@ from dejima.database.amendments.versions import AMENDMENT_PENDING
 from dejima.database.interface import Accepted, Refused, Step, Trial, TrialRequest
 from dejima.database.jobs import CaptureStep, Job, ListFinalTables, RunLargeStep
 from dejima.database.large_steps import BUCKET_COUNT, ConflictDetector, TrialMerger, unpack_step
+from dejima.protocol.apply.history import CommitHistory
+from dejima.protocol.attempts.lookahead import Lookahead
 from dejima.protocol.attempts.transfer import DeltaTransfer
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.locks import LockOwner, LockTable
@@ -20,6 +22,8 @@ from dejima.spans import pack_locks
 from dejima.transactions import StatementResult
 
 _MAX_KEY_COUNT_PER_TICK = 200_000
+_MIN_LOOKAHEAD_INDEX = 3
+"""Dependent chunks would block each other in the server, and usually show before this one."""
 
 
 @dataclass(eq=False)
@@ -29,6 +33,7 @@ class ChunkRun:
     header: Header
     step: Step
     merger: TrialMerger
+    lookahead: Lookahead
     final_tables: Collection[tuple[str, str]]
     """The (group, shared table) pairs whose changes no later chunk can replace or hide."""
     chunks: list[bytes] = field(default_factory=list)
@@ -51,6 +56,7 @@ class ChunkRun:
 class ChunkTrials:
     _roster: Roster
     _jobs: JobQueue
+    _history: CommitHistory
     _locks: LockTable
     _runner: TrialRunner
     _tracker: Tracker
@@ -62,16 +68,22 @@ class ChunkTrials:
         """Return an empty run. Unless `step` has incoming changes, `chunks` must be all its operations."""
         job = ListFinalTables(step.incoming[0][0], ()) if step.incoming else ListFinalTables(None, chunks)
         final_tables = () if header.hints else (yield from self.await_job(owner, job))
-        return ChunkRun(header, step, TrialMerger(self._roster.alliance.settings), final_tables)
+        lookahead = Lookahead(self._jobs, self._history, self._locks, self._runner)
+        return ChunkRun(header, step, TrialMerger(self._roster.alliance.settings), lookahead, final_tables)
 
-    def run_chunk(self, owner: LockOwner, run: ChunkRun, chunk: bytes) -> Evaluation[None]:
-        """Add the trial of `chunk` to `run`, with no wait after the first change of `run`.
+    def run_chunk(self, owner: LockOwner, run: ChunkRun, chunks: Mapping[int, bytes]) -> Evaluation[None]:
+        """Add the trial of the next of `chunks` to `run`, with no wait after `run.chunks` has grown.
 
         Raise `StepError` past a size limit.
         """
-        step = unpack_step(run.step, chunk)
-        trial = yield from self.run_until_valid(owner, TrialRequest([step]), step)
-        run.chunks.append(chunk)
+        index, trial = len(run.chunks), None
+        if self._may_look_ahead(run):
+            step, trial = yield from run.lookahead.run_chunk(owner, run.step, chunks, index)
+        else:
+            step = unpack_step(run.step, chunks[index])
+        if trial is None or self._tracker.is_enabled:
+            trial = yield from self.run_until_valid(owner, TrialRequest([step]), step)
+        run.chunks.append(chunk := chunks[index])
         if not run.detector.add_locks(trial.locks):
             run.is_divisible = False
         elif isinstance(result := trial.steps[0], Refused):
@@ -130,6 +142,11 @@ class ChunkTrials:
         while not results:
             yield Wait.RESUME
         return results[0]
+
+    def _may_look_ahead(self, run: ChunkRun) -> bool:
+        """Without worker processes, further trials would only lengthen the passes of the event loop."""
+        is_independent = len(run.chunks) >= _MIN_LOOKAHEAD_INDEX and not run.refused
+        return is_independent and self._runner.concurrent_job_count > 1 and not self._tracker.is_enabled
 
     def _offer_final_changes(self, run: ChunkRun, result: Accepted) -> None:
         """Let the receivers start, unless the complete step might not show them a change of `result` (P6)."""

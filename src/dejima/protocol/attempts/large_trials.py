@@ -92,6 +92,7 @@ class LargeTrials:
         trials = self._chunk_trials
         run = self._speculator.adopt_run(participation, step, chunks)
         run = run or (yield from trials.begin_run(participation, participation.header, step, chunks))
+        chunks_by_index = dict(enumerate(chunks))
         while run.is_open and len(run.chunks) < len(chunks):
-            yield from trials.run_chunk(participation, run, chunks[len(run.chunks)])
+            yield from trials.run_chunk(participation, run, chunks_by_index)
         return (yield from trials.finish_run(run, results))

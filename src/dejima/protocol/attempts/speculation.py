@@ -85,8 +85,8 @@ class Speculator:
         run = speculation.run = yield from self._chunk_trials.begin_run(speculation, delta.header, step, ())
         try:
             while run.is_open:
-                if chunk := chunks.get(len(run.chunks)):
-                    yield from self._chunk_trials.run_chunk(speculation, run, chunk)
+                if len(run.chunks) in chunks:
+                    yield from self._chunk_trials.run_chunk(speculation, run, chunks)
                 else:
                     yield Wait.RESUME
         except StepError:
