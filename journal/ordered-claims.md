@@ -40,6 +40,28 @@ In the simulator, 200 claims/s of one range at 5 ms round trips need no second t
 `benchmarks.dispatcher --fleets 2 --clients 48 --scale 0.1 --duration 5` on one machine of 8 cores, two alternating verified runs: 186 and 205 bookings/s before,
 252 and 258 after. Half of the cores were idle, because most bookings still ended in one turn queue.
 
+## Other writes of the range
+
+A cancellation returns a vehicle to the head of its zone. It ran again on a replay of the whole chain, and the next claims waited until it was applied.
+
+- Its first trial is now validated by the rule above.
+- `RangeTracker` remembers its operation. The next claim replays only that one, takes the row and lists it in `Trial.assumed_operations`.
+- The commit history keeps the operations of other writes too, so an apply during the trial does not make the claim stale.
+
+`production` with 2 apps, 2 dispatchers, 2 fleets and `--skew 2` on one machine of 8 cores, verified runs of 12 s:
+
+| Offered | Before | After |
+|---|---|---|
+| 420/s, one pair | 143 claim waits, 135 stale trials, bookings 57/313 ms (p50/p99) | 70, 57, 68/218 ms |
+| 480/s, two pairs | 434 and 429/s committed | 475 and 418/s |
+
+At 480/s the machine is saturated, and the runs do not separate the versions. Most failed trials there have assumed a claim that itself failed.
+
+The first version kept the entries of applied claims. A later write of such a vehicle then counted as assumed although it was no predecessor,
+three quarters of the claims failed, and the rate fell from 501 to 422/s. Entries now end with their locks.
+
+A tracker sees only the trials of its own process. A cancellation that runs in another worker still makes the claims wait.
+
 ## Found on the way
 
 - A repeated `SKIP LOCKED` trial treated the row that it held as another's, because the lock table's written keys include its own. Its test had

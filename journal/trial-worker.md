@@ -40,6 +40,11 @@ The first version also sent predictions and column copies, which need no round t
 So a worker costs about 3 ms of the median at a low load, which is close to the noise. At 500 writes/s, which saturated that machine, four workers lowered the
 committed rate from 484 to 383/s (one run each). The default therefore depends on the cores that a peer has to itself.
 
+## Dead rows
+
+Every trial is rolled back and leaves dead rows. In a verified run of 12 minutes at 200 writes/s, the `vehicle` table stayed at 464 kB and its indexes grew from 416 to 488 kB.
+Standard writes took 38/120 ms in the first interval and 34/121 ms in the last. Longer runs were not made.
+
 ## What did not help
 
 - **Blocking for up to 1 ms** instead of returning to the event loop, in a peer without a worker. `minimal` at 700/s on the same machine had standard
