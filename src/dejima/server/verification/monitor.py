@@ -40,12 +40,12 @@ class CopyMonitor:
         self._database = database
         self._service = service
         self._driver = driver
+        version = database.adapter.get_outside_version()
         if not self._version_file.exists():
-            self._version_file.write_text(database.adapter.get_outside_version())
+            self._version_file.write_text(version)
         self._version = self._version_file.read_text()
         self._verified_time = self._version_file.stat().st_mtime
-        self._verified_adapter: Database | None = None
-        """The adapter of the last poll, if that showed no sign of an outside change."""
+        self._record_adapter(database.adapter, version)
 
     async def watch_copies(self) -> None:
         """Run the comparisons that are due, until canceled."""
@@ -64,7 +64,7 @@ class CopyMonitor:
         version = adapter.get_outside_version()
         if self._verified_adapter not in (None, adapter):  # The peer has checked its own migration.
             self._store_version(version, self._verified_time)
-        self._verified_adapter = adapter if version == self._version and not adapter.get_problem() else None
+        self._record_adapter(adapter, version)
         if version == self._version and abs(time.time() - self._verified_time) < self._interval_seconds:
             return
         comparisons = [
@@ -75,6 +75,10 @@ class CopyMonitor:
         ]
         if all(await asyncio.gather(*comparisons)):
             self._store_version(version, time.time())
+
+    def _record_adapter(self, adapter: Database, version: str) -> None:
+        """Keep `adapter` until the next poll, unless it shows a sign of an outside change."""
+        self._verified_adapter = adapter if version == self._version and not adapter.get_problem() else None
 
     def _store_version(self, version: str, verified_time: float) -> None:
         self._version, self._verified_time = version, verified_time
