@@ -89,6 +89,41 @@ def test_new_function_that_writes_a_new_table_is_refused(member):
     assert member.get_refusal("SELECT fill()").code == "uncaptured_effect"
 
 
+WRITE_CACHE = """CREATE FUNCTION write_cache() RETURNS trigger LANGUAGE plpgsql
+    AS 'BEGIN INSERT INTO cache VALUES (1); RETURN NULL; END';"""
+
+
+@pytest.mark.parametrize(
+    "view",
+    [
+        "CREATE VIEW entry AS TABLE cache",
+        "CREATE VIEW inner_view AS TABLE cache; CREATE VIEW entry AS TABLE inner_view",
+        """CREATE VIEW entry AS SELECT id FROM cab;
+        CREATE RULE redirect AS ON INSERT TO entry DO INSTEAD INSERT INTO cache VALUES (1)""",
+        f"""{WRITE_CACHE} CREATE VIEW entry AS SELECT id FROM cab;
+        CREATE TRIGGER redirect INSTEAD OF INSERT ON entry FOR EACH ROW EXECUTE FUNCTION write_cache()""",
+    ],
+    ids=["updatable", "nested", "rule", "trigger"],
+)
+def test_write_of_an_unmanaged_table_through_a_view_is_refused(postgresql_url, view):
+    schema = f"{CAB_SCHEMA} CREATE TABLE cache (id int); {view}"
+    with closing(Member(postgresql_url, schema, CAB_SHARE, managed_tables="shared")) as member:
+        assert member.get_refusal("INSERT INTO entry VALUES (1)").code == "uncaptured_effect"
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_trigger_that_writes_a_new_table_is_refused(postgresql_url, is_replaced):
+    function = WRITE_CACHE.replace("INSERT INTO cache VALUES (1);", "") if is_replaced else WRITE_CACHE
+    trigger = "CREATE TRIGGER copy AFTER UPDATE ON cab FOR EACH ROW EXECUTE FUNCTION write_cache()"
+    with closing(Member(postgresql_url, CAB_SCHEMA + function + trigger)) as member:
+        with psycopg.connect(member.url) as connection:
+            connection.execute("CREATE TABLE cache (id int)")
+            if is_replaced:
+                connection.execute(WRITE_CACHE.replace("CREATE", "CREATE OR REPLACE"))
+        member.database.check_server()
+        assert member.get_refusal(INCREMENT).code in ("uncaptured_effect", "schema_changed")
+
+
 def test_steps_of_a_batch_share_no_settings(member):
     read = "SELECT nullif(current_setting('app.user', true), '')"
     steps = [build_step("SELECT set_user()", read), build_step(INCREMENT, read)] * 2

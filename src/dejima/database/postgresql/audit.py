@@ -78,6 +78,7 @@ WHERE rule.oid >= 16384 AND relpersistence <> 't'"""
 """The kind, the name and the text of each object. An implicit function runs without being named."""
 
 _WRITE_WORDS = ("insert", "update", "delete", "merge", "copy", "constraints")
+_TARGET_PREFIXES = {("insert", "into"), ("merge", "into"), ("delete", "from")}
 _STATEMENT_STARTS = {";", "begin", "then", "else", "loop", "atomic"}
 _UTILITY_WORDS = {
     *(
@@ -129,6 +130,8 @@ class Auditor:
                     self._table_calls[schema.tables[key.parent_table].relation_name].add(table.relation_name)
         for name in schema.catalog.views.keys() & schema.table_functions.keys():
             self._table_calls.setdefault(name.rpartition(".")[2], set()).update(schema.table_functions[name])
+        self._guarded_names = {*self._tables_by_word, *shared_views, *schema.tables}
+        self._guarded_names.update(f"public.{name}" for name in schema.tables)
         self.version: object = None
         self._code = _MemberCode((), self._system_functions)
         self.initial_views: dict[str, set[str]] | None = None
@@ -176,7 +179,7 @@ class Auditor:
 
         Raise `StepError` if `sql` can switch the capture off.
         """
-        code, words = self._code, set(split_words(sql))
+        code, words = self._code, set(word_list := split_words(sql))
         named = self._find_names(words | code.implicit_functions, {})
         called = self._find_names(named & code.functions.keys(), self._table_calls)
         if "constraints" in words:
@@ -198,12 +201,20 @@ class Auditor:
             words.union(*(self._table_calls.get(name, ()) for name in reached if is_write))
         )
         calls_writer = not called.isdisjoint(_WRITE_WORDS)  # Its table may be newer than the peer's schema.
-        if not (reachable_tables or uses_session or calls_writer) and reached.isdisjoint(
+        may_bypass_capture = calls_writer or (is_write and self._has_unguarded_target(word_list, reached))
+        if not (reachable_tables or uses_session or may_bypass_capture) and reached.isdisjoint(
             code.complex_functions
         ):
             return None
         planned_tables = (self._linked_tables[name] for name in self._find_tables(reached))
         return AuditScope(frozenset().union(*planned_tables), reachable_tables)
+
+    def _has_unguarded_target(self, words: Sequence[str], reached: set[str]) -> bool:
+        """Return whether a statement writes a stored view, or a trigger anything but a managed table."""
+        code = self._code
+        return any(target.rpartition(".")[2] in code.views for target in _list_targets(words)) or any(
+            not code.targets[name] <= self._guarded_names for name in reached & code.targets.keys()
+        )
 
     def _find_names(self, names: Iterable[str], table_calls: Mapping[str, set[str]]) -> set[str]:
         """Return `names` and all words of the functions and views that they lead to."""
@@ -251,6 +262,16 @@ class Auditor:
         return read_tables
 
 
+def _list_targets(words: Sequence[str]) -> list[str]:
+    """Return the possibly qualified name of each relation that the statements in `words` write."""
+    targets, padded = [], [";", *(word for word in words if word != "only"), ";", ";", ";"]
+    for index, (previous, word) in enumerate(pairwise(padded), 2):
+        is_update = word == "update" and previous not in ("for", "key") and padded[index] != "set"
+        if is_update or (previous, word) in _TARGET_PREFIXES:
+            targets.append("".join(padded[index : index + (3 if padded[index + 1] == "." else 1)]))
+    return targets
+
+
 class _MemberCode:
     """The rows of `_CODE_SQL`. Objects that have one name count as one."""
 
@@ -258,6 +279,8 @@ class _MemberCode:
         self.functions: dict[str, set[str]] = {}
         self.views: dict[str, set[str]] = {}
         """Both map a name to the words that its definition has."""
+        self.targets: dict[str, set[str]] = {}
+        """By function, the relations that it writes."""
         self.implicit_functions: set[str] = set()
         self.opaque_functions: set[str] = set()
         """They can access objects that they do not name."""
@@ -270,6 +293,7 @@ class _MemberCode:
             else:
                 bodies.append((name, words := split_words(text)))
                 self.functions.setdefault(name, set()).update(words)
+                self.targets.setdefault(name, set()).update(_list_targets(words))
                 if kind == "opaque" or "execute" in words or any("_to_xml" in word for word in words):
                     self.opaque_functions.add(name)
         self.handler_functions = {name for name, words in bodies if ("exception", "when") in pairwise(words)}

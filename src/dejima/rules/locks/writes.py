@@ -65,6 +65,8 @@ class StatementAnalyzer:
         for node in writes:
             name = get_table_name(get_target(node), self._schema.catalog)
             self.written_tables |= {name, *self._schema.find_side_effect_tables(name)}
+            if name not in self._schema.tables and name not in self._schema.catalog.views:
+                self._queries.has_unknown_tables = True  # An INSERT does not open its target.
             policies |= {str(node.args.get("alternative") or "ABORT").upper()}
             write = _Write(name, node.key, Relation(), Relation(), None, policies)
             if isinstance(node, exp.Insert):
