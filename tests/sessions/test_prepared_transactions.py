@@ -8,7 +8,7 @@ import pytest
 
 from tests.sessions.member import REJECTED_VALUE, get_result, get_values, pause_witnesses, wait_until_locked
 from tests.support.alliances import create_note_alliance
-from tests.support.clusters import wait_until
+from tests.support.clusters import run_command, wait_until
 from tests.support.replicas import create_replicated_alliance, open_client, wait_until_in_sync
 
 WRITE_BOTH = "INSERT INTO cache VALUES (1); UPDATE item SET value = value + {} WHERE id = 1"
@@ -50,6 +50,17 @@ def test_idempotency_key_covers_unmanaged_rows(connect, other_write):
         connection.execute(f"SET dejima.idempotency_key = 'key {other_write}'")
         connection.execute(f"INSERT INTO cache SELECT count(*) FROM cache; {other_write}")
     assert get_result(connection, "TABLE cache") == [(0,)]
+
+
+def test_new_table_with_the_name_of_a_managed_one_keeps_its_row(cluster, connect):
+    connection = connect()
+    with cluster.connect_database("a") as direct:
+        direct.execute("CREATE SCHEMA tenant CREATE TABLE note (id int) GRANT ALL ON note TO PUBLIC")
+        direct.execute("GRANT USAGE ON SCHEMA tenant TO PUBLIC")
+        connection.execute("INSERT INTO tenant.note VALUES (1); UPDATE item SET value = 1 WHERE id = 1")
+        rows = get_result(direct, "TABLE tenant.note")
+        direct.execute("DROP SCHEMA tenant CASCADE")
+    assert (rows, get_values(cluster)) == ([(1,)], (1, 1, 1))
 
 
 @pytest.mark.parametrize("effect", ["INSERT INTO cache VALUES (1)", "NOTIFY events"])
@@ -187,6 +198,7 @@ def test_restart_rolls_back_an_aborted_transaction_before_it_replays(cluster, co
         direct.execute(
             f"BEGIN; INSERT INTO note VALUES (1, 'x'); PREPARE TRANSACTION 'dejima:{database_oid}:a-0-1'"
         )
+    assert "still prepared" in run_command("peer", "uninstall", cluster.directory, "a").stderr
     cluster.start_node("a")
     assert cluster.query_rows("a", "SELECT id, body FROM note") == [(1, None)]
 

@@ -13,7 +13,7 @@ from dejima.database.postgresql.connection import Connection, Session, build_cal
 from dejima.database.postgresql.errors import ServerError
 from dejima.database.postgresql.notifications import install_notify_function, restore_search_paths
 from dejima.database.postgresql.origin import DROP_UNUSED_FUNCTION_SQL, define_origin_function
-from dejima.database.postgresql.prepared import CREATE_MARKERS_SQL
+from dejima.database.postgresql.prepared import CREATE_MARKERS_SQL, check_nothing_is_prepared
 from dejima.database.postgresql.queries import CREATE_VIEW_ANCHOR, NOTIFY_SCHEMA, OWN_SCHEMA, VIEW_ANCHOR
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.triggers import install_triggers
@@ -121,6 +121,7 @@ def uninstall_objects(url: str) -> None:
     try:
         with closing(Connection(url)) as connection:
             lock_database(connection)
+            check_nothing_is_prepared(connection)
             with connection.open_session() as session:
                 restore_search_paths(session)
             connection.execute_command(

@@ -10,6 +10,7 @@ from collections.abc import Iterable
 
 from dejima.database.postgresql.connection import Connection, build_call
 from dejima.database.postgresql.queries import OWN_SCHEMA
+from dejima.errors import DejimaError
 from dejima.sql.text import quote_text
 
 MARKERS_TABLE = f"{OWN_SCHEMA}.prepared_commits"
@@ -29,6 +30,14 @@ _OLDER_SQL = f"{_PREPARED_SQL} AND age(transaction) > age($1::text::xid)"
 _MAX_DISCARDED_COUNT = 4096
 
 logger = logging.getLogger(__name__)
+
+
+def check_nothing_is_prepared(connection: Connection) -> None:
+    """Raise `DejimaError` if a transaction still waits for the peer. Its locks would block DDL."""
+    if identifiers := [identifier for _, identifier in connection.fetch_rows(_PREPARED_SQL)]:
+        raise DejimaError(
+            f"transactions {identifiers} are still prepared: run the peer until it has resolved them"
+        )
 
 
 class PreparedTransactions:

@@ -143,7 +143,7 @@ class PostgresqlStore:
         If it returns False, that transaction may or may not have committed, and the operations are replayed.
         """
         prepared_ids = self.prepared.transaction_ids
-        is_prepared = prepared_ids and any(commit.transaction_id in prepared_ids for commit in commits)
+        is_prepared = bool(prepared_ids) and any(commit.transaction_id in prepared_ids for commit in commits)
         if is_prepared and len(commits) > 1:
             for commit_position, commit in enumerate(commits, position - len(commits) + 1):
                 self.apply_commits([commit], commit_position, now)
