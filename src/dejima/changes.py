@@ -1,6 +1,7 @@
 """Shared-row changes and lock sets: the terms common to the compiler, the adapters and the protocol."""
 
-from typing import Any
+from collections.abc import Iterable, Sequence
+from typing import Any, NamedTuple
 
 from msgspec import Struct
 
@@ -35,6 +36,32 @@ class RowUpdate(Struct, frozen=True, array_like=True, gc=False):
     key: Row
     expression: Any
     """Plain msgpack data that only `dejima.rules` interprets."""
+
+
+class SideEffect(NamedTuple):
+    """A kind of shared change that a trigger or a putback of `author` added to another member's write."""
+
+    group: str
+    table: str
+    author: str
+    columns: tuple[int, ...]
+    """The indexes of the changed columns, or -1 for an insertion or a deletion."""
+
+
+SideEffects = dict[SideEffect, Sequence[Row] | None]
+"""The keys of the rows that have each. None stands for every changed row of the table."""
+
+MAX_SIDE_EFFECT_KEY_COUNT = 10_000
+"""More keys become None, because they are not sent in chunks."""
+
+
+def merge_side_effects(
+    effects: SideEffects, others: Iterable[tuple[SideEffect, Sequence[Row] | None]]
+) -> None:
+    for effect, keys in others:
+        known = effects.get(effect, ())
+        merged = None if known is None or keys is None else tuple(dict.fromkeys((*known, *keys)))
+        effects[effect] = merged if merged and len(merged) <= MAX_SIDE_EFFECT_KEY_COUNT else None
 
 
 def merge_locks(locks: LockSet, other: LockSet) -> None:

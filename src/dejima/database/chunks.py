@@ -10,7 +10,7 @@ from typing import Any
 
 from msgspec import Raw, msgpack
 
-from dejima.changes import RowChange, is_key_update_marker
+from dejima.changes import RowChange, SideEffects, is_key_update_marker
 from dejima.config.model import Settings
 from dejima.database.backend import Operation
 from dejima.database.interface import Commit, Operations, Step
@@ -148,6 +148,7 @@ class PackedEffects:
         create_list = partial(ChunkList, settings.chunk_rows, self.known_chunks)
         self.operations = create_list()
         self.changes: defaultdict[str, ChunkList] = defaultdict(create_list)
+        self.side_effects: SideEffects = {}
 
     def add_step(
         self, step: Step, operations: Operations, group_changes: Mapping[str, list[RowChange]]

@@ -134,6 +134,7 @@ class ColumnCopyRunner:
             or step.statements
             or step.is_probe
             or step.is_partial
+            or step.side_effects
         ):
             return None
         shared_table, _, before, after = change = incoming_changes[0]

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any, ClassVar, Protocol, runtime_checkable
 
 from msgspec import Struct
 
-from dejima.changes import LockKey, LockSet, Row, RowChange, RowUpdate
+from dejima.changes import LockKey, LockSet, Row, RowChange, RowUpdate, SideEffects
 from dejima.config.model import Retention, SharedTable
 from dejima.transactions import AmendedRow, Refusal, Statement, StatementResult
 
@@ -60,6 +60,10 @@ class Step(Struct, gc=False):
     """What this peer has told its groups, if the step has an amendment or `granted_round`."""
     granted_round: int = 0
     """The round in which this member may amend the step (see `dejima.database.amendments`), or 0."""
+    side_effects: SideEffects | None = None
+    """The parts of `incoming` that members other than `origin` added."""
+    is_alternative: bool = False
+    """`incoming` is a subset of contradicting inputs, so none of its columns is known to be final."""
 
 
 class Accepted(Struct, gc=False):
@@ -84,6 +88,10 @@ class Accepted(Struct, gc=False):
     """Set for an amended step, whose `changes` have a version of each row for every round instead."""
     amended_rows: tuple[AmendedRow, ...] = ()
     """For the client of the step."""
+    side_effects: SideEffects | None = None
+    """`Step.side_effects` and this member's own, in every view that shows them."""
+    has_masks: bool = False
+    """For an alternative: an input of `awaited_groups` could hide a changed value without hiding its row."""
     refusal: ClassVar[None] = None
 
     def get_net_changes(self) -> dict[str, list[RowChange]]:

@@ -7,7 +7,7 @@ their combination is what running the chunks one after another gives.
 from array import array
 from functools import partial
 
-from dejima.changes import EXCLUSIVE, READ, WRITE, LockSet, RowChange
+from dejima.changes import EXCLUSIVE, READ, WRITE, LockSet, RowChange, merge_side_effects
 from dejima.config.model import Settings
 from dejima.database.chunks import (
     MAX_INLINE_BYTES,
@@ -58,15 +58,16 @@ class TrialMerger(PackedEffects):
         """`source_chunk` is the packed form of `step`. An equal chunk of the result shares its memory."""
         self.known_chunks[source_chunk] = source_chunk
         self.add_step(step, result.operations, result.changes)
+        merge_side_effects(self.side_effects, (result.side_effects or {}).items())
         for group, awaited in (result.awaited_groups or {}).items():
             self.awaited_groups[group] = tuple(sorted({*awaited, *self.awaited_groups.get(group, ())}))
 
     def build_trial(self, results: list[StatementResult], locks: LockSet) -> Trial:
         """Return a trial whose changes leave out the incoming ones."""
         changes = {group: self._build_changes(chunks) for group, chunks in self.changes.items()}
-        return Trial(
-            [Accepted([], changes, results, [], tuple(self.operations.chunks), self.awaited_groups)], locks
-        )
+        result = Accepted([], changes, results, [], tuple(self.operations.chunks), self.awaited_groups)
+        result.side_effects = self.side_effects or None
+        return Trial([result], locks)
 
     def _build_changes(self, chunks: ChunkList) -> list[RowChange]:
         changes = [create_packed_change(chunks.chunks, chunks.row_count)]
@@ -81,7 +82,8 @@ class TrialMerger(PackedEffects):
 def unpack_step(step: Step, chunk: bytes) -> Step:
     """Return the part of `step` whose incoming changes or operations `chunk` holds."""
     if step.incoming:
-        return Step(incoming=[(step.incoming[0][0], unpack_changes(chunk))], origin=step.origin)
+        incoming = [(step.incoming[0][0], unpack_changes(chunk))]
+        return Step(incoming=incoming, origin=step.origin, side_effects=step.side_effects)
     return Step(replay=unpack_operations(chunk))
 
 
@@ -104,6 +106,7 @@ def run_large_step(database: Database, settings: Settings, job: RunLargeStep) ->
     budget.add_operations(job.step.replay or ())
     incoming = [(group, expand_changes(changes, budget)) for group, changes in job.step.incoming]
     step = Step(job.step.replay, job.step.statements, incoming=incoming, origin=job.step.origin)
+    step.side_effects = job.step.side_effects
     [trial] = database.run_trials([TrialRequest([step], connection_id=job.connection_id)])
     if isinstance(result := trial.steps[0], Refused):
         return trial

@@ -77,6 +77,16 @@ class PartialInputAnalysis:
                     awaited.update({target.group: tuple(sorted(groups))} if groups else {})
         return awaited or None
 
+    def find_all_hiding_groups(self, changes: ViewChanges) -> dict[str, tuple[str, ...]]:
+        """Like `find_awaited_groups`, if the groups that have sent input may send more."""
+        groups: dict[str, set[str]] = {}
+        for target in changes:
+            for cell in self._hiding_cells[target]:
+                groups.setdefault(target.group, set()).update(
+                    each.group for each in self._writers.get(cell, ())
+                )
+        return {group: tuple(sorted(writers - {group})) for group, writers in groups.items()}
+
     def _shows_unsettled_row(
         self, view: SharedView, sources: Sequence[SharedView], changes: ViewChanges
     ) -> bool:

@@ -6,10 +6,10 @@ from collections.abc import Callable, Iterable, Sequence
 
 from msgspec import structs
 
-from dejima.changes import RowChange
+from dejima.changes import RowChange, merge_side_effects
 from dejima.database.backend import SupportsSerialChunks
 from dejima.database.chunks import PackedEffects, unpack_changes
-from dejima.database.interface import Step
+from dejima.database.interface import Refused, Step
 from dejima.database.refusals import StepError
 from dejima.database.steps import StepRunner
 from dejima.rules.putbacks.form import RULE_REJECTED, get_execution_rank
@@ -45,12 +45,15 @@ class SerialChunkRunner:
         for index, step in enumerate(steps):
             if not all(self._continues_order(changes) for _, changes in step.incoming):
                 return False
+            if step.side_effects and any(view.origin_checks for view in self._runner.views.values()):
+                return False  # These rules would see an intermediate state.
             start = len(backend.operations)
             # A step with `replay` checks no `reject` rule.
             result = self._runner.run_step(structs.replace(step, replay=step.replay or []))
-            if result.refusal or (index and not backend.has_forgotten_operations):
+            if isinstance(result, Refused) or (index and not backend.has_forgotten_operations):
                 return False
             self._effects.add_step(step, backend.operations[start:], result.changes)
+            merge_side_effects(self._effects.side_effects, (result.side_effects or {}).items())
             for group, changes in result.changes.items():
                 for key_hash in _hash_keys(group, changes):
                     self._key_hashes[key_hash % _BUCKET_COUNT].append(key_hash)

@@ -4,7 +4,15 @@ from collections.abc import Sequence
 
 from msgspec import msgpack, structs
 
-from dejima.changes import Row, RowChange, RowUpdate, is_key_update_marker, merge_locks
+from dejima.changes import (
+    Row,
+    RowChange,
+    RowUpdate,
+    SideEffects,
+    is_key_update_marker,
+    merge_locks,
+    merge_side_effects,
+)
 from dejima.config.model import Settings
 from dejima.database import refusals
 from dejima.database.amendments.steps import AmendedStepRunner
@@ -22,8 +30,10 @@ from dejima.database.putbacks import check_net_changes, run_putbacks, write_shar
 from dejima.database.refusals import StepError, build_row_limit_error
 from dejima.database.row_rules import RejectCheck
 from dejima.database.shares import SharedView
+from dejima.database.side_effects import SideEffectAnalysis, list_authored_changes
 from dejima.database.waiting import yield_if_due
 from dejima.rules.putbacks.form import RULE_REJECTED
+from dejima.rules.views.visibility import may_mask_values
 from dejima.transactions import RefusalError, Statement, StatementResult, Status
 
 _Incoming = Sequence[tuple[str, Sequence[RowChange]]]
@@ -49,6 +59,7 @@ class StepRunner:
         self._backend = executor.backend
         self.maintainer = ViewMaintainer(views.values(), executor, settings.max_transaction_bytes)
         self.partial_inputs = PartialInputAnalysis(views.values(), executor.backend.catalog)
+        self._side_effects = SideEffectAnalysis(peer, executor.backend.catalog)
         self.totals = tuple(self.maintainer.totals.values())
         self._max_changed_rows = settings.max_changed_rows
         self._amending_views = {name for name, view in self.views.items() if view.putback.amended_columns}
@@ -163,13 +174,23 @@ class StepRunner:
         if requests:
             if not is_amended:
                 check_net_changes(requests, changes)
-            result.awaited_groups = self.partial_inputs.find_awaited_groups(
-                [each[0] for each in requests], changes
-            )
+            if step.is_alternative:
+                result.awaited_groups = self.partial_inputs.find_all_hiding_groups(changes)
+                result.has_masks = any(may_mask_values(view.plan) for view in changes)
+            else:
+                sources = [each[0] for each in requests]
+                result.awaited_groups = self.partial_inputs.find_awaited_groups(sources, changes)
         if markers:
             check_key_updates(markers, changes)
         for view in self._constrained_views:
             self._check_rule_constraints(view, operations)
+        effects: SideEffects = {}
+        if requests and step.origin not in ("", self._peer):
+            effects = self._side_effects.find_own_effects(requests, changes, operations)
+        if rounds:
+            merge_side_effects(effects, rounds.side_effects.items())
+        if effects or step.side_effects:
+            self._check_side_effects(step, effects, changes, result)
         if rounds and is_amended:
             self._amendments.complete_result(step, rounds, result, is_origin=is_origin)
             return result
@@ -179,6 +200,26 @@ class StepRunner:
             )
         add_group_changes(changes, result.changes)
         return result
+
+    def _check_side_effects(
+        self, step: Step, effects: SideEffects, changes: ViewChanges, result: Accepted
+    ) -> None:
+        """Set `result.side_effects`, and evaluate the rules that must see them with their author."""
+        merge_side_effects(effects, (step.side_effects or {}).items())
+        effects = result.side_effects = self._side_effects.extend_to_views(effects, changes)
+        is_origin = step.origin == self._peer
+        if is_origin or self._uses_origin:
+            self._amendments.evaluate_rules(
+                lambda get_checks: (
+                    (check, author, change)
+                    for view, author, change in list_authored_changes(effects, changes)
+                    for check in get_checks(view)
+                    if is_origin or check in view.origin_checks
+                ),
+                result,
+            )
+            if self._uses_origin:
+                self._backend.set_origin(step.origin)
 
     def _may_amend(self, step: Step) -> bool:
         names = {(group, change[0]) for group, changes in step.incoming for change in changes}

@@ -5,11 +5,12 @@ from functools import cached_property
 from itertools import groupby
 from typing import TypeVar
 
-from dejima.changes import Row, RowChange, is_key_update_marker
+from dejima.changes import Row, RowChange, SideEffect, is_key_update_marker
 from dejima.database.amendments.cells import (
     AmendedCell,
     CellIndex,
     KnownAmendments,
+    get_key_space,
     list_base_columns,
 )
 from dejima.database.amendments.generated_values import overwrite_cells
@@ -65,6 +66,8 @@ class RoundRunner:
         self._amendments = KnownAmendments(peer)
         self.withdrawn: set[RowChange] = set()
         """The sent changes that this trial no longer makes."""
+        self.side_effects: dict[SideEffect, list[Row]] = {}
+        """The amenders that `SharedRow.authors` cannot name: of a deletion, or further ones of a column."""
         self._predicted = {(view, change[1]): change for view, changes in predicted for change in changes}
         for (view, _), change in self._predicted.items():
             self.add_version(view, RowVersion(*change), is_sent=False)
@@ -172,7 +175,7 @@ class RoundRunner:
     def _list_deviations(self, row: SharedRow, requested: Row | None) -> Iterator[AmendedCell]:
         for index in row.view.putback.amended_columns:
             if row.current and requested and row.current[index] != requested[index]:
-                is_override = row.before is not None and row.replaced_values.get(index) != row.before[index]
+                is_override = row.replaced_values.get(index) != (row.before and row.before[index])
                 yield AmendedCell(row.view, row.key, index, row.current[index], self._peer, is_override)
 
     def _follow_writes(self, author: str | None) -> None:
@@ -304,10 +307,33 @@ class RoundRunner:
             cells.add_cells(new_cells)
         for row in self.iterate_rows() if self.round_number else ():
             for index in range(len(row.current or ())):
-                columns, is_changed = list_base_columns(row.view, index), row.has_changed(index)
-                if found := cells.find_cell(row.view, row.key, columns, accepts_any_row=is_changed):
-                    row.authors[index] = found.author
-                    row.overridden += (index,) * found.is_override
+                self._attribute_column(row, index)
+            if row.before and not row.current:
+                self._add_side_effects(row, WHOLE_ROW, row.view.filter_columns)
+
+    def _attribute_column(self, row: SharedRow, index: int) -> None:
+        columns, is_changed = list_base_columns(row.view, index), row.has_changed(index)
+        is_override = bool(
+            row.before and row.replaced_values.get(index, row.before[index]) != row.before[index]
+        )
+        if found := self._amendments.agreed.find_cell(row.view, row.key, columns, accepts_any_row=is_changed):
+            row.authors[index] = found.author
+            is_override |= found.is_override
+            has_other_keys = get_key_space(found.view) != get_key_space(row.view)
+            if is_changed and (len(columns) > 1 or has_other_keys):  # It may combine several changes.
+                is_override |= bool(
+                    self._client_cells.find_cell(row.view, row.key, columns, accepts_any_row=has_other_keys)
+                ) or (len(columns) > 1 and not row.before)
+                self._add_side_effects(row, index, columns)
+        if is_override and index in row.authors:
+            row.overridden += (index,)
+
+    def _add_side_effects(self, row: SharedRow, index: int, columns: list[tuple[str, str]]) -> None:
+        for column in columns:
+            cell = self._amendments.agreed.find_cell(row.view, row.key, [column], accepts_any_row=True)
+            if cell and cell.author != row.authors.get(index):
+                effect = SideEffect(row.view.group, row.view.table, cell.author, (index,))
+                self.side_effects.setdefault(effect, []).append(row.key)
 
     def _enter_granted_round(self, rows: Sequence[SharedRow]) -> None:
         """Begin a round in which this member supersedes the inputs of `rows`, or ask for one."""

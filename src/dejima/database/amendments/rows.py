@@ -65,13 +65,15 @@ class SharedRow:
         authors = {index: author for index, author in self.authors.items() if final and index != WHOLE_ROW}
         replaced = dict(enumerate(before or ())) | self.replaced_values
         # Where the client's value is unknown, the final one stands for it. Else an amendment would hide it.
-        unknown = [index for index in self.overridden if before and replaced[index] == before[index]]
+        unknown = [index for index in self.overridden if replaced.get(index) == (before and before[index])]
         first = final and tuple(
-            replaced.get(index, value) if index in authors and index not in unknown else value
+            replaced.get(index) if index in authors and index not in unknown else value
             for index, value in enumerate(final)
         )
-        if first != before:
-            yield self.authors.get(WHOLE_ROW), (table, self.key, before, first)
+        if first != before and (first or WHOLE_ROW not in self.authors):
+            yield None, (table, self.key, before, first)
+        if WHOLE_ROW in self.authors and not (before and final):
+            yield self.authors[WHOLE_ROW], self.get_change()
         for author in sorted(set(authors.values())):
             pairs = enumerate(final or ())
             old = tuple(

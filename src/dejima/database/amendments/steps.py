@@ -1,6 +1,6 @@
 """Runs a step that this member may amend, or that carries another member's amendment."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 from dejima.changes import RowChange
@@ -25,6 +25,10 @@ _INTERMEDIATE_STATE_CODES = (
     "unique_violation",
 )
 """They may concern only a value that an amendment replaces. The refusal of a trigger is final."""
+
+_CheckGetter = Callable[[SharedView], Sequence[RejectCheck]]
+_Evaluation = tuple[RejectCheck, str, RowChange]
+"""A rule, the value of `dejima_origin()`, and the change that the rule sees."""
 
 
 @dataclass(eq=False)
@@ -77,34 +81,44 @@ class AmendedStepRunner:
 
     def complete_result(self, step: Step, rounds: RoundRunner, result: Accepted, *, is_origin: bool) -> None:
         """Evaluate the `reject` rules, and give `result` its changes."""
-        for row in rounds.iterate_rows():
-            for evaluation in self._list_evaluations(step, row, row.view.reject_checks, is_origin):
-                self._evaluate_rule(*evaluation)
-        if evaluations := [
-            evaluation
-            for row in rounds.iterate_rows()
-            for evaluation in self._list_evaluations(step, row, row.view.preconditions, is_origin)
-        ]:
-            self._backend.rollback_to_savepoint()
-            self._backend.replay_operations(result.client_operations)
-            for evaluation in evaluations:
-                self._evaluate_rule(*evaluation)
-            self._backend.replay_operations(result.operations[len(result.client_operations) :])
+        self.evaluate_rules(
+            lambda get_checks: (
+                evaluation
+                for row in rounds.iterate_rows()
+                for evaluation in self._list_evaluations(step, row, get_checks(row.view), is_origin)
+            ),
+            result,
+        )
         result.changes, result.net_changes = rounds.collect_deltas(), add_group_changes(rounds.changes, {})
         check_delta_sizes(result.net_changes.values())
         if is_origin:
             result.amended_rows = tuple(_describe_row(row) for row in rounds.iterate_rows() if row.authors)
 
+    def evaluate_rules(
+        self, list_evaluations: Callable[[_CheckGetter], Iterable[_Evaluation]], result: Accepted
+    ) -> None:
+        """Evaluate the rules of both timings, each on its own state."""
+        for evaluation in filter(self._may_hold, list_evaluations(lambda view: view.reject_checks)):
+            self._evaluate_rule(*evaluation)
+        if evaluations := list(filter(self._may_hold, list_evaluations(lambda view: view.preconditions))):
+            self._backend.rollback_to_savepoint()
+            self._backend.replay_operations(result.client_operations)
+            for evaluation in evaluations:
+                self._evaluate_rule(*evaluation)
+            self._backend.replay_operations(result.operations[len(result.client_operations) :])
+
+    def _may_hold(self, evaluation: _Evaluation) -> bool:
+        check, author, (_, _, old, new) = evaluation
+        return author != self._peer and old != new and not check.is_refuted(old, new)
+
     def _list_evaluations(
         self, step: Step, row: SharedRow, checks: Sequence[RejectCheck], is_origin: bool
-    ) -> Iterator[tuple[RejectCheck, str, RowChange]]:
+    ) -> Iterator[_Evaluation]:
         """A rule sees the net change. At the origin, or if it asks who wrote, it sees each other member's."""
         for check in checks:
             is_split = is_origin or check in row.view.origin_checks
             for amender, change in row.split_change() if is_split else [(None, row.get_change())]:
-                author, (old, new) = amender or step.origin, change[2:]
-                if author != self._peer and old != new and not check.is_refuted(old, new):
-                    yield check, author, change
+                yield check, amender or step.origin, change
 
     def _evaluate_rule(self, check: RejectCheck, author: str, change: RowChange) -> None:
         if self._backend.origin_readers:

@@ -33,16 +33,33 @@ def _describe_write(sql: str, dialect: str) -> tuple[exp.Table, list[str]] | Non
     }.get(tree.key, [])
 
 
-def list_written_cells(putback: Putback, shown_cells: frozenset[Cell], catalog: Catalog) -> Iterator[Cell]:
-    """Yield what an incoming change can decide. Of an inserted row, that is only what the view shows."""
+def _list_writes(putback: Putback, catalog: Catalog) -> Iterator[tuple[str, list[str]]]:
     for statement in putback.list_statements():
-        if statement.sql.startswith("SELECT") or not (
+        if not statement.sql.startswith("SELECT") and (
             write := _describe_write(statement.sql, catalog.dialect)
         ):
-            continue
-        table = get_table_name(write[0], catalog)
-        yield from ((table, name) for name in write[1])
-        if INSERTION in write[1] or table not in catalog.tables:
+            yield get_table_name(write[0], catalog), write[1]
+
+
+def list_assigned_cells(putback: Putback, catalog: Catalog) -> list[Cell]:
+    """Return what the statements of `putback` and their foreign-key actions write, without triggers."""
+    cells = [(table, name) for table, names in _list_writes(putback, catalog) for name in names]
+    keys = [(table.name, key) for table in catalog.tables.values() for key in table.foreign_keys]
+    for parent, name in cells:
+        for table, key in keys:
+            if key.parent_table == parent and name in (DELETION, *key.parent_columns):
+                action = key.on_delete if name == DELETION else key.on_update
+                names = [DELETION] if (name, action) == (DELETION, "CASCADE") else key.columns
+                if action not in ("NO ACTION", "RESTRICT"):
+                    cells += [(table, each) for each in names if (table, each) not in cells]
+    return cells
+
+
+def list_written_cells(putback: Putback, shown_cells: frozenset[Cell], catalog: Catalog) -> Iterator[Cell]:
+    """Yield what an incoming change can decide. Of an inserted row, that is only what the view shows."""
+    for table, names in _list_writes(putback, catalog):
+        yield from ((table, name) for name in names)
+        if INSERTION in names or table not in catalog.tables:
             yield from (cell for cell in shown_cells if cell[0] == table or table not in catalog.tables)
         for other in _list_trigger_tables(table, catalog):
             columns = (column.name for column in catalog.tables[other].columns)

@@ -26,8 +26,19 @@ def list_hiding_cells(plan: ViewPlan, catalog: Catalog) -> Iterator[Cell]:
         yield from ((dependency.table, name) for name in names)
 
 
+def may_mask_values(plan: ViewPlan) -> bool:
+    """Return whether a cell can hide the value of another cell in a row that stays in the view."""
+    return len(plan.branches) != 1 or any(
+        _list_masks(branch) or any(joined.is_optional for joined in branch.join) for branch in plan.branches
+    )
+
+
+def _list_masks(branch: Branch) -> list[RowExpression]:
+    return [each for each in branch.outputs if isinstance(each, RowExpression) and len(each.inputs) > 1]
+
+
 def _list_hiding_columns(branch: Branch, catalog: Catalog) -> set[ImageColumn]:
-    masks = [each for each in branch.outputs if isinstance(each, RowExpression) and len(each.inputs) > 1]
+    masks = _list_masks(branch)
     columns = {column for guard in branch.guards for column, _ in guard}
     columns.update(column for expression in (*branch.conditions, *masks) for column in expression.inputs)
     for index, joined in reversed(list(enumerate(branch.join))[1:]):
