@@ -144,6 +144,7 @@ def test_restart_resolves_a_prepared_transaction_as_the_witnesses_decide(
             cluster.resume_node(name) if is_decided else cluster.kill_node(name)
         wait_until(lambda: cluster.query_rows("b", "SELECT value FROM item WHERE id = 1") == [(is_decided,)])
         cluster.kill_node("a")
+    assert "still prepared" in run_command("peer", "uninstall", cluster.directory, "a").stderr
     cluster.start_all_nodes()
     cluster.commit_when_available("a", "UPDATE item SET value = value + 0")
     assert get_state(cluster) == expected
@@ -198,7 +199,6 @@ def test_restart_rolls_back_an_aborted_transaction_before_it_replays(cluster, co
         direct.execute(
             f"BEGIN; INSERT INTO note VALUES (1, 'x'); PREPARE TRANSACTION 'dejima:{database_oid}:a-0-1'"
         )
-    assert "still prepared" in run_command("peer", "uninstall", cluster.directory, "a").stderr
     cluster.start_node("a")
     assert cluster.query_rows("a", "SELECT id, body FROM note") == [(1, None)]
 
