@@ -257,6 +257,18 @@ def test_hot_row_keeps_every_increment_and_amendment(delegate, amender):
     assert read_common_rows(scenario, "SELECT value, stamp FROM entry WHERE id = 1") == [(90, 180)]
 
 
+def test_probe_is_not_rejected_for_a_value_that_a_member_would_amend():
+    peers = {"b": define_peer(constraint="CHECK (value <= 100)"), "c": CAP}
+    scenario = create_scenario("ab ac ad", d=define_peer(constraint="CHECK (value >= 0)"), **peers)
+    rounds = [range(8)] * 3 + [[-1, -2, -3, 200, -4, 7, 201, -6]] * 3
+    for values in rounds:
+        for value in values:
+            scenario.submit_transaction("a", SqlAction(f"UPDATE entry SET value = {value} WHERE id = 1"))
+        scenario.wait_until_idle()
+    expected = [Status.REJECTED if value < 0 else Status.COMMITTED for values in rounds for value in values]
+    assert [each.status for each in scenario.clients.transactions.values()] == expected
+
+
 @pytest.mark.parametrize("topology", TOPOLOGIES)
 def test_large_transaction_is_amended(topology):
     scenario = create_scenario(topology, Settings(large_transaction_rows=1, chunk_rows=1), b=CAP)

@@ -6,6 +6,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
+from dejima.database.amendments.versions import AMENDMENT_PENDING
 from dejima.database.interface import Trial
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.decision.watches import WatchQuorum
@@ -170,10 +171,15 @@ class CoordinatorState:
         return any(self.votes[peer].is_overdue for peer, _ in self.list_open_conditions())
 
     def collect_refusals(self) -> dict[int, Refusal]:
-        """Return one refusal per refused step, preferring the peer with the lowest name."""
+        """Return one refusal per refused step, preferring the peer with the lowest name.
+
+        A pending amendment comes first: a probe gets no round, and the others may accept the amended row.
+        """
         refusals: dict[int, Refusal] = {}
         for peer in sorted(self.votes, reverse=True):
-            refusals.update(self.votes[peer].refusals or {})
+            for index, refusal in (self.votes[peer].refusals or {}).items():
+                if index not in refusals or refusals[index].code != AMENDMENT_PENDING:
+                    refusals[index] = refusal
         return refusals
 
     def select_waiting_peer(self, waiting: list[str]) -> str:
