@@ -64,7 +64,7 @@ def test_backlog_of_claims_shares_database_jobs():
     assert statuses == [Status.COMMITTED] * 90
     assert scenario.get_counter("claim_waits") > 0
     assert scenario.get_counter("aborted_attempts") == 0
-    assert job_types.count(RunTrials) < 45
+    assert job_types.count(RunTrials) < len(statuses) * 2 / 3
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -8,6 +8,7 @@ from dejima.config.model import Alliance, PeerConfig, Retention, SharedTable
 from dejima.database import audit
 from dejima.database.backend import Backend, SupportsSerialChunks, SupportsSpilling
 from dejima.database.chunks import ChunkList, PackedEffects
+from dejima.database.claim_detection import has_ordered_claim
 from dejima.database.claims import current_request
 from dejima.database.final_changes import FinalChangeAnalysis
 from dejima.database.interface import Accepted, Commit, Operations, Reader, Refused, Step, Trial, TrialRequest
@@ -136,6 +137,9 @@ class Engine:
 
     def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet:
         return self._executor.coarsen_locks(locks, max_key_count)
+
+    def has_ordered_claim(self, steps: Sequence[Step]) -> bool:
+        return has_ordered_claim(steps, self._runner.views, self._executor)
 
     def is_valid_on_base(self, trial: Trial, base: Sequence[Any]) -> bool:
         return is_valid_on_base(self._executor.planner, trial, base)

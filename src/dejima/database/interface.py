@@ -345,6 +345,9 @@ class Database(CommitStore, Protocol):
     def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet:
         """Return a set that covers `locks`, with a table lock for each table past `max_key_count` keys."""
 
+    def has_ordered_claim(self, steps: Sequence[Step]) -> bool:
+        """Guess whether a putback of `steps` has an ordered claim, without running SQL."""
+
     def is_valid_on_base(self, trial: Trial, base: Sequence[Any]) -> bool:
         """Return whether `trial`, which ran without the operations `base`, is also a trial on top of them."""
 

@@ -15,6 +15,7 @@ from dejima.database.interface import (
     Database,
     Operations,
     Refused,
+    Step,
     SupportsPreparedTransactions,
     Trial,
     apply_in_order,
@@ -171,6 +172,9 @@ class ManagedDatabase:
 
     def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet:
         return self.adapter.coarsen_locks(locks, max_key_count)
+
+    def has_ordered_claim(self, steps: Sequence[Step]) -> bool:
+        return self.adapter.has_ordered_claim(steps)
 
     def is_valid_on_base(self, trial: Trial, base: Sequence[Any]) -> bool:
         return self.adapter.is_valid_on_base(trial, base)

@@ -21,7 +21,7 @@ from dejima.protocol.outbox import Outbox
 
 _SLOW_JOB_SECONDS = 0.02
 """Further trials wait this long for a running job. Then they get a job of their own."""
-_MAX_IDLE_WAIT_SECONDS = 0.15
+_SLOW_CLAIM_JOB_SECONDS = 0.15
 _MAX_JOB_COUNT = 4
 _MAX_REQUEST_COUNT = 48
 """Per job. A longer one makes more trials stale, and handling its results delays pongs."""
@@ -37,8 +37,6 @@ class Wait(Enum):
     """Until `TrialRunner.resume_evaluation`. The caller must check again what it waits for."""
     DATABASE = auto()
     """Until the database is free for another job."""
-    IDLE = auto()
-    """Until no job runs."""
     POLL = auto()
     """Until another event has caused a poll."""
     TICK = auto()
@@ -57,11 +55,6 @@ class _Task:
     is_suspended: bool = False
     stale_count: int = 0
     busy_cost: int = 0
-
-
-def _get_request_order(task: _Task) -> float:
-    """A claim assumes those before it in its job, so repeated ones come first, ordered by age."""
-    return task.owner.rank[0] if task.owner.is_claiming else math.inf
 
 
 @dataclass(eq=False)
@@ -83,7 +76,9 @@ class TrialRunner:
         self._deferred: dict[Wait, list[_Task]] = {Wait.POLL: [], Wait.TICK: []}
         self._requests: dict[_Task, TrialRequest] = {}
         self._job_start_times: list[float] = []
-        self._is_draining = False
+        self._claim_requests: dict[_Task, TrialRequest] = {}
+        self._claim_job: tuple[list[_Task], float] | None = None
+        """The tasks of the running job of ordered claims, and the time until which the next one waits."""
         self._alarm = self._clock.create_alarm()
         self._clock.add_timer(partial(self._end_waits, Wait.TICK))
 
@@ -115,7 +110,6 @@ class TrialRunner:
             if (count := _MAX_REQUEST_COUNT - len(self._requests)) <= 0:
                 break
             runnable, self.runnable = self.runnable[:count], self.runnable[count:]
-            self._is_draining = False
             for task in runnable:
                 self._advance_task(task, None)
         if self.runnable and self._get_start_time() < math.inf:
@@ -129,9 +123,11 @@ class TrialRunner:
             requests, self._requests = self._requests, {}
             if urgent := [task for task in requests if task.is_urgent]:
                 self._submit_job(RunTrials(list(map(requests.pop, urgent))), urgent)
-            if tasks := sorted(requests, key=_get_request_order):
-                self._submit_job(RunTrials([requests[task] for task in tasks]), tasks)
+            if requests:
+                self._submit_job(RunTrials(list(requests.values())), list(requests))
         self._alarm.time = self._get_start_time() if self.runnable else math.inf
+        if self._claim_requests:
+            self._submit_claims()
         if self._deferred[Wait.POLL]:
             self._end_waits(Wait.POLL)
 
@@ -170,8 +166,6 @@ class TrialRunner:
         start_times = self._job_start_times
         if self.is_paused or len(start_times) >= _MAX_JOB_COUNT:
             return math.inf
-        if self._is_draining and start_times:
-            return start_times[0] + _MAX_IDLE_WAIT_SECONDS
         return start_times[-1] + _SLOW_JOB_SECONDS if len(start_times) >= self.concurrent_job_count else 0.0
 
     def _advance_task(self, task: _Task, trial: Trial | None) -> None:
@@ -185,16 +179,27 @@ class TrialRunner:
                 del self._tasks[task.owner]
             return
         if isinstance(awaited, TrialRequest):
-            self._requests[task] = awaited
+            is_claim = awaited.may_assume and self._estimator.has_ordered_claim(awaited.steps)
+            (self._claim_requests if is_claim else self._requests)[task] = awaited
         elif not isinstance(awaited, Wait):
             self._submit_job(awaited, [task])
         elif awaited is Wait.RESUME:
             task.is_suspended = True
-        elif awaited is Wait.IDLE:
-            self._is_draining = True
-            self.runnable.insert(0, task)
         else:
             self._deferred.get(awaited, self.runnable).append(task)
+
+    def _submit_claims(self) -> None:
+        """Run one job of ordered claims at a time. The next would fail with every claim that it assumed."""
+        if self._claim_job is not None and self._clock.now < self._claim_job[1]:
+            self._alarm.time = min(self._alarm.time, self._claim_job[1])
+            return
+        requests = self._claim_requests
+        for task in [task for task in requests if self._tasks.get(task.owner) is not task]:
+            del requests[task]
+            task.evaluation.close()
+        if tasks := sorted(requests, key=lambda task: task.owner.rank)[:_MAX_REQUEST_COUNT]:
+            self._claim_job = tasks, self._clock.now + _SLOW_CLAIM_JOB_SECONDS
+            self._submit_job(RunTrials(list(map(requests.pop, tasks))), tasks)
 
     def _submit_job(self, job: RunTrials | CaptureStep | RunLargeStep, tasks: list[_Task]) -> None:
         self._job_start_times.append(self._clock.now)
@@ -207,6 +212,8 @@ class TrialRunner:
         self, tasks: list[_Task], start_time: float, position: int, result: list[Trial] | Trial
     ) -> None:
         self._job_start_times.remove(start_time)
+        if self._claim_job is not None and self._claim_job[0] is tasks:
+            self._claim_job = None
         for task, trial in zip(tasks, result if isinstance(result, list) else [result], strict=True):
             if trial.snapshot_position < position:
                 trial.snapshot_position = position

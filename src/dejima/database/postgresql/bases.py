@@ -4,19 +4,16 @@ Such a claim depends on its base only through the rows that the base has taken, 
 The lock sets then show whether the trial depended on anything else (journal/ordered-claims.md).
 """
 
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 from msgspec import structs
 
+from dejima.database.claim_detection import has_ordered_claim
 from dejima.database.execution import SqlExecutor
-from dejima.database.interface import Step, Trial, TrialRequest
-from dejima.database.ordered_claims import DetachedRequest, OrderedClaimRunner, is_valid_on_base
+from dejima.database.interface import Trial, TrialRequest
+from dejima.database.ordered_claims import DetachedRequest, is_valid_on_base
 from dejima.database.shares import SharedView
-from dejima.transactions import RefusalError
-
-_MAX_INSPECTED_CHANGE_COUNT = 8
 
 
 class BaseDetacher:
@@ -26,7 +23,7 @@ class BaseDetacher:
 
     def detach_base(self, request: TrialRequest) -> TrialRequest:
         """Return a `DetachedRequest` if `request` has a base and an ordered claim, or else `request`."""
-        if not (request.base and self._executor.planner.orders and self._has_ordered_claim(request)):
+        if not (request.base and has_ordered_claim(request.steps, self._views, self._executor)):
             return request
         fields = structs.asdict(structs.replace(request, base=()))
         return DetachedRequest(**fields, omitted_operations=request.base)
@@ -70,19 +67,3 @@ class BaseDetacher:
                     registry.assumed_rows.setdefault(id(request), set()).update(row_ids)
                 trials[index] = trial
         return trials
-
-    def _has_ordered_claim(self, request: TrialRequest) -> bool:
-        runners = iterate_claim_runners(request.steps, self._views, self._executor)
-        return any(isinstance(each, OrderedClaimRunner) for each in runners)
-
-
-def iterate_claim_runners(
-    steps: Iterable[Step], views: Mapping[tuple[str, str], SharedView], executor: SqlExecutor
-) -> Iterator[object]:
-    """Yield the claim runner, or None, of each putback statement for the first changes of `steps`."""
-    for group, changes in (each for step in steps for each in step.incoming):
-        for table, _, old, new in changes[:_MAX_INSPECTED_CHANGE_COUNT]:
-            if old is not new and (view := views.get((group, table))):
-                with suppress(RefusalError):
-                    for statement in view.prepared_putback.select_statements(old, new):
-                        yield executor.get_claim_runner(statement.sql)

@@ -5,11 +5,11 @@ from contextlib import suppress
 
 from dejima.changes import LockSet
 from dejima.database import claims
+from dejima.database.claim_detection import iterate_claim_runners
 from dejima.database.column_copies import CopyPlan
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import Refused, Step, Trial, TrialRequest
 from dejima.database.postgresql.backend import PostgresqlBackend
-from dejima.database.postgresql.bases import iterate_claim_runners
 from dejima.database.postgresql.checked_copies import CheckedCopyRunner
 from dejima.database.postgresql.column_copies import CachedCopyRunner, has_repeated_rows
 from dejima.database.postgresql.pool import RunnerPool

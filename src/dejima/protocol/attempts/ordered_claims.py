@@ -22,8 +22,6 @@ def wait_for_range(participation: ParticipantState, locks: LockTable) -> Evaluat
     while not _admit_claim(participation, locks):
         yield Wait.RESUME
     participation.may_follow = False
-    # The claims of running jobs have assumed the failed one. Assuming those in turn would fail without end.
-    yield Wait.IDLE
 
 
 def _admit_claim(claim: ParticipantState, locks: LockTable) -> bool:
