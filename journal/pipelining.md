@@ -80,3 +80,14 @@ sends a member's expression to others.
 At 2,200 writes/s `production` was stable, and at 3,000 two dispatchers became unreachable. A claim that met a holder which it could not follow, such as an aborting one, became a
 lock waiter. Every later claim queued behind it, and waiters ran on a base, one per database job. Waiting claims now run again as first trials, up to 24 in one job.
 Beyond 128 waiters a claim is refused, because each waiter is compared with every other.
+
+That first version was worse, and collapsed at 2,200/s. The steps from there, in single runs on 76 machines (standard p50/p99 in ms):
+
+| Cause, from a profile or from a trace of every failed claim | Change | Then |
+|---|---|---|
+| Span comparisons took 75% of the protocol thread | An index by range | 2,400/s: 138/3,802 |
+| A failed claim invalidates all that assumed its row. Their repetitions assumed the next job's, which were invalid too. | Repeat them after the running jobs, oldest first | 2,400/s: 108/434 |
+| That wait stopped all other trials | One job of claims at a time, beside the other jobs | 2,300/s: 120/275 against 102/430. 2,700/s: 134/1,003 against a collapse. |
+
+A saturated 8-core machine had shown no gain for the last change. It takes the scripted burst of 90 claims from 34 jobs to 50, so that test's limit rose from 45 to 60.
+What remains is the protocol thread of the busiest ordered dispatcher: 86% of a core at 2,400/s, with no function above 5%.

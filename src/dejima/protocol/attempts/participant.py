@@ -145,8 +145,12 @@ class Participant:
         """Tell the coordinator the state of `participation`, unless it is about to change anyway."""
         vote_type, execution = participation.get_vote_type(), participation.execution
         coordinator, number = participation.attempt_id
-        if vote_type is VoteType.BLOCKED and not (participation.blockers or is_overdue):
-            return  # It waits for a trial or a predecessor. That matters only to resolve a deadlock.
+        if (
+            vote_type is VoteType.BLOCKED
+            and not is_overdue
+            and (participation.is_claiming or not participation.blockers)
+        ):
+            return  # It waits for a trial or for predecessors. That matters only to resolve a deadlock.
         checksums = {}
         for group, checksum in participation.cascade.checksums.items():
             checksums[self._roster.group_labels[group]] = checksum
@@ -252,7 +256,7 @@ class Participant:
 
     def _resolve_deadlock(self, participation: ParticipantState) -> None:
         """Apply wound-wait to pipelined attempts, which are exempt from it while they advance."""
-        if participation.is_speculative():
+        if participation.is_speculative() or (participation.is_claiming and participation.blockers):
             self.send_vote(participation, is_overdue=True)
         for other in (
             *participation.predecessors,
