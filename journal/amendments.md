@@ -29,6 +29,22 @@ whenever the dispatcher sets `updated_at`. If it counted as the origin's, an app
 names the author of each amended column, and the receiver runs one putback per author. The amender finds the column in its other views through
 the base columns that they show.
 
+Three authors were still lost: the client's part of a column such as `base + surcharge`, the client's insertion that an amendment brings into a view, and the
+amender that takes a row out of one.
+
+## Side effects
+
+An app's trigger could change another ride's fare during a fleet's write, and the fleet, as the origin, ran no rule at all.
+
+| Option | Verdict |
+|---|---|
+| Treat it as an amendment | On paper. A round trip and a size limit for every counter trigger. |
+| A marker among the row changes | On paper. In a cycle, a later input can explain the row, and the withdrawn marker would abort the attempt. |
+| **Chosen:** a field beside the changes, read only by `reject` rules | It cannot affect convergence. |
+
+The sender compares the base columns that it wrote with those that its inputs show. A putback's own writes for another group stay the origin's, or "only apps
+book vehicles" would reject every claim. In 538 `gimlet` and 294 `production` steps it found none, at a median of 9 and 25 µs of CPU time on a loaded machine.
+
 ## Two members amend one column
 
 For `updated_at`, the first value must win, or the triggers alternate until the rounds end. For two caps it must not, since the lower cap would be

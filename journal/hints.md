@@ -37,3 +37,10 @@ earlier code with its ten searches fails one, and this code with one search fail
 
 The search is still bounded: 32 candidates, 32 outputs, and subsets grown from pairs. A row that is split among three
 or more narrow views and also travels whole in the same cycle is not covered by the argument or by the tests.
+
+## Filtered views
+
+With a filter on every view of `tests/protocol/test_split_rows.py`, 9 of the first 41 layouts rejected a valid write. The guess was that one `Proceed` ends
+both the wait for a hiding input and the hints. That caused none of the nine: the subsets of contradicting deltas were withheld for good, so no culprit asked for a hint.
+Such a peer now votes `WAITING`. After `Proceed` it sends a subset's rows if the subsets with the omitted inputs still show them. A subset also
+counted the peer's own output as its group's final input, and so disclosed a row. The guess was right for seeds 52 and 62, so the first `Proceed` now keeps the hints.

@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Share, SharedTable
+from dejima.protocol.messages import Delta
 from dejima.simulation.database import ReusableDatabase
 from dejima.simulation.network import Conditions
 from dejima.transactions import Status
@@ -20,14 +21,17 @@ def generate_groups(random, peers, columns):
     return [(members, sorted(random.sample(columns, random.choice(widths)))) for members in tree + others]
 
 
-def create_scenario(peers, columns, groups, checking_peer, seed):
+def create_scenario(peers, columns, groups, checking_peer, seed, view_filters):
     """Every peer has one row of zeros in `columns`. Only `checking_peer` refuses a negative `x`."""
     definitions, shares = {}, {peer: [] for peer in peers}
     for index, (members, shared_columns) in enumerate(groups):
         table = SharedTable(("id",), dict.fromkeys(["id", *shared_columns], ColumnType.INTEGER))
         definitions[f"g{index}"] = Group(members, {"entry": table})
         for member in members:
-            shares[member].append(Share(f"g{index}", "entry", f"SELECT {', '.join(table.columns)} FROM cell"))
+            view = f"SELECT {', '.join(table.columns)} FROM cell {view_filters.get(index, '')}"
+            shares[member].append(
+                Share(f"g{index}", "entry", view, "reject", None, "DELETE FROM cell WHERE id = old.id")
+            )
     alliance = Alliance("test", dict.fromkeys(peers, "main"), {"main": ("w1", "w2", "w3")}, definitions)
     column_definitions, databases = ", ".join(f"{column} INTEGER DEFAULT 0" for column in columns), {}
     for peer in peers:
@@ -60,12 +64,16 @@ def predict_cascade(peers, groups, origin, columns):
     return changed, compute_changed_columns(peers, deltas, origin, columns) == changed
 
 
-@pytest.mark.parametrize("seed", range(15))
-def test_write_commits_exactly_if_it_is_valid_and_can_converge(seed):
+@pytest.mark.parametrize(
+    ("seed", "view_filter"), [*product(range(15), [""]), *product([22, 32, 52, 62], ["WHERE y < 1000"])]
+)
+def test_write_commits_exactly_if_it_is_valid_and_can_converge(seed, view_filter):
+    """With `view_filter`, a peer withholds the other columns while `y` can still arrive."""
     random = Random(seed)
     peers, columns = "abcdef"[: random.randint(3, 6)], "xyzuv"[: random.randint(3, 5)]
     groups, checking_peer = generate_groups(random, peers, columns), random.choice(peers)
-    scenario = create_scenario(peers, columns, groups, checking_peer, seed)
+    view_filters = dict.fromkeys(range(len(groups)), view_filter)
+    scenario = create_scenario(peers, columns, groups, checking_peer, seed, view_filters)
     expected_rows = {peer: dict.fromkeys(columns, 0) for peer in peers}
     for magnitude, (origin, sign) in enumerate(product(peers, [1, -1, 1]), 1):
         changed, can_converge = predict_cascade(peers, groups, origin, columns)
@@ -80,3 +88,14 @@ def test_write_commits_exactly_if_it_is_valid_and_can_converge(seed):
         scenario.wait_until_idle()
         for peer, row in expected_rows.items():
             assert scenario.select_rows(peer, f"SELECT {', '.join(row)} FROM cell") == [tuple(row.values())]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_subset_of_contradicting_inputs_sends_no_row_that_another_input_hides(seed):
+    """Before the z of d arrives, b sends c the new y with the old z."""
+    groups = [(tuple(each[:2]), each[3:]) for each in ["ac:xz", "ab:y", "ad:z", "db:z", "bc:yz", "ce:x"]]
+    scenario = create_scenario("abcde", "xyz", groups, None, seed, {5: "WHERE y = 0"})
+    transaction = scenario.submit_transaction("a", SqlAction("UPDATE cell SET x = 42, y = 1, z = 1"))
+    assert scenario.wait_for_status(transaction) is Status.COMMITTED
+    deltas = scenario.list_messages(Delta, receiver="e")
+    assert {change for delta in deltas for change in delta.steps[0]} == {("entry", (1,), (1, 0), None)}

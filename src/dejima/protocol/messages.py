@@ -5,11 +5,12 @@ message names it. Only `Delta`, `ChunkReply`, `Delegate` and the group messages 
 rows, and they travel between members of one group.
 """
 
+from collections.abc import Sequence
 from enum import IntEnum
 
 from msgspec import Struct
 
-from dejima.changes import Row, RowChange, RowUpdate
+from dejima.changes import Row, RowChange, RowUpdate, SideEffect
 from dejima.database.ranges import KeyRanges, RangeSummary
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.recovery_messages import RecoveryMessage
@@ -72,6 +73,8 @@ class Delta(_Message, tag=1):
     """By step index, for the keyed writes of the sender's own clients."""
     amendable_steps: tuple[int, ...] = ()
     """The steps that no third peer has yet, whose `EARLY_ROUND` the coordinator grants to the receiver."""
+    side_effects: tuple[tuple[int, SideEffect, Sequence[Row] | None], ...] = ()
+    """Each has a step index and an item of its `Accepted.side_effects` for `group`."""
 
 
 class DeltaOffer(_Message, tag=70):
@@ -193,6 +196,8 @@ class Proceed(_Message, tag=8):
     """Stop withholding changes."""
 
     number: int
+    keeps_hints: bool = False
+    """Release only what the input of `Vote.awaited_peers` could hide."""
 
 
 class RoundGrant(_Message, tag=74):

@@ -7,7 +7,7 @@ checksums agree have seen the same deltas, so their copies change identically.
 from collections.abc import Container, Iterable, Iterator
 from typing import NamedTuple
 
-from dejima.changes import Row, RowChange
+from dejima.changes import Row, RowChange, SideEffects, merge_side_effects
 from dejima.database.amendments.versions import EARLY_ROUND, has_amendment
 from dejima.database.chunks import expand_changes, get_chunks
 from dejima.database.interface import Step, StepResult
@@ -63,6 +63,7 @@ class Cascade:
         "may_stay_packed",
         "outputs",
         "pending_deltas",
+        "side_effects",
         "size_error",
     )
 
@@ -76,6 +77,8 @@ class Cascade:
         """They are in `checksums`, but become inputs only between two trials."""
         self.granted_rounds: dict[int, int] = {}
         """By step index, the last round in which this peer may amend it."""
+        self.side_effects: dict[int, SideEffects] = {}
+        """By step index, those of the inputs."""
         self.is_packed = False
         self.may_stay_packed = True
         self._inputs: list[_Input] = []
@@ -152,6 +155,8 @@ class Cascade:
                         new_steps.setdefault(index, []).append(change)
             if new_steps:
                 self._inputs.append(_Input(group, new_steps, (delta.tag, *delta.ancestors)))
+                for index, effect, keys in delta.side_effects:
+                    merge_side_effects(self.side_effects.setdefault(index, {}), [(effect, keys)])
         return len(self._inputs) > input_count
 
     def _match_packing(self, delta: Delta, budget: MemoryBudget) -> StepChanges:
@@ -192,7 +197,9 @@ class Cascade:
                 if index in steps:
                     steps[index].incoming = [*steps[index].incoming, (group, changes)]
                 else:
-                    steps[index] = Step(incoming=[(group, changes)])
+                    steps[index] = Step(
+                        incoming=[(group, changes)], side_effects=self.side_effects.get(index)
+                    )
         for index, step in steps.items() if self.outputs or self.granted_rounds else ():
             step.granted_round = self.granted_rounds.get(index, 0)
             if step.granted_round or has_amendment(step.incoming):

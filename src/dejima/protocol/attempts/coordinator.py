@@ -359,10 +359,7 @@ class Coordinator:
         elif self._round_grants.grant_next_round(header.number, attempt.votes, attempt.granted_rounds):
             return
         elif waiting := [peer for peer, vote_type in non_yes_votes if vote_type is VoteType.WAITING]:
-            if set(waiting).isdisjoint(attempt.proceeded):
-                peer = attempt.select_waiting_peer(waiting)
-                attempt.proceeded += (peer,)
-                self._outbox.send(peer, Proceed(header.number))
+            self._release_waiting_peer(attempt, waiting)
         elif retracting := [peer for peer, vote_type in non_yes_votes if vote_type is VoteType.RETRACTED]:
             if self._recheck_votes(attempt):
                 groups = {
@@ -371,6 +368,19 @@ class Coordinator:
                 self.abort_attempt(attempt, Failed(create_non_convergence_refusal(retracting[0], groups)))
         elif self._recheck_votes(attempt):
             self.abort_attempt(attempt, StepsRefused(attempt.collect_refusals()))
+
+    def _release_waiting_peer(self, attempt: CoordinatorState, waiting: list[str]) -> None:
+        """Send one of `waiting` a `Proceed`, unless an earlier one is unanswered."""
+        header, votes = attempt.participation.header, attempt.votes
+        unanswered = (peer for peer in attempt.proceeded_with_hints if votes[peer].awaited_peers)
+        if set(waiting).isdisjoint((*attempt.proceeded, *unanswered)):
+            peer = attempt.select_waiting_peer(waiting)
+            keeps_hints = bool(votes[peer].awaited_peers) and any(hint[0] == peer for hint in header.hints)
+            if keeps_hints:
+                attempt.proceeded_with_hints += (peer,)
+            else:
+                attempt.proceeded += (peer,)
+            self._outbox.send(peer, Proceed(header.number, keeps_hints))
 
     def _recheck_votes(self, attempt: CoordinatorState) -> bool:
         """Return whether all participants held their locks at one time. If that is unknown, ask them.

@@ -125,6 +125,8 @@ class CoordinatorState:
     is_rechecking: bool = False
     proceeded: tuple[str, ...] = ()
     """Peers that were told to stop withholding changes."""
+    proceeded_with_hints: tuple[str, ...] = ()
+    """Peers that were told to withhold only what their hints name."""
     granted_rounds: dict[str, int] = field(default_factory=dict)
     """The last round of amendments that each peer was granted."""
 
@@ -189,6 +191,8 @@ class CoordinatorState:
         def rank_peer(peer: str) -> tuple[int, bool]:
             # A repeated hint shows that an earlier attempt released its peer too soon.
             repetition_count = max((hints.count(hint) for hint in hints if hint[0] == peer), default=0)
+            if repetition_count > 1 and self.votes[peer].awaited_peers:
+                return 0, False  # It keeps its hints, and an earlier attempt has released the rest.
             return repetition_count, not set(waiting).isdisjoint(self.votes[peer].awaited_peers)
 
         return min(waiting, key=rank_peer)

@@ -2,6 +2,7 @@
 
 from msgspec import structs
 
+from dejima.changes import RowChange
 from dejima.config.model import Group
 from dejima.database.interface import Accepted
 from dejima.protocol.attempts.cascade import Results
@@ -33,6 +34,34 @@ class PartialInputFilter:
                 released = released | {index: structs.replace(result, changes=changes)}
         return released, tuple(sorted(awaited_peers)) if awaited_peers else ()
 
+    def filter_alternative(
+        self,
+        participation: ParticipantState,
+        candidates: list[tuple[str, list[RowChange]]],
+        alternatives: dict[frozenset[int], Results],
+        subset: frozenset[int],
+    ) -> Results:
+        """Like `remove_withheld`, for the trial of a `subset` of contradicting `candidates`.
+
+        After `Proceed`, it still removes what one of the other candidates may hide.
+        """
+        result = alternatives[subset][0]
+        released = self.remove_withheld(participation, {0: result})[0]
+        if participation.may_withhold or type(result) is not Accepted:
+            return released
+        changes = dict(released[0].changes)
+        for group, awaited_groups in (result.awaited_groups or {}).items():
+            harmless_subsets = (
+                other
+                for other, results in alternatives.items()
+                if not result.has_masks
+                and _shows_rows(results[0].changes.get(group, []), result.changes.get(group, []))
+            )
+            omitted = set(range(len(candidates))).difference(subset, *harmless_subsets)
+            if all(candidates[index][0] not in awaited_groups for index in omitted):
+                changes[group] = result.changes.get(group, [])
+        return {0: structs.replace(result, changes=changes)}
+
     def _list_possible_senders(self, coordinator: str, group_names: tuple[str, ...]) -> list[str]:
         alliance, name = self._roster.alliance, self._roster.name
         if alliance is not self._alliance:
@@ -46,3 +75,9 @@ class PartialInputFilter:
             for member in alliance.groups[group].members
             if member != name and member in self._distances[coordinator]
         ]
+
+
+def _shows_rows(changes: list[RowChange], others: list[RowChange]) -> bool:
+    """Return whether the views, after `changes`, show every row that `others` insert or update."""
+    images = {change[:2]: change[3] for change in changes}
+    return all(images.get((table, key), before) for table, key, before, after in others if after)

@@ -112,8 +112,10 @@ class Participant:
 
     def handle_proceed(self, sender: str, message: Proceed) -> None:
         participation = self._attempts.participations.get((sender, message.number))
-        if participation is not None and participation.may_withhold:
+        if participation is not None and (participation.may_withhold or participation.awaited_hints):
             participation.may_withhold = False
+            if not message.keeps_hints:
+                participation.awaited_hints = ()
             if participation.phase in (Phase.EXECUTED, Phase.PREPARED):
                 self._executor.start_evaluation(participation)
 

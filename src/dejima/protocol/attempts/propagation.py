@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from random import Random
 
-from dejima.database.interface import PUTBACK_MISMATCH, Step
+from dejima.database.interface import PUTBACK_MISMATCH, Accepted, Step
 from dejima.protocol.attempts.amendments import RoundGrants
 from dejima.protocol.attempts.cascade import Output, Results, list_withdrawn
 from dejima.protocol.attempts.hints import HintCodec
@@ -70,8 +70,8 @@ class Propagator:
         released = results
         if participation.may_withhold:
             released, execution.awaited_peers = self._partial_inputs.remove_withheld(participation, results)
-            if participation.awaited_hints:
-                released = self._hint_codec.remove_withheld(released, participation.awaited_hints)
+        if participation.awaited_hints:
+            released = self._hint_codec.remove_withheld(released, participation.awaited_hints)
         self._send_deltas(participation, released)
         if released is not results and not participation.cascade.is_propagated(results):
             execution.vote_type = VoteType.WAITING
@@ -115,20 +115,24 @@ class Propagator:
         candidates, output_count = cascade.list_candidates(), len(cascade.outputs)
 
         def run_subset(subset: frozenset[int]) -> Evaluation[Results]:
-            step = Step(incoming=[candidates[index] for index in sorted(subset)])
+            step = Step(incoming=[candidates[index] for index in sorted(subset)], is_alternative=True)
             step.origin = participation.header.coordinator
             return self._trials.run_until_valid(participation, {0: step})
 
-        for subset, results in (yield from find_alternatives(len(candidates), run_subset)).items():
+        alternatives = yield from find_alternatives(len(candidates), run_subset)
+        for subset, results in alternatives.items():
             caused = [output for output in cascade.outputs if subset.issuperset(range(output.input_count))]
             if self._retract_outputs(participation, caused, results):
                 execution.vote_type = VoteType.RETRACTED
             if len(cascade.outputs) < MAX_OUTPUT_COUNT:
-                self._send_deltas(
-                    participation, self._partial_inputs.remove_withheld(participation, results)[0]
+                released = self._partial_inputs.filter_alternative(
+                    participation, candidates, alternatives, subset
                 )
+                self._send_deltas(participation, released)
         if len(cascade.outputs) > output_count:
             yield from self._forward_alternatives(participation, execution)
+        elif participation.may_withhold and not all(map(cascade.is_propagated, alternatives.values())):
+            execution.vote_type = VoteType.WAITING
 
     def _is_sole_amender(self, participation: ParticipantState, receivers: Sequence[str]) -> bool:
         """Return whether the attempt's first deltas have one receiver in a group, which amends."""
@@ -142,6 +146,12 @@ class Propagator:
             for group, steps in outgoing.items():
                 state = self._groups.states[group]
                 delta = Delta(participation.header, group, state.fingerprint, tag, ancestors, steps)
+                for index in steps:
+                    if type(result := results[index]) is Accepted and result.side_effects:
+                        items = result.side_effects.items()
+                        delta.side_effects += tuple(
+                            (index, *item) for item in items if item[0].group == group
+                        )
                 if participation.transactions:
                     delta.key_digests = {
                         index: transaction.key_digest

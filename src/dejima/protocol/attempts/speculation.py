@@ -58,7 +58,7 @@ class Speculator:
         """End the attempt's speculation. If it has run a prefix of `chunks`, return that with its locks."""
         if (speculation := self._speculations.get(get_write_id(participation.header))) is None:
             return None
-        run = speculation.run
+        run = None if step.side_effects else speculation.run  # Its chunks ran without them.
         is_same_group = run is not None and dict(step.incoming).keys() == dict(run.step.incoming).keys()
         if run is not None and is_same_group and run.chunks == list(chunks[: len(run.chunks)]):
             self._locks.transfer(speculation, participation)
