@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+import time
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -11,8 +12,9 @@ import pytest
 from dejima.bench.parameters import GimletParameters
 from dejima.bench.runs import create_cluster, start_all_nodes
 from dejima.history.faults.diagnosis import diagnose_delay, diagnose_failure
+from dejima.history.files import read_observations
 from dejima.history.markers import format_marker
-from dejima.history.records import HistoryError
+from dejima.history.records import Fault, HistoryError
 from dejima.tools.cluster import start_nodes, stop_cluster, wait_until_ready
 from dejima.tools.manifest import read_manifest
 from dejima.tools.ports import allocate_ports
@@ -118,10 +120,16 @@ def test_histories_of_several_hosts_merge_and_reveal_tampering(tmp_path, client_
     run_command(
         "bench", "load", client_directory, history, "--audit", "--rate=40", "--duration=2", "--warmup=0"
     )
+    start_time = time.time()
     for host in HOSTS:
         stop_cluster(tmp_path / host, signal.SIGKILL)
     shutil.rmtree(second / ".run" / "data")
     start_hosts(tmp_path)
+    fault = Fault("kill", "fleet_1", start_time, time.time())
+    arguments = ["history", "fault", history, "kill", "fleet_1.mirror", f"--start={start_time}"]
+    run_command(*arguments, "--end=1", expected_exit_code=2)
+    run_command(*arguments, f"--end={fault.end_time}")
+    assert [each for each in read_observations(history) if isinstance(each, Fault)] == [fault]
     for host in HOSTS:
         run_command("history", "observe", tmp_path / host, history / host, "--duration=0.2")
     evidence = run_history(tmp_path, "check", client_directory, history)["evidence"]

@@ -32,11 +32,16 @@ MAX_TRAILING_REFUSAL_COUNT = 20
 
 
 def check_histories(
-    directory: Path, history_directories: list[Path], region_index: int | None = None
+    directory: Path,
+    history_directories: list[Path],
+    region_index: int | None = None,
+    *,
+    is_strict: bool = False,
 ) -> Report:
     """Check the running and idle cluster in `directory` against the history of every load that it took.
 
     With `region_index`, only that region's peers are checked, and `merge_verdicts` completes the check.
+    With `is_strict`, or if the history records a fault, only recorded faults explain a refusal.
     """
     parameters = read_parameters(directory)
     columns = list_counter_columns(parameters, region_index)
@@ -45,7 +50,7 @@ def check_histories(
     for observations in (*map(read_observations, history_directories), scan_nodes(directory)):
         for observation in observations:
             evidence.add_observation(observation)
-    evidence.has_unrecorded_faults = not evidence.faults
+    evidence.has_unrecorded_faults = not (is_strict or evidence.faults)
     record_final_state(directory, columns, evidence)
     evidence_counts = count_evidence(evidence)
     refusals = Counter(write.error.partition(":")[0] for write in evidence.writes if write.error)
@@ -138,7 +143,7 @@ def run_random_faults(
                 log_step(f"recovered after {fault_counts.total()} faults")
             running_load.stop_arrivals()
         log_step("checking the history")
-        report = check_histories(cluster.directory, [history_directory])
+        report = check_histories(cluster.directory, [history_directory], is_strict=True)
         log_step("checked the history")
         return {"faults": fault_counts, **report}
 

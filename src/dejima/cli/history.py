@@ -1,5 +1,6 @@
 """`dejima history`: record what clients see under faults, and check it against the promises."""
 
+import math
 from pathlib import Path
 from typing import Annotated
 
@@ -67,18 +68,40 @@ def observe_host(
             record(scan)
 
 
+@app.command("fault")
+def record_fault(
+    history_directory: Annotated[Path, Argument(help="Receives a new file of observations.")],
+    kind: Annotated[FaultKind, Argument(metavar="KIND", help="A --kind of `history run`.")],
+    nodes: Annotated[list[str], Argument(help="The nodes that had the fault.")],
+    start: Annotated[float, Option(help="The Unix time at which the fault began.")],
+    end: Annotated[float, Option(help="The Unix time at which the nodes had recovered.")],
+) -> None:
+    """Record a fault from outside. `check` then accepts only the refusals that recorded faults explain."""
+    from dejima.history.files import open_recorder
+    from dejima.history.records import Fault
+
+    if not 0 <= start <= end < math.inf:
+        raise typer.BadParameter(f"--start {start} and --end {end} must be Unix times in ascending order")
+    with open_recorder(history_directory) as record:
+        for node in nodes:
+            record(Fault(kind, node.partition(".")[0], start, end))
+
+
 @app.command("check")
 def check_history(
     directory: GeneratedDirectory,
     history_directories: Annotated[list[Path], Argument(help="One for each load that the cluster took.")],
     json_file: JsonFile = None,
     region_index: RegionIndex = None,
+    strict: Annotated[bool, Option(help="A history without a recorded fault had none.")] = False,
 ) -> None:
     """Check the histories of `dejima bench load --audit` against the promises and the running cluster."""
     from dejima.bench.display import publish_verdict
     from dejima.bench.promises import check_histories
 
-    publish_verdict(check_histories(directory, history_directories, region_index), json_file)
+    publish_verdict(
+        check_histories(directory, history_directories, region_index, is_strict=strict), json_file
+    )
 
 
 @app.command("merge")
