@@ -70,5 +70,6 @@ snapshot, so it does not starve. Transactions that only change rows are rolled b
 
 The same loss had a second cause: a server lock of the waiting backend blocked an earlier commit, and the peer rolled the backend back. The peer's
 locks did not cover `LOCK TABLE`, or the `FOR KEY SHARE` lock of a foreign key, which blocks a change of any unique key of the parent
-and which the second update of a child row takes too. They now do. `SKIP LOCKED` can still keep the lock of a row that failed its recheck.
-Covering that needs a table lock, which would serialize queue workers, so only prepared transactions take it.
+and which the second update of a child row takes too. They now do. `SKIP LOCKED` also keeps the lock of a row that failed its recheck.
+A table lock would cover that, but serialize queue workers. Such a row was updated while the statement ran, so the claim reads the database's position in the round trip
+of its `RELEASE`. A commit with session effects then takes the rows between the two positions from the feed, and locks those.

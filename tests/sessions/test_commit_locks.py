@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from tests.sessions.member import get_result, get_values, pause_witnesses, wait_until_locked
+from tests.support.clusters import wait_until
 
 BEGIN = "BEGIN ISOLATION LEVEL SERIALIZABLE; SET LOCAL random_page_cost = 1e4"
 """With table scans, the server finds a conflict between transactions on different rows."""
@@ -60,3 +61,30 @@ def test_session_whose_server_lock_blocks_an_earlier_commit_keeps_its_setting(
     other.result()
     result.result()
     assert (get_result(connection, "SHOW app.level"), get_values(cluster)) == ([("2",)], (1, 1, 1))
+
+
+@pytest.mark.parametrize(("job_id", "expected"), [(1, ("40001", [("",)])), (3, ("COMMIT", [("2",)]))])
+def test_claim_that_locks_a_rechecked_row_commits_everything_or_nothing(cluster, connect, job_id, expected):
+    """The claim locks job 1 without returning it."""
+    claimer, writer = connect(), connect()
+    writer.execute("INSERT INTO job VALUES (1), (2), (3)")
+    writer.execute("SELECT pg_advisory_lock(7)")
+    claim = """BEGIN; SELECT id FROM job WHERE worker IS NULL AND pg_advisory_xact_lock_shared(7)::text = ''
+        ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"""
+    with ThreadPoolExecutor() as pool:
+        claimed = pool.submit(claimer.execute, claim)
+        wait_until(
+            lambda: cluster.query_database("a", "SELECT 1 FROM pg_locks WHERE objid = 7 AND NOT granted")
+        )
+        cluster.commit_transaction("a", "UPDATE job SET worker = 1 WHERE id = 1")
+        with pause_witnesses(cluster):
+            statements = f"DELETE FROM job WHERE id = {job_id}", "INSERT INTO task VALUES (1, 1)"
+            other = pool.submit(cluster.commit_transaction, "a", *statements)
+            wait_until_locked(connect, "task")
+            writer.execute("SELECT pg_advisory_unlock(7)")
+            claimed.result()
+            claimer.execute("UPDATE item SET value = 1 WHERE id = 1; SET app.level = 2")
+            wait([result := pool.submit(get_result, claimer, "COMMIT")], timeout=0.1)
+    other.result()
+    assert (result.result(), get_result(claimer, "SHOW app.level")) == expected
+    assert get_values(cluster) == (int(expected[0] == "COMMIT"),) * 3

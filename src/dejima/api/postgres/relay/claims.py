@@ -1,12 +1,35 @@
 """Locks the rows that a query with SKIP LOCKED has returned, in place of all that it might have returned."""
 
+from dataclasses import dataclass
+
 from dejima.api.postgres.relay.channel import Channel
 from dejima.api.postgres.relay.commands import Command, get_result_formats
 from dejima.api.postgres.relay.values import ValueDecoder
 from dejima.changes import LockSet
+from dejima.database.postgresql.sessions.calls import BATCHES_SQL
 from dejima.database.postgresql.sessions.planning import SessionPlanner
 from dejima.rules.locks.claims import Claim
 from dejima.sql import wire
+
+
+@dataclass
+class ClaimRun:
+    """If a commit updates a row while the claim runs, the server may lock that row without returning it."""
+
+    claim: Claim
+    positions: tuple[int, int] | None = None
+    """The applied positions before and after the run, if both are known."""
+
+
+async def add_recheck_locks(channel: Channel, planner: SessionPlanner, run: ClaimRun, locks: LockSet) -> None:
+    """Lock every row that `run` may have locked in the server without returning it."""
+    if run.positions is None:
+        planner.add_table_locks([run.claim.table.name], locks)
+    elif run.positions[0] < run.positions[1]:
+        call = channel.backend.build_call(BATCHES_SQL, *map(str, run.positions))
+        rows = await channel.run_calls(*channel.backend.wrap_in_peer_role(call))
+        batches = [(int(end), bytes.fromhex(entry.decode())) for end, entry in rows if end and entry]
+        planner.add_updated_row_locks(run.claim, batches, *run.positions, locks)
 
 
 async def add_claim_locks(

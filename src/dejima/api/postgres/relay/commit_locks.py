@@ -28,7 +28,7 @@ async def acquire_commit_locks(
             EXCLUSIVE if transaction.has_effect and not transaction.exempt_table else WRITE
         )
     server_locks = (
-        _list_server_locks(transaction, state, operations)
+        await _list_server_locks(transaction, state, operations)
         if transaction.has_effect or transaction.exempt_table
         else {}
     )
@@ -42,7 +42,9 @@ async def acquire_commit_locks(
     state.commit_locks = {}
 
 
-def _list_server_locks(transaction: Transaction, state: SessionState, operations: list[Operation]) -> LockSet:
+async def _list_server_locks(
+    transaction: Transaction, state: SessionState, operations: list[Operation]
+) -> LockSet:
     """Return locks that cover those of the backend which could block the apply of an earlier commit."""
     planner, insertion_locks = state.database.planner, dict[LockKey, int]()
     # The second update of a row locks its parent rows as an insertion does, even if its keys are unchanged.
@@ -51,6 +53,8 @@ def _list_server_locks(transaction: Transaction, state: SessionState, operations
     )
     locks = {key: mode for key, mode in insertion_locks.items() if mode == READ}
     planner.add_table_locks(transaction.locked_tables, locks)
-    if transaction.exempt_table:  # SKIP LOCKED keeps the lock of a row that fails its recheck.
-        planner.add_table_locks(transaction.claimed_tables, locks)
+    if transaction.exempt_table:  # Once it is prepared, no rollback could release a row lock.
+        planner.add_table_locks((run.claim.table.name for run in transaction.claim_runs), locks)
+    else:
+        await transaction.add_recheck_locks(locks)
     return locks

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from dejima.api.postgres.errors import SqlError
 from dejima.api.postgres.relay.channel import Channel, RelayedError
-from dejima.api.postgres.relay.claims import add_claim_locks
+from dejima.api.postgres.relay.claims import ClaimRun, add_claim_locks, add_recheck_locks
 from dejima.api.postgres.relay.idempotency import Transcript
 from dejima.api.postgres.relay.locking import Parameters, TransactionLocks
 from dejima.api.postgres.relay.migration import Migration
@@ -25,6 +25,7 @@ from dejima.database.postgresql.sessions.calls import (
     BEGIN,
     CODE_VERSION,
     FAIL,
+    READ_POSITION,
     RELEASE,
     ROLLBACK,
     ROLLBACK_TO,
@@ -51,8 +52,7 @@ class Transaction:
         self.locks.inherited, state.commit_locks = state.commit_locks, {}
         self.locked_tables: frozenset[str] = frozenset()
         """The managed tables that LOCK has named."""
-        self.claimed_tables: frozenset[str] = frozenset()
-        """Those that SKIP LOCKED has searched."""
+        self.claim_runs: list[ClaimRun] = []
         self.transcript = Transcript()
         self.migration: Migration | None = None
         self.options = ""
@@ -297,14 +297,16 @@ class Transaction:
         after that transaction.
         """
         start, calls = len(self._backend.output), [*execution.calls, SAVEPOINT]
+        run_count = len(self.claim_runs)
         while True:
             position, execution.calls = self._get_read_position(modes), calls.copy()
             output, locks = await self._execute_query(execution, query, parameters, position)
             if output is None:
                 await self.locks.acquire_row_locks(locks, position)
             if await self.locks.try_locks(locks, position):
-                await self._channel.run_calls(RELEASE)
+                await self._release_savepoint(query, position, modes)
                 return output
+            del self.claim_runs[run_count:]
             self._needs_confirmation = True
             await self._channel.run_calls(ROLLBACK_TO, RELEASE)
             self._backend.discard_output(start)
@@ -314,6 +316,20 @@ class Transaction:
                     "lock_not_available", "another transaction holds a row lock", status=Status.OVERLOADED
                 )
             await self.locks.acquire_locks(locks, position if modes.has_one_snapshot else None)
+
+    async def _release_savepoint(self, query: PlannedQuery, position: int | None, modes: Modes) -> None:
+        """Keep the effects of `query`, and record which commits overlapped its claim."""
+        if query.plan.claim is None or position is None:
+            await self._channel.run_calls(RELEASE)
+            return
+        # With one snapshot, the server fails the statement instead of rechecking a row.
+        calls = [] if modes.has_one_snapshot else self._backend.wrap_in_peer_role(READ_POSITION)
+        rows = await self._channel.run_calls(RELEASE, *calls)
+        self.claim_runs[-1].positions = position, int(rows[0][0] or 0) if rows else position
+
+    async def add_recheck_locks(self, locks: LockSet) -> None:
+        for run in self.claim_runs:
+            await add_recheck_locks(self._channel, self._planner, run, locks)
 
     async def _execute_query(
         self, execution: Execution, query: PlannedQuery, parameters: Parameters, position: int | None
@@ -337,7 +353,7 @@ class Transaction:
         if not statement.waits_for_locks and (command.is_simple or command.arguments is not None):
             merge_locks(locks, (await self.locks.compute_locks(query, parameters))[0])
         if (claim := query.plan.claim) is not None:
-            self.claimed_tables |= {claim.table.name}
+            self.claim_runs.append(ClaimRun(claim))
         if claim is not None and not claim.is_written and command.execution:
             await add_claim_locks(self._channel, self._planner, claim, command, output, locks)
         return output, locks

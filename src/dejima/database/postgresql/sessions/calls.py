@@ -1,7 +1,7 @@
 """The fixed statements that the peer runs in a client's backend."""
 
 from dejima.database.postgresql.audit import CODE_VERSION_SQL
-from dejima.database.postgresql.queries import OWN_SCHEMA
+from dejima.database.postgresql.queries import COMMITS_TABLE, OWN_SCHEMA
 from dejima.sql.wire import build_call, build_message
 
 BEGIN, COMMIT, ROLLBACK = map(build_call, (b"BEGIN", b"COMMIT", b"ROLLBACK"))
@@ -14,6 +14,10 @@ SET_READ_WRITE = build_call(b"SET transaction_read_only = off")
 AVOID_WORKERS = build_call(b"SET LOCAL max_parallel_workers_per_gather = 0")
 """The server's report of a statement's activity omits the scans of parallel workers."""
 CODE_VERSION = build_call(CODE_VERSION_SQL.encode())
+READ_POSITION = build_call(f"SELECT max(position) FROM {COMMITS_TABLE}".encode())
+BATCHES_SQL = f"""SELECT position, encode(commits, 'hex') FROM {COMMITS_TABLE}
+WHERE position > $1 AND position <= $2 AND length(commits) < 262144 ORDER BY 1 LIMIT 64"""
+"""Returns feed entries, of a bounded size."""
 FIND_UNMANAGED_READ = build_call(b"""
 WITH locks AS (SELECT * FROM pg_catalog.pg_locks WHERE pid = pg_backend_pid())
 SELECT heap::regclass FROM locks,

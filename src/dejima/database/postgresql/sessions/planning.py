@@ -2,17 +2,21 @@
 
 import math
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from functools import lru_cache, partial
+from itertools import chain
 from typing import Any, NamedTuple
 
 from dejima.changes import READ, LockSet
 from dejima.database.execution import SqlExecutor
+from dejima.database.feed import decode_batches, list_schemas
 from dejima.database.postgresql.audit import Auditor, AuditScope
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.sequences import SequenceTracker
 from dejima.database.postgresql.sessions.activity import compare_activity
 from dejima.database.postgresql.sessions.statements import DEFERRED_WORK, SessionStatement
+from dejima.database.refusals import StepError
 from dejima.rules.locks.claims import Claim
 from dejima.rules.locks.sessions import SessionPlan
 from dejima.sql.errors import StatementError
@@ -168,6 +172,24 @@ class SessionPlanner:
                 self._get_trial_plan(statement.query).add_failure_locks(parameters, locks)
             except StatementError:
                 self.add_table_locks(self._tables, locks)
+
+    def add_updated_row_locks(
+        self, claim: Claim, batches: Iterable[tuple[int, bytes]], start: int, end: int, locks: LockSet
+    ) -> None:
+        """Lock the rows of `claim.table` that the commits after position `start` and up to `end` updated.
+
+        Lock the table if the feed entries `batches` lack one of those commits.
+        """
+        name, position = claim.table.name, start
+        schemas = list_schemas(b"", [self._tables[name].definition])
+        with suppress(StepError):
+            for commit in decode_batches(batches, start, schemas, frozenset([name])):
+                position = commit.position
+                for _, old, new in chain.from_iterable(commit.transactions.values()):
+                    if old and new:
+                        locks[claim.encode_key([new[column] for column in claim.identity.columns])] = READ
+        if position < end:
+            self.add_table_locks([name], locks)
 
     def add_row_lock(
         self, claim: Claim, columns: Sequence[tuple[int, int, int]], values: Sequence[Any], locks: LockSet
