@@ -45,7 +45,9 @@ vote. Raising the limit for all would let one direct client's table lock occupy 
 The apply evaluates each CHECK again, and PostgreSQL cannot skip that. A pattern refused `at >= now()`, but passed
 `now() - at < '1 s'`, `NOT at < now()` and any function. The peer now derives in which direction each operand moves with the time, and
 accepts only a condition that cannot go from true to false. A local time repeats an hour when daylight saving ends. A commit
-that is decided across that instant can therefore wait for up to an hour, which was accepted.
+that was decided across that instant waited for up to an hour. Refusing such a check at the start would also refuse `now() + interval '1 day'`, which is
+local arithmetic. The capture trigger instead evaluates the row's checks for each minute of the next hour. That costs a dynamic query per check and row, only in
+tables with such a check and such a zone.
 
 Asking `pg_collation_for` about the operands of each comparison missed subqueries, rows, arrays and most functions. The stored
 parse tree of the view has the collation that the server derived for every call, so the peer reads that.

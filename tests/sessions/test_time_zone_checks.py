@@ -1,7 +1,12 @@
-"""A CHECK that depends on the session's TimeZone must not fail after the commit is decided."""
+"""A CHECK that depends on a time zone must not fail after the commit is decided."""
+
+from contextlib import closing
+from datetime import UTC, datetime, timedelta
 
 import psycopg
+import pytest
 
+from tests.database.members import Member
 from tests.sessions.member import get_result
 from tests.support.alliances import ITEM_VIEW, AllianceBuilder, create_item_schema
 
@@ -28,3 +33,35 @@ def test_row_that_violates_a_check_in_the_time_zone_of_the_peer_is_refused(start
                     assert get_result(connection, sql) == "23514"
                 assert get_result(connection, sql) == "23514"
             assert get_result(connection, f"DELETE FROM {table}") == "DELETE 2"
+
+
+def define_time_zone(end_time):
+    """Return a POSIX time zone whose daylight saving time ends at `end_time`."""
+    local_time = end_time + timedelta(hours=1)
+    day = local_time.timetuple().tm_yday - 1
+    return f"STD0DST,{(day + 180) % 365},{day}/{local_time:%H:%M}"
+
+
+@pytest.mark.parametrize(
+    ("column_type", "limit"),
+    [
+        ("timestamp", "LOCALTIMESTAMP(3)"),
+        ("timestamp", "now()::timestamp"),
+        ("timestamp", "(CURRENT_TIMESTAMP AT TIME ZONE '{zone}')"),
+        ("timestamptz", "now() + interval '1 day'"),
+    ],
+)
+def test_row_that_violates_a_check_once_the_local_time_goes_back_is_refused(
+    create_postgresql_database, column_type, limit
+):
+    zone = define_time_zone(datetime.now(UTC) + timedelta(minutes=20))
+    with psycopg.connect(url := create_postgresql_database()) as connection:
+        peer_zone = "UTC" if "{zone}" in limit else zone
+        connection.execute(f"ALTER DATABASE \"{connection.info.dbname}\" SET TimeZone = '{peer_zone}'")
+    limit = limit.format(zone=zone)
+    schema = f"""CREATE TABLE event (at {column_type} CHECK (at <= {limit} AND at::text <> 'now()'));
+        CREATE DOMAIN past AS {column_type} CHECK (VALUE <= {limit}); CREATE TABLE visit (times past[])"""
+    with closing(Member(url, schema)) as member:
+        for sql in ("INSERT INTO event VALUES ({})", "INSERT INTO visit VALUES (ARRAY[{}])"):
+            assert member.get_refusal(sql.format(f"{limit} - interval '1 minute'")).code == "check_violation"
+            member.commit_statements(sql.format(f"{limit} - interval '2 hours'"), sql.format("NULL::past"))

@@ -103,20 +103,34 @@ SELECT conname, pg_get_expr(conbin, conrelid) FROM pg_constraint
 WHERE contype = 'c' AND (conrelid = ANY (%(oids)s::oid[]) OR nullif(contypid, 0) IN (TABLE used_type))"""
 """The conditions of the tables `oids`, and of the domains in their columns' types."""
 
+CLOCK_PATTERN = (
+    "[[:<:]]((now|(clock|statement|transaction)_timestamp)[(][)]|(CURRENT_|LOCAL)TIMESTAMP([(][0-9][)])?)"
+)
+"""Matches the current instant in SQL that the server has printed."""
+
 TIME_ZONE_CHECKS = f"""{_WITH_RELATION}
-SELECT DISTINCT root FROM relation r JOIN pg_attribute ON attrelid = r.oid AND attnum > 0,
+SELECT DISTINCT root, definition ~ '{CLOCK_PATTERN}' AND (definition ~ '(TIME ZONE |timezone[(])(?!''UTC'')'
+    OR definition ~ '[-+] |LOCALTIME|without time zone|date_' AND (
+        SELECT count(DISTINCT extract(timezone FROM now() + month * interval '1 month')) > 1
+        FROM generate_series(0, 12) AS month)) AS may_go_back
+FROM relation r JOIN pg_attribute ON attrelid = r.oid AND attnum > 0,
 LATERAL (
     WITH RECURSIVE chain (oid) AS (
-        SELECT atttypid UNION SELECT greatest(typbasetype, typelem) FROM chain JOIN pg_type USING (oid))
+        SELECT atttypid UNION SELECT coalesce(field.atttypid, greatest(typbasetype, typelem))
+        FROM chain JOIN pg_type USING (oid) LEFT JOIN pg_attribute field ON field.attrelid = typrelid)
     SELECT array_agg(oid) AS type_oids FROM chain) AS types,
 LATERAL (
     SELECT oid FROM pg_constraint WHERE contype = 'c' AND conrelid = r.oid AND attnum = ANY (conkey)
     UNION ALL SELECT oid FROM pg_constraint WHERE contype = 'c'
-        AND contypid = ANY (array_remove(type_oids, 0))) AS c
-WHERE 'timestamptz'::regtype = ANY (type_oids) OR pg_get_constraintdef(c.oid)
+        AND contypid = ANY (array_remove(type_oids, 0))) AS c,
+pg_get_constraintdef(c.oid) AS definition
+WHERE 'timestamptz'::regtype = ANY (type_oids) OR definition
     ~ 'with time zone|now[(]|_timestamp|CURRENT_(DATE|TIME)|LOCALTIME|age[(]'
     OR type_oids && '{{date,time,timetz,timestamp}}'::regtype[]::oid[]"""
-"""The tables with a CHECK, of their own or of a domain, whose result may depend on TimeZone."""
+"""The tables with a CHECK, of their own or of a domain, whose result may depend on TimeZone.
+
+With `may_go_back`, it reads a time that the end of daylight saving time can set back.
+"""
 
 TRIGGERS = f"""{_WITH_RELATION}
 SELECT root, tgname, tgenabled IN ('A', 'R') AS fires_in_replica, pg_get_triggerdef(t.oid) AS sql,

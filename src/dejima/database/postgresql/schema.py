@@ -76,6 +76,7 @@ class MemberSchema:
                 self._build_triggers(calls[oid]),
                 self._names,
                 has_time_zone_check=oid in time_zone_checks,
+                has_local_time_check=any(row.may_go_back for row in time_zone_checks.get(oid, ())),
             )
             for oid, relation in roots.items()
         }

@@ -24,6 +24,7 @@ class StoredTable:
         names_by_oid: Mapping[int, str],
         *,
         has_time_zone_check: bool = False,
+        has_local_time_check: bool = False,
     ) -> None:
         self.oid: int = relation.oid
         self.name: str = relation.name
@@ -34,6 +35,7 @@ class StoredTable:
         self.columns = {column.attname: column for column in columns}
         self.constraints = constraints
         self.has_time_zone_check = has_time_zone_check
+        self.has_local_time_check = has_local_time_check
         self.sequences: list[str] = [column.sequence_name for column in columns if column.sequence_name]
         """The image of an inserted row ends with the last value of each. Other images have None there."""
         self.has_deferrable_index = not all(index.indimmediate for index in indexes)

@@ -15,7 +15,7 @@ from typing import NamedTuple
 import psycopg
 
 from dejima.database.postgresql.connection import Session
-from dejima.database.postgresql.queries import OWN_SCHEMA
+from dejima.database.postgresql.queries import CLOCK_PATTERN, OWN_SCHEMA
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.tables import StoredTable
 from dejima.errors import DejimaError
@@ -53,28 +53,58 @@ CREATE UNLOGGED TABLE {DEFERRALS_TABLE} (name text, row_id text, statement_time 
 CREATE CONSTRAINT TRIGGER deferrals AFTER INSERT ON {DEFERRALS_TABLE} INITIALLY DEFERRED
 FOR EACH ROW EXECUTE FUNCTION {_GUARD_FUNCTION};
 ALTER TABLE {DEFERRALS_TABLE} ENABLE ALWAYS TRIGGER deferrals"""
-_CHECK_ROW_BODY = """DECLARE item record; is_satisfied boolean;
+_OUTSIDE_LITERALS = "(?=([^']*'[^']*')*[^']*$)"
+_CHECK_ROW_BODY = f"""DECLARE item record; later_condition text;
+    is_satisfied boolean; stays_satisfied boolean;
 BEGIN
     IF session_time_zone = current_setting('TimeZone') THEN
         RETURN true;
     END IF;
     EXECUTE format('SELECT $1::%s', pg_typeof(image)) USING image::text; -- Evaluates the domains' checks.
-    FOR item IN SELECT conname, relname, pg_get_expr(conbin, conrelid) AS condition
-        FROM pg_catalog.pg_constraint JOIN pg_catalog.pg_class AS c ON c.oid = conrelid
-        WHERE conrelid = relation AND contype = 'c' AND 0 <> ALL (conkey)
+    FOR item IN WITH RECURSIVE part (type_oid, query) AS (
+            SELECT pg_typeof(image)::oid, 'SELECT $1 AS value' COLLATE "C"
+            UNION ALL SELECT coalesce(atttypid, greatest(typbasetype, typelem)), format(
+                'SELECT %s AS value FROM (%s) AS part WHERE num_nonnulls(value) = 1',
+                CASE WHEN typbasetype <> 0 THEN 'value'
+                WHEN typrelid = 0 THEN 'unnest(value)' ELSE '(value).' || quote_ident(attname) END, query)
+            FROM part JOIN pg_catalog.pg_type AS t ON t.oid = type_oid
+            LEFT JOIN pg_catalog.pg_attribute ON attrelid = typrelid AND attnum > 0)
+        SELECT conname, relname, pg_get_expr(conbin, conrelid) AS condition, query
+        FROM pg_catalog.pg_class AS c, (
+            SELECT conname, conbin, conrelid, 'SELECT ($1).*, $2 AS tableoid' AS query
+            FROM pg_catalog.pg_constraint WHERE conrelid = relation AND contype = 'c' AND 0 <> ALL (conkey)
+            UNION ALL SELECT conname, conbin, conrelid, query
+            FROM part JOIN pg_catalog.pg_constraint ON contypid = nullif(type_oid, 0) AND contype = 'c'
+        ) AS checks WHERE c.oid = relation
     LOOP
-        EXECUTE format('SELECT %s FROM (SELECT ($1).*, $2 AS tableoid) AS %I', item.condition, item.relname)
-            INTO is_satisfied USING image, relation;
+        later_condition := regexp_replace(
+            regexp_replace(item.condition, {quote_text("LOCALTIMESTAMP([(][0-9][)])?" + _OUTSIDE_LITERALS)},
+                '(dejima_time::timestamp)', 'g'),
+            {quote_text(CLOCK_PATTERN + _OUTSIDE_LITERALS)}, 'dejima_time', 'g');
+        EXECUTE format('SELECT bool_and(%s), bool_and((SELECT bool_and(%s) FROM generate_series('
+            '$3, $3 + ''1 h'', ''1 min'') AS dejima_time)) FROM (%s) AS %I',
+            -- Without a use of dejima_time, the inner aggregate would belong to the outer query.
+            item.condition, later_condition || ' OR dejima_time IS NULL', item.query, item.relname)
+            INTO is_satisfied, stays_satisfied USING image, relation,
+            date_bin('1 min', clock_timestamp() + '1 min', timestamptz 'epoch');
         IF NOT is_satisfied THEN
             RAISE check_violation USING TABLE = item.relname, CONSTRAINT = item.conname,
                 MESSAGE = format('new row for relation "%s" violates check constraint "%s" under TimeZone=%s',
                     item.relname, item.conname, current_setting('TimeZone')),
                 HINT = 'The peer applies commits under that TimeZone. Use it in this session too.';
+        ELSIF NOT stays_satisfied THEN
+            RAISE check_violation USING TABLE = item.relname, CONSTRAINT = item.conname,
+                MESSAGE = format('new row for relation "%s" would violate check constraint "%s" later',
+                    item.relname, item.conname),
+                HINT = 'Daylight saving time sets its limit back. Compare with now(), plus or minus hours.';
         END IF;
     END LOOP;
     RETURN true;
 END"""
-"""Runs under the peer's settings, and so refuses a row whose CHECK would fail once its commit is decided."""
+"""Runs under the peer's settings, and so refuses a row whose CHECK would fail once its commit is decided.
+
+A local time goes back by an hour at a full minute, so it also tries each minute of the next hour.
+"""
 
 
 class TriggerDefinition(NamedTuple):
@@ -116,7 +146,8 @@ def define_capture_trigger(table: StoredTable, event: str) -> TriggerDefinition:
     }[event]
     call = f"{OWN_SCHEMA}.dejima_capture_row({quote_text(table.name)}, '{event[0]}', {arguments})"
     if event != "DELETE" and table.has_time_zone_check:
-        check = f"{OWN_SCHEMA}.dejima_check_row(NEW.tableoid, NEW.*, current_setting('TimeZone'))"
+        time_zone = "NULL" if table.has_local_time_check else "current_setting('TimeZone')"
+        check = f"{OWN_SCHEMA}.dejima_check_row(NEW.tableoid, NEW.*, {time_zone})"
         call = f"CASE WHEN {check} THEN {call} END"
     if event == "UPDATE" and table.is_partitioned:
         # A row that changes partition is deleted and inserted, and then also updated in the root.
