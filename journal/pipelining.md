@@ -79,7 +79,7 @@ sends a member's expression to others.
 
 At 2,200 writes/s `production` was stable, and at 3,000 two dispatchers became unreachable. A claim that met a holder which it could not follow, such as an aborting one, became a
 lock waiter. Every later claim queued behind it, and waiters ran on a base, one per database job. Waiting claims now run again as first trials, up to 24 in one job.
-Beyond 128 waiters a claim is refused, because each waiter is compared with every other.
+Beyond 96 waiters a claim is refused, because each waiter is compared with every other.
 
 That first version was worse, and collapsed at 2,200/s. The steps from there, in single runs on 76 machines (standard p50/p99 in ms):
 

@@ -28,7 +28,6 @@ class LogHeader(_Record, tag=16):
     """The schema under which their operations were captured."""
     time: float
     """A reading of the `RetentionClock`."""
-    result_retention_seconds: int
 
 
 class Identity(_Record, tag=1):

@@ -165,8 +165,7 @@ class PeerStorage:
         return writer
 
     def create_header(self, read_time: Callable[[], float]) -> LogHeader:
-        retention_seconds = self._launch.alliance.settings.idempotency_retention_seconds
-        return LogHeader(self.history, self._table_versions, read_time(), retention_seconds)
+        return LogHeader(self.history, self._table_versions, read_time())
 
     async def retry_while_unavailable(self, operation: Callable[[], _Result]) -> _Result:
         """Wait for a database server, and for a mirror process, which tells whether the disk is current."""
