@@ -203,10 +203,8 @@ class TrialRunner:
 
     def _submit_job(self, job: RunTrials | CaptureStep | RunLargeStep, tasks: list[_Task]) -> None:
         self._job_start_times.append(self._clock.now)
-        self._history.reader_count += 1
-        self._jobs.submit_job(
-            job, partial(self._handle_trials, tasks, self._clock.now, self._history.position)
-        )
+        position = self._history.begin_trial()
+        self._jobs.submit_job(job, partial(self._handle_trials, tasks, self._clock.now, position))
 
     def _handle_trials(
         self, tasks: list[_Task], start_time: float, position: int, result: list[Trial] | Trial
@@ -218,7 +216,7 @@ class TrialRunner:
             if trial.snapshot_position < position:
                 trial.snapshot_position = position
             self._advance_task(task, trial)
-        self._history.reader_count -= 1
+        self._history.end_trial(position)
 
     def _end_waits(self, wait: Wait) -> None:
         self.runnable += self._deferred[wait]

@@ -1,7 +1,7 @@
 """The validation rule of asynchronous reads (model/validation.pml)."""
 
 from collections import deque
-from itertools import islice
+from itertools import islice, zip_longest
 
 from dejima.changes import LockSet
 from dejima.database.interface import Operations
@@ -9,6 +9,7 @@ from dejima.protocol.locks import select_missing
 from dejima.spans import ComparedLocks
 
 _MAX_KEY_COUNT = 50_000
+_MAX_OPERATION_LIST_COUNT = 512
 
 
 class CommitHistory:
@@ -19,8 +20,24 @@ class CommitHistory:
         """That of the last applied commit."""
         self.reader_count = 0
         """While it is 0, no lock set is kept, and so every older snapshot counts as stale."""
-        self._lock_sets: deque[tuple[ComparedLocks, Operations | None]] = deque()
+        self._lock_sets: deque[ComparedLocks] = deque()
         self._key_count = 0
+        self._trial_positions: list[int] = []
+        self._operations: deque[Operations | None] = deque(maxlen=_MAX_OPERATION_LIST_COUNT)
+        """Of the commits since the oldest running trial began, newest first. Their rows can be large."""
+
+    def begin_trial(self) -> int:
+        """Keep the lock sets and operations of later commits until `end_trial` gets the result."""
+        self.reader_count += 1
+        self._trial_positions.append(self.position)
+        return self.position
+
+    def end_trial(self, position: int) -> None:
+        self.reader_count -= 1
+        self._trial_positions.remove(position)
+        needed_count = self.position - min(self._trial_positions, default=self.position)
+        while len(self._operations) > needed_count:
+            self._operations.pop()
 
     def add_commit(self, locks: LockSet, operations: Operations | None = None) -> None:
         """`operations` are None unless they are all that the commit did."""
@@ -29,10 +46,12 @@ class CommitHistory:
             self._lock_sets.clear()
             self._key_count = 0
             return
-        self._lock_sets.appendleft((ComparedLocks(locks), operations))
+        self._lock_sets.appendleft(ComparedLocks(locks))
+        if self._trial_positions:
+            self._operations.appendleft(operations)
         self._key_count += len(locks) + 1
         while self._key_count > _MAX_KEY_COUNT:
-            self._key_count -= len(self._lock_sets.pop()[0].locks) + 1
+            self._key_count -= len(self._lock_sets.pop().locks) + 1
 
     def is_stale(self, locks: LockSet, snapshot_position: int, protected: LockSet) -> bool:
         """Return whether a commit after `snapshot_position` conflicts with `locks`.
@@ -48,14 +67,17 @@ class CommitHistory:
         if commit_count > len(self._lock_sets):
             return any(locks.values())
         compared = ComparedLocks(locks)
-        return any(compared.has_conflict(other) for other, _ in islice(self._lock_sets, commit_count))
+        return any(compared.has_conflict(other) for other in islice(self._lock_sets, commit_count))
 
     def list_conflicting_operations(self, locks: LockSet, snapshot_position: int) -> Operations | None:
         """Return the operations of the commits that make `locks` stale, or None if some are unknown."""
-        commit_count, compared, result = self.position - snapshot_position, ComparedLocks(locks), []
-        for other, operations in islice(self._lock_sets, max(commit_count, 0)):
+        commit_count, compared = self.position - snapshot_position, ComparedLocks(locks)
+        result: Operations = []
+        if commit_count > len(self._lock_sets):
+            return None
+        for other, operations in islice(zip_longest(self._lock_sets, self._operations), max(commit_count, 0)):
             if compared.has_conflict(other):
                 if operations is None:
                     return None
                 result += operations
-        return result if commit_count <= len(self._lock_sets) else None
+        return result
