@@ -6,8 +6,9 @@ The loss of a member's machine stopped all its groups until an operator acted, a
 
 ## Design
 
-A standby is a mirror whose snapshot is its own database, and a promotion is an ordinary start on that directory. So
-prepared attempts, locks, keys, timelines and fencing need no second implementation.
+A standby is a mirror whose snapshot is its own database, and one `Replicator` serves both. A promotion is an ordinary start on that
+directory, except that the standby has already compiled its rules and applied the durable frames. So prepared attempts, locks, keys,
+timelines and fencing need no second implementation.
 
 The witnesses hold (epoch, primary, in-sync set) as a CASPaxos register in the peer's mark, which their recovery already copies.
 
@@ -41,31 +42,44 @@ Three faults of liveness, which the model does not check:
   needed. It now reads the configuration while any standby is silent.
 - A standby that had timed out went on to replace a primary whose keep-alive had arrived meanwhile.
 
-A delta that was sent to a dead primary waited for the vote timeout, so a write took 1.05 s after a kill and 3 s after a pause. The
-transport now sends the unanswered frames to the next primary. With two peers on 8 cores at a load average of 22, a neighbor's
-write then took 0.55, 0.90 and 0.89 s after a kill, 1.08, 1.12 and 0.97 s after a pause, and 0.36 s after the pause of a standby.
-Compiling the rules of a `gimlet` dispatcher would add 0.6 s of CPU time.
+## Takeover time
 
-At eb83114, 2,000 simulation seeds and seeds 12 to 19 of the generator passed. A `production` run of 11 members at 40 writes/s
-verified across the kill of a dispatcher's primary and a switchover of the airport. No write failed, and the slowest took 1.28 s.
+| Delay that was measured | Change |
+|---|---|
+| A delta sent to a dead primary waited for the vote timeout: 1 s after a kill, 3 s after a pause | The transport sends the unanswered frames to the next primary. |
+| A `gimlet` dispatcher compiled its rules for 0.7 s, and replayed its open segment | A standby does both in advance. |
+| TLS handshakes with all neighbors took 150 ms | A standby keeps reserve connections. At 1,000 writes/s, a kill then cost 340 to 440 ms instead of 550 to 700. |
+| A returning standby got one frame per round trip, for 8 s | Frames go in batches, for 0.3 s. |
+| Other members took the backlog for overload, and four pauses caused 646 refusals | For 3 s after a failover, a peer applies no queue timeout and does not shrink its admission limit. |
+
+The figures in [the manual](../docs/standbys.md#measurements) come from `dejima bench load --rate 3000 --audit` and
+`dejima history check`, on 32 machines with 129 cores. Kills and pauses ran at 6999754, before the last change above.
+
+## What the simulator found
+
+`dejima simulate --standbys` runs the real election and replication on virtual time, together with the commit protocol.
+
+- A promoted replica could not add a standby that was out of sync, and the first frame of a log could deadlock.
+- A standby could time out while log frames arrived. They now count as keep-alives.
+- A witness that lost its disk recovered under an incarnation below one that another witness learned of later. The one reply that
+  said so was lost, and restarted witnesses then ignored it for ever. They now repeat that reply.
 
 ## State outside the log
 
-A directly created SQLite index was lost at a failover, and a standby could take over with a removed token. The primary now sends its
-non-unique indexes and a configuration digest on the keep-alive connection when they change. That costs one schema read per second,
-and nothing per write.
+A directly created unique index on SQLite was lost at a failover, and a standby could take over with a removed token. The primary now
+copies its whole file after a direct schema change, and its unmanaged tables after a direct write. Neither passes through the log,
+because the peer learns of them only after their commit. It also sends a configuration digest on the keep-alive connection.
 
-- A new snapshot after each index change would take the standby out of sync for the whole copy, and would race with a migration.
-  Instead, a migration's replay skips the drop of a missing index and drops a conflicting one, and a promotion builds the rest.
 - Blocking every standby with another digest would leave no candidate during a rolling update. A standby is therefore outdated only
   if the primary's digest changed after its own.
 - A primary that stepped down at every PostgreSQL outage would restart the replicas in turn. It first asks a standby to connect.
 
 ## Left open
 
-- A standby folds a segment only when it closes, and compiles no rules. A promotion takes as long as a restart without its imports.
-- The mirror process shares the server, the repair and the fold with standbys, but has its own retry loop in `LogWriter`.
-- `tests/replication/simulation.py` runs the election, the replication and the witnesses on virtual time, but without the commit
-  protocol. Only `tests/generators/failover.py` combines the two, on real processes.
+- A silent failure can exceed the target of 1 s. In the slowest case the standby served after 0.6 s, and its first commit came 0.6 s
+  later. The backlog is the likely cause, but no profile shows that.
+- While the replicas of two alliances restarted on one machine after its power loss, the dispatcher stalled repeatedly for up to
+  460 ms, and 71 writes were refused. The cause is unknown.
+- A crash loses the direct changes to a SQLite file that were not yet copied. Each copy contains all unmanaged tables.
 - The configuration digest omits addresses and certificate generations. A standby whose files changed last may take over although they differ.
-- Latency with standbys, and failover at full size on separate machines, are not measured.
+- On PostgreSQL, the takeover time is measured only without load.
