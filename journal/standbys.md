@@ -63,6 +63,8 @@ The figures in [the manual](../docs/standbys.md#measurements) come from `dejima 
 - A standby could time out while log frames arrived. They now count as keep-alives.
 - A witness that lost its disk recovered under an incarnation below one that another witness learned of later. The one reply that
   said so was lost, and restarted witnesses then ignored it for ever. They now repeat that reply.
+- A peer lost its log while a witness lost its disk. The recovering witness voided the peer's revisions, and so did not copy a
+  chosen record. Another participant then discarded that commit. A witness now voids only after its recovery. No model covers this.
 
 ## State outside the log
 
