@@ -52,8 +52,9 @@ Three faults of liveness, which the model does not check:
 | A returning standby got one frame per round trip, for 8 s | Frames go in batches, for 0.3 s. |
 | Other members took the backlog for overload, and four pauses caused 646 refusals | For 3 s after a failover, a peer applies no queue timeout and does not shrink its admission limit. |
 
-The figures in [the manual](../docs/standbys.md#measurements) come from `dejima bench load --rate 3000 --audit` and
-`dejima history check`, on 32 machines with 129 cores. Kills and pauses ran at 6999754, before the last change above.
+[The manual](../docs/standbys.md#measurements) has the figures. The first kills, the pauses and the latency runs used 6999754, before the
+last change above. The rest used c9003dc with that change. During the second kills and the destroyed machines, the standard p50 was
+already 110 to 120 ms without faults, against 75 ms half an hour earlier. The cause is unknown.
 
 ## What the simulator found
 
@@ -65,6 +66,7 @@ The figures in [the manual](../docs/standbys.md#measurements) come from `dejima 
   said so was lost, and restarted witnesses then ignored it for ever. They now repeat that reply.
 - A peer lost its log while a witness lost its disk. The recovering witness voided the peer's revisions, and so did not copy a
   chosen record. Another participant then discarded that commit. A witness now voids only after its recovery. No model covers this.
+- The refusal of a probe was reported although an amendment would have changed it (seeds 2552 and 73067, fixed in 0ae1c28).
 
 ## State outside the log
 
@@ -78,8 +80,9 @@ because the peer learns of them only after their commit. It also sends a configu
 
 ## Left open
 
-- A silent failure can exceed the target of 1 s. In the slowest case the standby served after 0.6 s, and its first commit came 0.6 s
-  later. The backlog is the likely cause, but no profile shows that.
+- Three of eight kills exceeded the target of 500 ms, and at least three of 16 silent failures that of 1 s. After the dispatcher's
+  partition, the standby served after 0.6 s, and its first commit came 0.6 s later. The backlog is the likely cause, but no profile shows that.
+- Four silent failures within 13 s stalled the airport's hot rows faster than their backlog drained, so other members refused writes.
 - While the replicas of two alliances restarted on one machine after its power loss, the dispatcher stalled repeatedly for up to
   460 ms, and 71 writes were refused. The cause is unknown.
 - A crash loses the direct changes to a SQLite file that were not yet copied. Each copy contains all unmanaged tables.
