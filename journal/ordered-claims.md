@@ -40,6 +40,13 @@ In the simulator, 200 claims/s of one range at 5 ms round trips need no second t
 `benchmarks.dispatcher --fleets 2 --clients 48 --scale 0.1 --duration 5` on one machine of 8 cores, two alternating verified runs: 186 and 205 bookings/s before,
 252 and 258 after. Half of the cores were idle, because most bookings still ended in one turn queue.
 
+The same benchmark at 113a90d, one verified run each. All nodes and one PostgreSQL server shared the 8 cores, with no trial workers, so this is not a dispatcher's capacity:
+
+| Claim | Clients | Bookings/s with 60 fleets | With 2 fleets |
+|---|---|---|---|
+| `SKIP LOCKED` | 256 | 262, and 77% are refused | 565, and 6% are refused |
+| Longest wait | 48 | 243 | 292 |
+
 ## Other writes of the range
 
 A cancellation returns a vehicle to the head of its zone. It ran again on a replay of the whole chain, and the next claims waited until it was applied.

@@ -40,6 +40,11 @@ The first version also sent predictions and column copies, which need no round t
 So a worker costs about 3 ms of the median at a low load, which is close to the noise. At 500 writes/s, which saturated that machine, four workers lowered the
 committed rate from 484 to 383/s (one run each). The default therefore depends on the cores that a peer has to itself.
 
+## Faults
+
+`dejima history run` on `production`, with two workers at each dispatcher and one at a fleet, found no violation in 40 faults and 22,033 committed writes (80d5b29).
+The workers were sent 17,736 jobs. A hook had to enable them, because that command ignores a template's `trial_workers`.
+
 ## Dead rows
 
 Every trial is rolled back and leaves dead rows. In a verified run of 12 minutes at 200 writes/s, the `vehicle` table stayed at 464 kB and its indexes grew from 416 to 488 kB.
@@ -51,6 +56,9 @@ Standard writes took 38/120 ms in the first interval and 34/121 ms in the last. 
   latencies of 20/66 and 53/127 ms with it, and 31/72 and 45/127 ms without. The noise exceeds any gain.
 - **Tuning the step runner or the server.** A dispatcher's step takes 630 to 770 Python calls, and no function has 5% of its time. The servers used 22% of the machine,
   of which the capture function was a seventh and planning a tenth.
+- **Omitting the held keys from jobs without claims**, together with forwarding cancellations to the worker that runs the claims. Selecting and pickling those keys takes
+  about 7% of the busiest dispatcher's protocol thread on 76 machines. On one machine at 380 to 400/s, the standard p50 was 52, 104 and 139 ms with the change and 51, 68 and 70 ms without.
+  Local writes were also slower in the two slow runs, so the cause may be noise. It was not kept.
 - **Compiling in advance.** The first use of a statement takes at most 16 ms, and with 20 fleets nearly all such cases fell within the first 500 writes.
 
 ## Other changes to the waits
