@@ -171,7 +171,29 @@ Seconds per statement of `dejima bench large --rows 200000`, one run each on the
 | With speculation and staging, under a profiler | 5.1, 5.7, 4.4 | 12.4, 17.7, 11.9 | 0.39 |
 
 The last row has 60 small writes per second in an open loop, to other rows of the same table. The others had 12 to 32, to another table.
-The statement, the slowest receiver and the apply remain serial. Two trials of chunks at once, and staging between them, were not built.
+The statement, the slowest receiver and the apply remain serial. Staging between the trials of chunks was not built.
+
+## Several chunks at once
+
+With a trial worker, the peer, the worker and the server each waited for the other two. Single runs on 32 cores:
+
+| Change | PostgreSQL, seconds | SQLite, seconds | Median other write on SQLite, ms |
+|---|---|---|---|
+| One chunk at a time | 14.5, 19.4, 14.0 | 4.4, 4.4, 3.4 | 165 |
+| Three at a time | 10.1, 12.2, 7.6 | 4.7, 5.6, 3.9 | 289, and one was refused |
+
+So only peers with workers look ahead. A SQLite peer does the opposite, and ends the event loop's pass after each chunk, which took that median to about 55 ms.
+
+Medians of three runs that alternated with befe0ab, whose benchmark sends fewer small writes:
+
+| | befe0ab | Now | Ratio |
+|---|---|---|---|
+| PostgreSQL, beside a SQLite run | 38.9, 59.6, 40.8 | 13.8, 16.8, 11.7 | 2.8, 3.5, 3.5 |
+| SQLite, beside that PostgreSQL run | 7.1, 9.9, 8.2 | 6.8, 6.9, 5.9 | 1.0, 1.4, 1.4 |
+| SQLite alone | 5.9, 6.3, 5.3 | 3.6, 3.7, 2.8 | 1.6, 1.7, 1.9 |
+
+SQLite misses the goal of 3x. Its statement and its apply alone take a third of the remaining time, and other writes wait for each. Their p99 is therefore
+about the statement's time: 0.9 s alone, and up to 1.9 s on a busier machine.
 
 The new probes found two other faults. `WHERE id = -1` locked the table. A large write that was coalesced with a small one ran undivided.
 

@@ -18,7 +18,6 @@ STAGES = "FROM pg_stat_activity WHERE datname = current_database() AND state = '
 @pytest.fixture
 def member(postgresql_url):
     with closing(Member(postgresql_url, SCHEMA)) as member:
-        member.database.check_server()
         yield member
 
 
