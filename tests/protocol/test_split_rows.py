@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Share, SharedTable
+from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Settings, Share, SharedTable
 from dejima.protocol.messages import Delta
 from dejima.simulation.database import ReusableDatabase
 from dejima.simulation.network import Conditions
@@ -21,7 +21,7 @@ def generate_groups(random, peers, columns):
     return [(members, sorted(random.sample(columns, random.choice(widths)))) for members in tree + others]
 
 
-def create_scenario(peers, columns, groups, checking_peer, seed, view_filters):
+def create_scenario(peers, columns, groups, checking_peer, seed, view_filters, settings=None):
     """Every peer has one row of zeros in `columns`. Only `checking_peer` refuses a negative `x`."""
     definitions, shares = {}, {peer: [] for peer in peers}
     for index, (members, shared_columns) in enumerate(groups):
@@ -32,7 +32,10 @@ def create_scenario(peers, columns, groups, checking_peer, seed, view_filters):
             shares[member].append(
                 Share(f"g{index}", "entry", view, "reject", None, "DELETE FROM cell WHERE id = old.id")
             )
-    alliance = Alliance("test", dict.fromkeys(peers, "main"), {"main": ("w1", "w2", "w3")}, definitions)
+    witnesses = {"main": ("w1", "w2", "w3")}
+    alliance = Alliance(
+        "test", dict.fromkeys(peers, "main"), witnesses, definitions, settings=settings or Settings()
+    )
     column_definitions, databases = ", ".join(f"{column} INTEGER DEFAULT 0" for column in columns), {}
     for peer in peers:
         constraint = ", CHECK (x >= 0)" if peer == checking_peer else ""

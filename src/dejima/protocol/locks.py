@@ -37,6 +37,13 @@ class LockOwner:
         """Its awaited locks are outdated, and block no other claim."""
 
 
+def find_queue_head(owner: LockOwner) -> LockOwner:
+    """Follow the oldest blocker from `owner` to an owner that waits for no older one."""
+    while (oldest := min((owner, *owner.blockers), key=lambda each: each.rank)) is not owner:
+        owner = oldest
+    return owner
+
+
 def select_missing(locks: LockSet, held: LockSet) -> LockSet:
     missing = {key: added for key, mode in locks.items() if (added := mode & ~held.get(key, 0))}
     return missing | {HAS_SPANS: 0} if HAS_SPANS in locks else missing

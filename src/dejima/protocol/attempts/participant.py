@@ -14,6 +14,7 @@ from dejima.protocol.identifiers import BOOT_SHIFT, AttemptId
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.liveness import FailureDetector
+from dejima.protocol.locks import find_queue_head
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import (
@@ -275,20 +276,25 @@ class Participant:
         return waiting_ticks >= self._detector.seal_ticks + clock.slack_ticks + allowance_ticks
 
     def _is_working(self, participation: ParticipantState) -> bool:
-        """Return whether the next vote waits only for this peer's database, its log or advancing claims."""
+        """Return whether the next vote waits only for this peer's database, its log or an advancing queue."""
         is_syncing = (
             participation.vote_record_count > self._outbox.durable_count
             and not participation.is_speculative()
         )
         if self.refusal is not None and self.refusal.code == "database_unavailable":
             return False  # The vote deadline must free the locks at the other members.
-        is_advancing = (
-            participation.is_claiming
-            and self._clock.tick < participation.progress_tick + _QUERY_INTERVAL_TICKS
-        )
         return is_syncing or (
-            self._executor.is_evaluating(participation) and (is_advancing or not participation.blockers)
+            self._executor.is_evaluating(participation)
+            and (not participation.blockers or self._poll_queue_progress(participation))
         )
+
+    def _poll_queue_progress(self, participation: ParticipantState) -> bool:
+        """Return whether a transaction ahead has ended recently. Its retry would have the same priority."""
+        if participation.is_claiming:
+            return self._clock.tick < participation.progress_tick + _QUERY_INTERVAL_TICKS
+        previous_rank = participation.queue_head_rank
+        participation.queue_head_rank = find_queue_head(participation).rank
+        return participation.queue_head_rank[0] > previous_rank[0]
 
     def _check_receivers(self, participation: ParticipantState, allowance_ticks: int) -> None:
         """The coordinator cannot see a broken link between two participants."""

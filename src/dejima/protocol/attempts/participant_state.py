@@ -121,6 +121,7 @@ class ParticipantState(LockOwner):
         "phase",
         "predecessors",
         "progress_tick",
+        "queue_head_rank",
         "revision",
         "revisions",
         "start_tick",
@@ -171,6 +172,8 @@ class ParticipantState(LockOwner):
         self.may_pipeline = True
         self.progress_tick = clock.tick
         """When an attempt that this one waits for last committed."""
+        self.queue_head_rank = self.rank
+        """That of `find_queue_head` at the previous progress report."""
         self.may_follow = False
         """It waits for locks, and would rather execute on top of their holders."""
         self.latch = ApplyLatch()
