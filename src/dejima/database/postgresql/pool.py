@@ -57,6 +57,7 @@ class RunnerPool:
         """Called when `runners` has gained a connection."""
         self.runners: list[TrialRunner] = []
         self._used_runners: set[TrialRunner] = set()
+        self._last_released_runner: TrialRunner | None = None
         self._runners_without_views: WeakSet[TrialRunner] = WeakSet()
         """A later connection opens under load, when defining hundreds of unused views would delay it."""
         self._needs_views = False
@@ -89,6 +90,8 @@ class RunnerPool:
 
     def acquire_runner(self) -> TrialRunner:
         """Return the oldest unused runner, whose caches are the warmest."""
+        if not self._used_runners:
+            self._wait_for_last_rollback()
         unused = [runner for runner in self.runners if runner not in self._used_runners]
         switches_role = _switches_role.get()
         suitable = [runner for runner in unused if runner.switches_role is switches_role]
@@ -109,6 +112,18 @@ class RunnerPool:
                 self._runners_without_views.remove(runner)
                 cleanup.pop_all()
         return runner
+
+    def _wait_for_last_rollback(self) -> None:
+        """Keep a trial from meeting the row locks of its predecessor on the other kind of connection."""
+        runner = self._last_released_runner
+        if runner is None or runner.switches_role is _switches_role.get() or runner.connection.is_closed():
+            return
+        self._used_runners.add(runner)
+        try:
+            with suppress(DatabaseUnavailableError):
+                runner.connection.finish_calls()
+        finally:
+            self.release_runner(runner)
 
     @contextmanager
     def expect_role_switch(self) -> Iterator[None]:
@@ -140,6 +155,7 @@ class RunnerPool:
                 runner.end_trial()
                 runner.connection.trim_commands()
         self._used_runners.remove(runner)
+        self._last_released_runner = runner
         if runner.connection.is_closed():
             self.close_unused_runners()
 
