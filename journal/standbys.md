@@ -53,12 +53,13 @@ Three faults of liveness, which the model does not check:
 | Other members took the backlog for overload, and four pauses caused 646 refusals | For 3 s after a failover, a peer applies no queue timeout and does not shrink its admission limit. |
 
 [The manual](../docs/standbys.md#measurements) has the figures. The first kills, the pauses and the latency runs used 6999754, before the
-last change above. The rest used c9003dc with that change. During the second kills and the destroyed machines, the standard p50 was
+last change above. The rest used 200906a with that change. During the second kills and the destroyed machines, the standard p50 was
 already 110 to 120 ms without faults, against 75 ms half an hour earlier. The cause is unknown.
 
 ## What the simulator found
 
 `dejima simulate --standbys` runs the real election and replication on virtual time, together with the commit protocol.
+Seeds 0 to 99,999 ran once, on three versions from 200906a on, and 99,994 passed. That sweep and earlier ones found these bugs:
 
 - A promoted replica could not add a standby that was out of sync, and the first frame of a log could deadlock.
 - A standby could time out while log frames arrived. They now count as keep-alives.
@@ -67,6 +68,10 @@ already 110 to 120 ms without faults, against 75 ms half an hour earlier. The ca
 - A peer lost its log while a witness lost its disk. The recovering witness voided the peer's revisions, and so did not copy a
   chosen record. Another participant then discarded that commit. A witness now voids only after its recovery. No model covers this.
 - The refusal of a probe was reported although an amendment would have changed it (seeds 2552 and 73067, fixed in 0ae1c28).
+
+Two failures remain. In seed 85666, a write in a dense cyclic layout is still retried with hints after 39 attempts and 31 s, long after
+the only failover. Seed 15841 is a false report: `list_commits` omits the private writes that a rolled-back peer commits before late
+evidence fences it, although its database keeps them.
 
 ## State outside the log
 
