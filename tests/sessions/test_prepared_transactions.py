@@ -80,6 +80,12 @@ def test_refusal_names_the_table_and_both_remedies(cluster, connect, effect):
     assert get_state(cluster) == ([], (0, 0, 0))
 
 
+@pytest.mark.parametrize("lock", ["LOCK note IN SHARE MODE", "LOCK archive.first_items", "TRUNCATE cache"])
+def test_lock_that_would_block_a_restart_is_not_prepared(cluster, connect, lock):
+    result = get_result(connect(), f"BEGIN; {lock}; {WRITE_BOTH.format(1)}; COMMIT")
+    assert (result, *get_state(cluster)) == ("0A000", [], (0, 0, 0))
+
+
 def test_serializable_read_of_an_unmanaged_table_cannot_lose_a_setting(cluster, connect):
     connection, begin = connect(), "BEGIN ISOLATION LEVEL SERIALIZABLE"
     connection.execute(f"{begin}; TABLE cache; UPDATE item SET value = 1 WHERE id = 1; SET app.level = 2")
@@ -145,6 +151,11 @@ def test_restart_resolves_a_prepared_transaction_as_the_witnesses_decide(
         wait_until(lambda: cluster.query_rows("b", "SELECT value FROM item WHERE id = 1") == [(is_decided,)])
         cluster.kill_node("a")
     assert "still prepared" in run_command("peer", "uninstall", cluster.directory, "a").stderr
+    file = cluster.directory / "peers/a/peer.toml"
+    file.write_text((text := file.read_text()).replace('"cache",', "").replace('"cache"', ""))
+    start = run_command("cluster", "up", cluster.directory)
+    file.write_text(text)
+    assert "managed tables cannot change" in start.stderr
     cluster.start_all_nodes()
     cluster.commit_when_available("a", "UPDATE item SET value = value + 0")
     assert get_state(cluster) == expected

@@ -63,7 +63,9 @@ def test_deferred_trigger_of_an_unmanaged_table_writes_a_shared_row(cluster, con
 def test_truncate_works_only_on_unmanaged_tables(connect):
     connection = connect()
     connection.execute("INSERT INTO note VALUES (1)")
-    connection.execute("TRUNCATE note; UPDATE item SET value = 1 WHERE id = 1")
+    assert get_result(connection, "TRUNCATE note; UPDATE item SET value = 1 WHERE id = 1") == "0A000"
+    assert get_result(connection, "SELECT count(*) FROM note") == [(1,)]
+    connection.execute("TRUNCATE note; TABLE item")
     assert (get_result(connection, "TABLE note"), get_result(connection, "TRUNCATE note, item")) == (
         [],
         "0A000",

@@ -13,7 +13,11 @@ from dejima.database.postgresql.connection import Connection, Session, build_cal
 from dejima.database.postgresql.errors import ServerError
 from dejima.database.postgresql.notifications import install_notify_function, restore_search_paths
 from dejima.database.postgresql.origin import DROP_UNUSED_FUNCTION_SQL, define_origin_function
-from dejima.database.postgresql.prepared import CREATE_MARKERS_SQL, check_nothing_is_prepared
+from dejima.database.postgresql.prepared import (
+    CREATE_MARKERS_SQL,
+    check_nothing_is_prepared,
+    limit_lock_waits,
+)
 from dejima.database.postgresql.queries import CREATE_VIEW_ANCHOR, NOTIFY_SCHEMA, OWN_SCHEMA, VIEW_ANCHOR
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.triggers import install_triggers
@@ -97,7 +101,8 @@ def install_objects(session: Session, schema: MemberSchema, peer: str) -> None:
         session.execute(
             f"GRANT USAGE ON SCHEMA {OWN_SCHEMA} TO PUBLIC"
         )  # For the backends of clients' roles.
-        install_triggers(session, schema, peer)
+        with limit_lock_waits(session):
+            install_triggers(session, schema, peer)
         define_origin_function(session, peer, schema.origin_key, is_required=bool(schema.origin_readers))
         if schema.calls_notify:
             install_notify_function(session)

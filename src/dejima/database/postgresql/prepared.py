@@ -6,9 +6,12 @@ position is known, so it inserts a marker, and the transaction that stores the p
 
 import logging
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 
-from dejima.database.postgresql.connection import Connection, build_call
+import psycopg
+
+from dejima.database.postgresql.connection import Connection, Session, build_call
 from dejima.database.postgresql.queries import OWN_SCHEMA
 from dejima.errors import DejimaError
 from dejima.sql.text import quote_text
@@ -27,6 +30,13 @@ _PREPARED_SQL = f"""SELECT substr(gid, length({_PREFIX}) + 1), gid FROM pg_catal
 WHERE database = current_database() AND starts_with(gid, {_PREFIX}) AND owner = current_user"""
 
 _OLDER_SQL = f"{_PREPARED_SQL} AND age(transaction) > age($1::text::xid)"
+BLOCKING_LOCK_SQL = """SELECT relation::regclass FROM pg_catalog.pg_locks WHERE pid = pg_backend_pid() AND (
+    mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
+        AND EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = relation AND tgname ~ '^dejima_')
+    OR mode = 'AccessExclusiveLock'
+        AND EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = relation AND relpersistence <> 't'))
+LIMIT 1"""
+"""Returns a relation whose lock would keep a restarted peer from reading views or compiling rules."""
 _MAX_DISCARDED_COUNT = 4096
 
 logger = logging.getLogger(__name__)
@@ -38,6 +48,22 @@ def check_nothing_is_prepared(connection: Connection) -> None:
         raise DejimaError(
             f"transactions {identifiers} are still prepared: run the peer until it has resolved them"
         )
+
+
+@contextmanager
+def limit_lock_waits(session: Session) -> Iterator[None]:
+    """Raise `DejimaError` if the enclosed DDL waits for a transaction that only a running peer resolves."""
+    if not session.execute(_PREPARED_SQL).rowcount:
+        yield
+        return
+    session.execute("SET LOCAL lock_timeout = '2s'")
+    try:
+        yield
+    except psycopg.errors.LockNotAvailable:
+        raise DejimaError(
+            "the managed tables cannot change while a transaction is still prepared: "
+            "start the peer with its previous files, and then reconfigure it"
+        ) from None
 
 
 class PreparedTransactions:

@@ -19,7 +19,7 @@ from dejima.database.postgresql.audit import Auditor
 from dejima.database.postgresql.connection import Command, RowCollector
 from dejima.database.postgresql.errors import ServerError, describe_cause, translate_error
 from dejima.database.postgresql.origin import SET_ORIGIN_SQL
-from dejima.database.postgresql.prepared import INSERT_MARKER_SQL
+from dejima.database.postgresql.prepared import BLOCKING_LOCK_SQL, INSERT_MARKER_SQL
 from dejima.database.postgresql.replay import Replayer
 from dejima.database.postgresql.sessions.calls import COMMIT, RELEASE, ROLLBACK, ROLLBACK_TO, SAVEPOINT
 from dejima.database.postgresql.sessions.connection import SessionConnection
@@ -127,10 +127,15 @@ def prepare_statements(
     """
     own_settings = {"role": "none", "synchronous_commit": settings["synchronous_commit"], REPLAY_FLAG: "off"}
     calls = [wire.build_call(sql.encode(), arguments) for sql, arguments in statements]
-    marker_call = wire.build_call(INSERT_MARKER_SQL.encode(), [transaction_id.encode()])
+    marker_call = wire.build_call(
+        f"{INSERT_MARKER_SQL}, ({BLOCKING_LOCK_SQL})".encode(), [transaction_id.encode()]
+    )
     try:
         restore_call = _use_settings(connection, settings | REPLAY_SETTINGS, [])
-        [identifier] = run_calls(connection, [*calls, marker_call])[-1]
+        identifier, locked_table = run_calls(connection, [*calls, marker_call])[-1]
+        if locked_table:
+            cause = f"its lock on {locked_table.decode(errors='replace')} would block a restart of the peer"
+            raise StepError(PREPARE_REFUSED, cause, "omit LOCK and TRUNCATE", status=Status.INVALID)
         prepare_call = wire.build_call(
             b"PREPARE TRANSACTION %b" % quote_text((identifier or b"").decode()).encode()
         )
