@@ -84,6 +84,9 @@ evicted ones. The alternative, a source that accepts the proposed definition, fa
 
 ## Joins and withdrawals
 
+A copy ran as the joiner's own write, so a partner could give it any row that its `reject` rules forbid by writing it before the switch.
+A join now runs those rules. A resynchronization still does not: it restores committed rows, including the member's own, which no rule checks.
+
 A joiner commits its copy in chunks, so readers saw part of it. Holding table locks until the switch would stop a dispatcher's other groups, and
 one commit of all rows would stop them for its apply. Instead, SQL that names a table being filled, or a view or function over it, is refused
 if it reads. The test is textual, so it errs toward refusing. The tables are in the group's log record, so the rule survives a restart.

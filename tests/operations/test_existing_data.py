@@ -74,7 +74,8 @@ def test_check_names_the_private_tables_of_an_incoming_deletion(alliance, tmp_pa
 def test_dry_run_lists_affected_and_refused_rows(alliance, tmp_path):
     alliance.schemas["a"] += """INSERT INTO trip VALUES (10, 1), (20, 2); INSERT INTO rating VALUES (3);
         INSERT INTO tip VALUES (20); INSERT INTO payslip VALUES (20);"""
-    alliance.schemas["b"] += "DELETE FROM item; INSERT INTO item VALUES (1, 7), (4, 0);"
+    alliance.schemas["b"] += "DELETE FROM item; INSERT INTO item VALUES (1, 7), (4, 0), (5, -1);"
+    alliance.get_share("a", "ab")["reject"] = [{"when": "new.value < 0", "message": "negative value"}]
     report = tmp_path / "report.json"
     run_command("diff", alliance.write_directory(tmp_path), "a", "--replace-rows", "--json", report)
     results = {
@@ -87,6 +88,7 @@ def test_dry_run_lists_affected_and_refused_rows(alliance, tmp_path):
         2: {("delete", table) for table in ("item", "trip", "tip", "payslip")},
         3: "a foreign key constraint is violated",
         4: {("insert", "item")},
+        5: "negative value",
     }
 
 

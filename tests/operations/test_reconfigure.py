@@ -226,6 +226,31 @@ def test_cluster_admits_a_member_without_refusing_a_write_or_deleting_its_rows(s
     cluster.assert_copies_equal()
 
 
+@pytest.mark.parametrize("postgresql_peers", [(), ("c",)], ids=["sqlite", "postgresql"], indirect=True)
+def test_join_is_refused_while_a_reject_rule_holds_for_a_copied_row(start_alliance):
+    alliance = create_item_alliance("ab").add_peer("c", create_item_schema(1))
+    cluster = start_alliance(alliance)
+    cluster.commit_transaction("a", "UPDATE item SET value = -id WHERE id <= 4")
+    alliance.document["groups"]["ab"]["members"].append("c")
+    rules = [
+        {"when": "new.value IN (-1, -2)", "message": "invalid value"},
+        {"when": "new.value = -3", "message": "invalid value", "timing": "before"},
+        {"when": "new.value = -4 AND dejima_origin() <> 'c'", "message": "invalid new value"},
+    ]
+    share = {"group": "ab", "table": "item", "view": ITEM_VIEW, "reject": rules, "replace_rows": True}
+    alliance.peers["c"]["shares"].append(share)
+
+    process = run_command("reconfigure", alliance.write_directory(cluster.directory))
+
+    assert (process.returncode, "(id=2): present at a, b; missing at c" in process.stderr) == (1, True)
+    wait_until(lambda: "cannot be copied: invalid value" in cluster.get_status("c")["changes"]["ab"])
+    assert cluster.query_database("c", "SELECT id FROM item WHERE value < 0") == [(4,)]
+    cluster.commit_when_available("a", "UPDATE item SET value = 5 WHERE id <= 3")
+    invoke_command("reconfigure", cluster.directory)
+    cluster.commit_when_available("c", INCREMENT)
+    cluster.assert_copies_equal()
+
+
 def test_history_check_detects_a_wrong_copy_and_an_unreported_write(start_alliance):
     alliance = create_item_alliance("ab")
     cluster = start_alliance(alliance)

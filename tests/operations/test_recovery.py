@@ -80,7 +80,10 @@ def test_peer_with_only_a_backup_resynchronizes_its_shared_tables(start_alliance
 
 
 def test_peer_with_an_empty_disk_resynchronizes_only_once_it_is_fenced(start_alliance):
-    cluster = start_alliance(create_note_alliance("ab"), deployed=True)
+    alliance = create_note_alliance("ab")
+    alliance.get_share("a", "ab")["reject"] = [{"when": "new.value < 0", "message": "negative value"}]
+    cluster = start_alliance(alliance, deployed=True)
+    cluster.commit_transaction("a", "UPDATE item SET value = -1 WHERE id = 2")  # The copy must restore it.
     cluster.commit_transaction(
         "b", "INSERT INTO item SELECT 10000 * a.id + 100 * b.id + c.id, 5 FROM item a, item b, item c"
     )
@@ -98,7 +101,7 @@ def test_peer_with_an_empty_disk_resynchronizes_only_once_it_is_fenced(start_all
     cluster.kill_node("a")
     shutil.rmtree(cluster.manifest.peers["a"].data_directory)
     cluster.start_node("a")  # From the rebuilt mirror.
-    assert cluster.query_rows("a", "SELECT count(*), sum(value) FROM item") == [(1010, 5001)]
+    assert cluster.query_rows("a", "SELECT count(*), sum(value) FROM item") == [(1010, 5000)]
 
 
 @pytest.fixture(scope="module")

@@ -38,7 +38,7 @@ def add_effects(database: Engine, differences: Iterable[Difference]) -> Iterator
 def _copy_row(database: Engine, reader: Reader, difference: Difference) -> None:
     old, new = (_decode_row(rows[0]) if rows else None for rows in (difference.rows, difference.partner_rows))
     change = difference.table, _decode_row(difference.key), old, new
-    [result] = database.run_trial([Step(replay=[], incoming=[(difference.group, [change])])]).steps
+    [result] = database.run_trial([Step(incoming=[(difference.group, [change])])]).steps
     difference.refusal = result.refusal.message if result.refusal else ""
     catalog = database.executor.backend.catalog
     for table, old_image, new_image in result.operations:

@@ -49,23 +49,28 @@ class RowWriter:
         """The latest ones."""
         self.refusal_cause = ""
 
-    def write_rows(self, view: str, *, may_change_groups: bool, has_peer_lock: bool) -> bool:
-        """Continue with `rows`, and return whether all are applied or refused."""
+    def write_rows(self, view: str, *, is_join: bool, has_peer_lock: bool) -> bool:
+        """Continue with `rows`, and return whether all are applied or refused.
+
+        With `is_join`, a row must pass the `reject` rules and change no other group. Otherwise the rows are
+        those of a resynchronization, for which this member has already voted.
+        """
         if self._is_blocked:
             self._is_blocked = False  # The next event may have released the locks.
         elif self.rows and not self._is_busy:
             self._is_busy = True
             self._history.reader_count += 1
-            self._jobs.run_procedure(self._write_chunk(view, may_change_groups, has_peer_lock))
+            self._jobs.run_procedure(self._write_chunk(view, is_join, has_peer_lock))
         return not (self.rows or self._is_busy)
 
-    def _write_chunk(self, view: str, may_change_groups: bool, has_peer_lock: bool) -> Procedure[None]:
+    def _write_chunk(self, view: str, is_join: bool, has_peer_lock: bool) -> Procedure[None]:
         rows, position = self.rows[: self._row_count], self._history.position
         lock_holders = self._locks.list_peer_lock_holders() if has_peer_lock else []
         own_rows = yield ReadSharedRows(view, [row[:2] for row in rows])
         pairs = zip(rows, own_rows or (), strict=False)
         changes = [(table, key, own_row, row) for (table, key, row), own_row in pairs if own_row != row]
-        step = Step(replay=[], incoming=[(view, changes)])
+        # A step with `replay` is this member's own write, to which no `reject` rule applies.
+        step = Step(replay=None if is_join else [], incoming=[(view, changes)])
         [trial] = yield RunTrials([TrialRequest([step])])
         view_changes = self._tracker.split_changes([step], trial)
         is_valid = not (
@@ -73,7 +78,7 @@ class RowWriter:
         )
         if not (is_valid and self._acquire_locks(trial.locks, lock_holders)):
             self._is_blocked = True
-        elif refusal := _describe_refusal(trial, may_change_groups):
+        elif refusal := _describe_refusal(trial, is_join):
             self._handle_refusal(len(rows), refusal)
         else:
             del self.rows[: len(rows)]
@@ -105,11 +110,11 @@ class RowWriter:
         self._locks.release(self._owner)
 
 
-def _describe_refusal(trial: Trial, may_change_groups: bool) -> str:
+def _describe_refusal(trial: Trial, is_join: bool) -> str:
     result = trial.steps[0]
     if result.refusal is not None:
         return result.refusal.message
-    if result.changes and not may_change_groups:
+    if result.changes and is_join:
         return f"it would also change group {', '.join(result.changes)}"
     return ""
 
@@ -164,7 +169,7 @@ class CopyReceiver:
                 self._send_request(request)
             return False
         is_written = self.writer.write_rows(
-            queue.copy.view, may_change_groups=not request.is_proposed, has_peer_lock=switch is not None
+            queue.copy.view, is_join=request.is_proposed, has_peer_lock=switch is not None
         )
         if not is_written or self.has_ended():
             return False
