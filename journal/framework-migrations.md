@@ -15,3 +15,14 @@ Other transactions pay nothing.
 
 Sequelize's `findOrCreate` creates, calls and drops a function in `pg_temp`. The port refused that. Such a function now passes the checks of any new
 function, and a statement that names it counts as unknown code, whose reads the server reports.
+
+## Indexes outside the log
+
+Non-unique indexes can change without a log record, through `CONCURRENTLY` or a direct connection. Their names still decide what later DDL does.
+After an unlogged `DROP INDEX CONCURRENTLY x`, the replay of `CREATE UNIQUE INDEX IF NOT EXISTS x` on a backup did nothing, and duplicates were accepted.
+
+| Option | Result |
+|---|---|
+| Log each concurrent command as a migration | Writes would wait for two scans of the shared tables, which `CONCURRENTLY` exists to avoid. It misses direct connections. Not built. |
+| Log all non-unique indexes with each migration | The apply would undo an unrelated concurrent command that ended during the check. Not built. |
+| **Log those whose names the script may use or generate** | Chosen. A migration with the word `INDEX` or `UNIQUE` pays one more connection and two catalog queries. |

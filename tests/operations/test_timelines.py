@@ -1,6 +1,7 @@
 """A database, log or cursor of another history or schema never passes for the current one."""
 
 import httpx
+import psycopg
 import pytest
 
 from dejima.errors import DejimaError
@@ -52,6 +53,46 @@ def test_replay_onto_a_dump_stops_at_each_offline_migration(start_alliance, post
     execute_directly(cluster, MIGRATION)
     cluster.start_node("a")
     assert cluster.query_rows("a", "SELECT id, title FROM note ORDER BY id") == [(1, None), (2, "title")]
+
+
+def test_replay_restores_unique_indexes_after_unlogged_index_commands(
+    start_alliance, postgresql_url, tmp_path
+):
+    alliance = create_note_alliance("ab", database=postgresql_url)
+    alliance.schemas["a"] += """CREATE INDEX by_body ON note (body); CREATE INDEX "It's {x}" ON note (id);"""
+    cluster = start_alliance(alliance)
+    database = list_storage_parts(cluster, "a")["database"]
+    dump = database.save_copy(tmp_path / "dump")
+    with psycopg.connect(cluster.manifest.peers["a"].sql_url, autocommit=True) as connection:
+        connection.execute("INSERT INTO note VALUES (1, 'body')")
+        with pytest.raises(psycopg.errors.DivisionByZero):
+            connection.execute("CREATE INDEX CONCURRENTLY failed ON note ((1 / (id - 1)))")
+        for sql in (
+            "DROP INDEX failed",
+            "DROP INDEX CONCURRENTLY by_body",
+            "CREATE UNIQUE INDEX IF NOT EXISTS BY_BODY ON note (body)",
+            "CREATE INDEX CONCURRENTLY ON note (lower(body))",
+            "CREATE UNIQUE INDEX ON note (lower(body))",
+            "DROP INDEX note_lower_idx",
+            "CREATE INDEX CONCURRENTLY new_index ON item (value)",
+            "ALTER INDEX new_index RENAME TO by_value",
+            """DROP INDEX CONCURRENTLY "It's {x}";""",
+        ):
+            connection.execute(sql)
+    script = """CREATE UNIQUE INDEX IF NOT EXISTS "It's {x}" ON note (id, body)"""
+    (cluster.directory / "peers" / "a" / "migration.sql").write_text(script)
+    invoke_command("reconfigure", cluster.directory)
+    query = "SELECT indexname, indexdef FROM pg_indexes WHERE schemaname = 'public' ORDER BY 1"
+    expected_indexes = dict(cluster.query_database("a", query))
+    assert all("UNIQUE" in expected_indexes[name] for name in ("by_body", "note_lower_idx1", "It's {x}"))
+
+    cluster.stop_node("a")
+    database.restore_copy(dump)
+    cluster.start_node("a")
+
+    assert dict(cluster.query_database("a", query)) == expected_indexes
+    outcome = cluster.submit_transaction("a", "INSERT INTO note VALUES (2, 'body')")
+    assert outcome["error"]["code"] == "unique_violation"
 
 
 @pytest.mark.parametrize("postgresql_peers", [(), ("a",)], ids=["sqlite", "postgresql"], indirect=True)

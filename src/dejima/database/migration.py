@@ -35,9 +35,8 @@ def check_migration(
 ) -> Iterator[MigrationVerdict]:
     """Yield one verdict. Database error text is part of it, because only this member sees it."""
     try:
-        yield MigrationVerdict(
-            "", _Check(database_url, config.migration_sql or "").list_edited_views(alliance, config, views)
-        )
+        check = _Check(database_url, config.migration_sql or "")
+        yield MigrationVerdict("", check.list_edited_views(alliance, config, views), check.build_preamble())
     except Exception as error:
         yield MigrationVerdict(str(error), [])
 
@@ -73,6 +72,13 @@ class _Check:
                 report = compare_scans(f"{view.group}_{view.table}", view.definition, scans)
                 raise DejimaError("\n  ".join(["it would change shared rows", *report.differences]))
         return [(view.group, view.table) for view, sql in zip(views, queries, strict=True) if sql != view.sql]
+
+    def build_preamble(self) -> str:
+        if self._dialect != "postgres":
+            return ""
+        from dejima.database.postgresql.indexes import build_index_preamble
+
+        return build_index_preamble(self._database_url, self._script)
 
     def _check_repeatability(self) -> None:
         if self._added_names <= {""}:  # Building an index once more would only delay writes.

@@ -46,6 +46,8 @@ class MigrationVerdict(NamedTuple):
     refusal: str
     edited_views: list[tuple[str, str]]
     """The (group, table) of each view that needs its `edited_sql`."""
+    preamble_sql: str = ""
+    """It must precede the script in the log, so that a replay on a backup has the same effect."""
 
 
 class ScanRunner(Protocol):
