@@ -67,7 +67,7 @@ def replay_records(
         elif state.position > position:
             raise LogGapError(
                 f"the database is at position={stored_position}, but the log has no record of "
-                f"position={position + 1}"
+                f"position={position + 1}, so the database must come from a newer backup or snapshot"
             )
     for header, commits in batches:
         if header is not None:
