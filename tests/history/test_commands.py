@@ -1,5 +1,6 @@
 """The `dejima history` commands on real processes."""
 
+import gzip
 import json
 import shutil
 import signal
@@ -7,10 +8,13 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
+import msgspec
 import pytest
 
+from dejima.bench.history import read_history
 from dejima.bench.parameters import GimletParameters
 from dejima.bench.runs import create_cluster, start_all_nodes
+from dejima.bench.workload import LatencyClass
 from dejima.history.faults.diagnosis import diagnose_delay, diagnose_failure
 from dejima.history.files import read_observations
 from dejima.history.markers import format_marker
@@ -18,6 +22,7 @@ from dejima.history.records import Fault, HistoryError
 from dejima.tools.cluster import start_nodes, stop_cluster, wait_until_ready
 from dejima.tools.manifest import read_manifest
 from dejima.tools.ports import allocate_ports
+from dejima.transactions import Status
 from tests.bench.test_runs import execute_unguarded
 from tests.support import clusters
 
@@ -142,3 +147,49 @@ def test_histories_of_several_hosts_merge_and_reveal_tampering(tmp_path, client_
     execute_unguarded(second, "fleet_1", "UPDATE driver SET wages = wages - 1 WHERE driver_no = 1")
     report = run_history(tmp_path, "check", client_directory, history, expected_exit_code=1)
     assert report["violation_counts"].keys() == {"P2", "P6"}
+
+
+def append_refused_local_write(history_directory):
+    """Add a write that only a storage fault explains. Return its origin and the Unix time of its request."""
+    history = read_history(history_directory)
+    sample = next(each for each in history.read_samples() if each.latency_class is LatencyClass.LOCAL)
+    sample.status, sample.error, sample.is_expected = Status.UNAVAILABLE, "storage_failure", False
+    sample.transaction_id, sample.returned = "", ()
+    with gzip.open(history.sample_paths[0], "ab") as file:
+        file.write(msgspec.json.encode(sample) + b"\n")
+    summary = history.summaries[sample.shard_index]
+    return sample.origin, summary.start_time + summary.load.warmup_seconds + sample.sent_time
+
+
+def test_strict_check_accepts_only_refusals_that_a_recorded_fault_explains(tmp_path, client_directory):
+    history = tmp_path / "history"
+    run_command(
+        "bench", "load", client_directory, history, "--audit", "--rate=40", "--duration=1", "--warmup=0.5"
+    )
+    assert run_history(tmp_path, "check", client_directory, history, "--strict")["violation_counts"] == {}
+    origin, sent_time = append_refused_local_write(history)
+
+    def check_history(*options, expected_counts):
+        arguments = ["check", client_directory, history, *options]
+        report = run_history(tmp_path, *arguments, expected_exit_code=1 if expected_counts else 0)
+        assert report["violation_counts"] == expected_counts
+
+    def record_fault(kind, *nodes, start=sent_time, end=sent_time, **options):
+        run_command("history", "fault", history, kind, *nodes, f"--start={start}", f"--end={end}", **options)
+
+    record_fault("full-disk", origin, end="nan", expected_exit_code=2)
+    record_fault("unknown-kind", origin, expected_exit_code=2)
+    check_history(expected_counts={})
+    check_history("--strict", expected_counts={"P4": 1})
+
+    record_fault("full-disk", "witness_1")
+    record_fault("partition", origin)
+    record_fault("full-disk", origin, start=sent_time - 9, end=sent_time - 0.3)
+    check_history(expected_counts={"P4": 1})
+
+    record_fault("full-disk", "witness_2", f"{origin}.mirror")
+    check_history("--strict", expected_counts={})
+
+    record_fault("kill", "fleet_99")
+    process = clusters.run_command("history", "check", client_directory, history)
+    assert (process.returncode, "faults of ['fleet_99']" in process.stderr) == (1, True)

@@ -25,7 +25,8 @@ from dejima.history.faults.schedule import run_random_rounds
 from dejima.history.files import open_recorder, read_observations
 from dejima.history.markers import scan_nodes
 from dejima.history.peers import record_final_state
-from dejima.history.records import WARNING, Evidence, Write
+from dejima.history.records import WARNING, Evidence, HistoryError, Write
+from dejima.tools.manifest import read_manifest
 from dejima.transactions import Status
 
 MAX_TRAILING_REFUSAL_COUNT = 20
@@ -50,6 +51,9 @@ def check_histories(
     for observations in (*map(read_observations, history_directories), scan_nodes(directory)):
         for observation in observations:
             evidence.add_observation(observation)
+    nodes = {*read_manifest(directory).nodes, *list_counter_columns(parameters)}
+    if unknown_nodes := sorted(evidence.faults.keys() - nodes):
+        raise HistoryError(f"the history has faults of {unknown_nodes}, which are not nodes of {directory}")
     evidence.has_unrecorded_faults = not (is_strict or evidence.faults)
     record_final_state(directory, columns, evidence)
     evidence_counts = count_evidence(evidence)
