@@ -50,9 +50,7 @@ and 27 were rejected with a configuration error. None was misread. The rejected 
 
 ## Open
 
-- A SQLite column that gets both `CURRENT_TIMESTAMP` and incoming timestamps holds two formats, which sort wrongly within a day.
-  The Python client also keeps a parameter's offset, while the SQL port converts it to UTC. The manual gives a workaround.
-  A storage format per column would remove the cause.
+- The Python client keeps a timestamp parameter's offset, while the SQL port converts it to UTC.
 - Every exclusive key of a contended batch becomes hot for 10 s, including those of rows that are inserted once.
 - On the saturated machine, the adaptive admission limit fell to 8 open writes, and SQL clients got SQLSTATE 53000.
 - In a cluster, `peer restore`, `resynchronize` and `uninstall` act on the first replica.

@@ -1,5 +1,6 @@
 """At a SQLite member, incoming timestamps sort correctly among those that the member writes itself."""
 
+import sqlite3
 from contextlib import closing
 
 import pytest
@@ -32,3 +33,51 @@ def test_incoming_timestamps_take_the_format_of_their_column(tmp_path, schema, o
             assert trial.steps[0].changes == {"g": changes}
             member.apply_trial(trial)
             assert member.select_rows("SELECT id FROM job WHERE id > 0 ORDER BY at") == [(1,), (2,), (3,)]
+
+
+NULL_ROWS = """WITH RECURSIVE n(i) AS (SELECT -200 UNION ALL SELECT i + 1 FROM n WHERE i < -1)
+INSERT INTO job SELECT i, NULL FROM n;"""
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize(
+    ("template", "utc_hour"),
+    [
+        ("2027-01-08 {}:00:00", 12),
+        ("2027-01-08 {}:00:00.000000", 12),
+        ("2027-01-08 {}:00:00+00:00", 12),
+        ("2027-01-08T{}:00:00", 12),
+        ("2027-01-08T{}:00:00.000Z", 12),
+        ("2027-01-08T{}:00:00+00:00", 12),
+        ("2027-01-08T{}:00:00-09:00", 21),
+    ],
+)
+def test_column_without_initial_values_compares_as_in_plain_sqlite(tmp_path, template, utc_hour, restarts):
+    share = define_share("g.t", "id, at:timestamp", "SELECT id, at FROM job")
+    early, noon, late = (template.format(hour) for hour in (10, 12, 14))
+    own_insert = f"INSERT INTO job VALUES (1, '{early}'), (3, '{late}')"
+    with (
+        closing(AuditedMember(f"sqlite:///{tmp_path}/member.db", TABLE("") + NULL_ROWS, share)) as member,
+        closing(sqlite3.connect(":memory:")) as reference,
+    ):
+        reference.executescript(f"{TABLE('')} {own_insert}; INSERT INTO job VALUES (2, '{noon}')")
+        member.commit_statements(own_insert)
+        if restarts:
+            member.restart()
+        row = (2, f"2027-01-08T{utc_hour}:00:00+00:00")
+        member.apply_trial(member.run_incoming(("g", [("t", (2,), None, row)])))
+        for condition in ("at NOTNULL", f"at = '{noon}'", f"at >= '{noon}'", f"at <= '{noon}'"):
+            query = f"SELECT id FROM job WHERE {condition} ORDER BY at"
+            assert member.select_rows(query) == reference.execute(query).fetchall()
+
+
+def test_one_value_in_another_format_does_not_change_the_format_at_restart(tmp_path):
+    share = define_share("g.t", "id, at:timestamp", "SELECT id, at FROM job")
+    value = "2027-01-08T10:00:00+00:00"
+    with closing(AuditedMember(f"sqlite:///{tmp_path}/member.db", TABLE(""), share)) as member:
+        member.commit_statements(
+            f"INSERT INTO job VALUES (1, '2020-01-01 00:00:00'), (2, '{value}'), (3, '{value}')"
+        )
+        member.restart()
+        member.apply_trial(member.run_incoming(("g", [("t", (4,), None, (4, value))])))
+        assert member.select_rows(f"SELECT id FROM job WHERE at = '{value}'") == [(2,), (3,), (4,)]

@@ -5,12 +5,12 @@ from functools import cache, cached_property
 from msgspec import structs
 
 from dejima.changes import Row
-from dejima.config.model import Alliance, ColumnType, PeerConfig, Share, SharedTable
+from dejima.config.model import Alliance, PeerConfig, Share, SharedTable
 from dejima.database.backend import Backend
 from dejima.database.execution import SqlExecutor
 from dejima.database.refusals import StepError
 from dejima.database.row_rules import RejectCheck, compile_reject_checks, prepare_putback
-from dejima.database.timestamp_formats import format_native_timestamps, list_native_timestamps
+from dejima.database.timestamp_formats import TimestampFormat, format_timestamps
 from dejima.errors import ConfigurationError
 from dejima.rules.putbacks.compile import compile_putback, get_view_sql
 from dejima.rules.putbacks.form import Change, Putback
@@ -44,8 +44,8 @@ class SharedView:
         """The `reject` rules with `timing = "before"`. `reject_checks` has the others."""
         self.origin_checks: frozenset[RejectCheck] = frozenset()
         """The rules of either timing whose result can depend on `dejima_origin()`."""
-        self.native_timestamps: tuple[int, ...] = ()
-        """The indexes of the columns that the putback receives in the format of SQLite's `datetime()`."""
+        self.timestamp_formats: dict[int, TimestampFormat] = {}
+        """By column index, the formats of the timestamps that the putback receives in non-canonical form."""
         self.base_tables = frozenset(plan.list_tables())
         tables = [BaseTable(name, executor.backend.catalog) for name in self.base_tables]
         self.may_cascade = any(table.has_delete_actions() or table.definition.triggers for table in tables)
@@ -81,9 +81,9 @@ class SharedView:
 
     def format_change(self, change: Change) -> Change:
         """Return the canonical rows of `change` as the putback receives them."""
-        if not (indexes := self.native_timestamps):
+        if not (formats := self.timestamp_formats):
             return change
-        return format_native_timestamps(change[0], indexes), format_native_timestamps(change[1], indexes)
+        return format_timestamps(change[0], formats), format_timestamps(change[1], formats)
 
     def get_lookup_sql(self, columns: tuple[str, ...]) -> str:
         return self._get_lookup_sql(columns, ())
@@ -173,10 +173,6 @@ def compile_shares(
     for share, table, plan in compiled:
         putback = compile_putback(share, table, backend.catalog, config.file)
         view = views[get_sql_name(share)] = SharedView(share, table, plan, putback, executor)
-        if backend.catalog.dialect == "sqlite" and ColumnType.TIMESTAMP in table.columns.values():
-            view.native_timestamps = list_native_timestamps(
-                view.column_sources, table, backend.catalog, run_query
-            )
         statements = [(statement.key, statement.sql) for statement in view.prepared_putback.list_statements()]
         for key, sql in [(_get_view_key(share), view.get_lookup_sql(table.key)), *statements]:
             try:

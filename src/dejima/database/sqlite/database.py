@@ -21,6 +21,7 @@ from dejima.database.sqlite.backend import SqliteBackend
 from dejima.database.sqlite.connection import open_writer
 from dejima.database.sqlite.damage import check_marked_database, is_corruption, is_marked, mark_corrupt
 from dejima.database.sqlite.store import BlockedWriteError
+from dejima.database.timestamp_formats import TimestampFormatTracker
 from dejima.errors import ConfigurationError, StorageError
 from dejima.transactions import Statement
 
@@ -43,6 +44,7 @@ class SqliteDatabase(Engine):
         self.connection = connection
         self.define_named_views = backend.define_named_views
         self._sqlite = backend
+        self._timestamp_formats = TimestampFormatTracker(self.views.values(), backend)
         self._apply_problem = ""
         if connection.pragma("encoding") == "UTF-8":
             self._copy_runner = ColumnCopyRunner(self._runner, self._executor, self._predictor)
@@ -87,6 +89,7 @@ class SqliteDatabase(Engine):
 
     def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
         self._repeat_while_blocked(partial(super().apply_commits, commits, position, now))
+        self._timestamp_formats.record_commits(commits)
 
     def apply_migration(self, commit: Commit, position: int, now: float) -> None:
         self._repeat_while_blocked(partial(super().apply_migration, commit, position, now))
@@ -155,6 +158,8 @@ class SqliteDatabase(Engine):
     def reload_state(self) -> None:
         """Call this after replacing the contents of `connection`, as a simulated restart does."""
         self._sqlite.reload_state()
+        with suppress(StepError):  # After a schema change, the adapter is opened again.
+            self._timestamp_formats.scan_empty_columns()
         for totals in self._totals:
             totals.forget_groups()
 
