@@ -9,6 +9,7 @@ from msgspec import structs
 
 from dejima.changes import Row
 from dejima.config.model import ColumnType, SharedTable
+from dejima.database.decimal_comparisons import rewrite_decimal_comparisons
 from dejima.rules.putbacks.form import Parameter, Putback, RuleStatement
 from dejima.rules.rows import RowGetter, build_getter
 from dejima.sql.expressions.conversion import OPAQUE, TermConverter, TypedTerm
@@ -40,9 +41,16 @@ class RejectCheck(NamedTuple):
     message: str
 
 
-def _prepare_statement(statement: RuleStatement, column_count: int, dialect: str) -> RuleStatement:
+def _prepare_statement(
+    statement: RuleStatement, types: tuple[ColumnType, ...], dialect: str
+) -> RuleStatement:
     sql, names = statement.sql, tuple(parameter.name for parameter in statement.parameters)
+    column_count = len(types)
     if dialect == "sqlite":
+        decimals = [
+            each.name for each in statement.parameters if types[each.column_index] is ColumnType.DECIMAL
+        ]
+        sql = rewrite_decimal_comparisons(sql, decimals)
         sql = replace_parameters(sql, dialect, lambda name: f"?{names.index(name) + 1}")
     indexes = (each.column_index + column_count * each.is_new for each in statement.parameters)
     return _PreparedStatement(
@@ -57,7 +65,7 @@ def _prepare_statement(statement: RuleStatement, column_count: int, dialect: str
 
 def prepare_putback(putback: Putback, table: SharedTable, dialect: str) -> Putback:
     """Return an equivalent putback whose statements are cheapest to select and to bind."""
-    prepare = partial(_prepare_statement, column_count=len(table.columns), dialect=dialect)
+    prepare = partial(_prepare_statement, types=tuple(table.columns.values()), dialect=dialect)
     fields: dict[str, Any] = {
         name: tuple(map(prepare, statements))
         for name in ("on_insert", "on_update", "on_delete")
@@ -88,7 +96,7 @@ def _compile_reject_check(
 ) -> RejectCheck:
     """Equal rules of different shares get one check, so that a step can recognize a repetition."""
     is_refuted = _compile_refutation(statement.sql, statement.parameters, types, dialect)
-    return RejectCheck(is_refuted, _prepare_statement(statement, len(types), dialect), message)
+    return RejectCheck(is_refuted, _prepare_statement(statement, types, dialect), message)
 
 
 def _compile_refutation(

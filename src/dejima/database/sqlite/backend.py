@@ -15,6 +15,7 @@ from dejima.config.model import PeerConfig, Settings
 from dejima.database import refusals, waiting
 from dejima.database.backend import Operation, ViewWrite
 from dejima.database.chunks import ChunkList
+from dejima.database.decimal_comparisons import DECIMAL_FUNCTIONS
 from dejima.database.interface import Reader
 from dejima.database.memory import MemoryBudget
 from dejima.database.origin import ORIGIN_FUNCTION
@@ -101,6 +102,8 @@ class SqliteBackend:
         connection.create_scalar_function(  # A migration must have the same result at the mirror.
             ORIGIN_FUNCTION, lambda *_: self._origin if self._capture.is_enabled else None, 0
         )
+        for name, function in DECIMAL_FUNCTIONS.items():
+            connection.create_scalar_function(name, function, deterministic=True)
         installation.copy_triggers(connection, self.catalog, tables, self._inspector, config.file)
         if not has_guards(connection):
             installation.check_encoding(connection, tables, config.file)

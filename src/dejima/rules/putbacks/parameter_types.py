@@ -25,7 +25,7 @@ _SQLITE_OPERANDS = {
 }
 """SQLite receives these types as text, which has another order than their values."""
 _EXACT_DECIMAL = f"({{}} COLLATE {get_collation_name(ColumnType.DECIMAL)})"
-_FIRST_RESULT_INDEXES = {"coalesce": 0, "ifnull": 0, "iif": 1, "if": 1}
+FIRST_RESULT_INDEXES = {"coalesce": 0, "ifnull": 0, "iif": 1, "if": 1}
 """The first argument that each of these functions can return."""
 
 Reference = tuple[int, str]
@@ -79,7 +79,7 @@ def _classify_use(node: exp.Expr) -> str:
             return "text"
         case exp.Predicate() if all(map(_is_decimal_parameter, parent.iter_expressions())):
             return "decimals"
-        case exp.Anonymous() if (node.index or 0) >= _FIRST_RESULT_INDEXES.get(parent.name.lower(), math.inf):
+        case exp.Anonymous() if (node.index or 0) >= FIRST_RESULT_INDEXES.get(parent.name.lower(), math.inf):
             return _classify_result(parent)
         case exp.EQ():
             return "text" if isinstance(parent.parent, exp.Update | exp.OnConflict) else "equality"

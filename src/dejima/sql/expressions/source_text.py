@@ -19,6 +19,22 @@ _Span = tuple[int, int]
 
 _RECORDED_RULES = ("equality", "comparison", "bitwise", "factor", "unary", "function", "select")
 _TEMPLATE = "source_template"
+_SPANS = "source_spans"
+
+
+class SourceSpans(dict[int, _Span]):
+    """The offsets in `text` of the expressions of a tree, by node `id`. They are invalid for a copy of it."""
+
+    text: str
+
+    def __deepcopy__(self, _: object) -> "SourceSpans":
+        return self
+
+
+def get_source_spans(tree: exp.Expr) -> SourceSpans:
+    """`tree` must be a root that a recording parser returned."""
+    spans: SourceSpans = tree.meta[_SPANS]
+    return spans
 
 
 class _Template(list[str | _Path]):
@@ -46,9 +62,11 @@ def get_recording_parser_class(dialect: str) -> type[Parser]:
     def parse(parser: Any, tokens: Any, sql: str) -> Any:
         parser.spans = {}
         trees = base.parse(parser, tokens, sql)
-        spans = {key: span for key, (_, span) in parser.spans.items()}
+        spans = SourceSpans({key: span for key, (_, span) in parser.spans.items()})
+        spans.text = sql
         for tree in filter(None, trees):
             _add_templates(tree, spans, sql)
+            tree.meta[_SPANS] = spans
         return trees
 
     members: dict[str, Any] = {
