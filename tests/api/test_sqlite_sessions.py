@@ -11,6 +11,7 @@ import psycopg
 import pytest
 from psycopg import errors
 
+from dejima.api.limits import QUERY_THREAD_COUNT
 from tests.support.alliances import create_item_alliance
 from tests.support.clusters import wait_until
 
@@ -130,6 +131,60 @@ def test_read_only_block_reports_its_actual_isolation(connect):
     assert query_value(connection, "SHOW transaction_isolation") == "serializable"
     with pytest.raises(errors.LockNotAvailable):
         connect().execute("SELECT * FROM item WHERE id = 1 FOR UPDATE NOWAIT")
+
+
+@pytest.mark.parametrize(
+    ("initial_level", "change"),
+    [
+        ("serializable", "SET default_transaction_isolation = 'read committed'"),
+        ("serializable", "RESET ALL"),
+        (
+            "read committed",
+            "SELECT 1; SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE",
+        ),
+    ],
+)
+def test_block_keeps_its_isolation_level_as_in_postgresql(connect, postgresql_url, initial_level, change):
+    with psycopg.connect(postgresql_url, autocommit=True) as reference:
+        for connection in (reference, connect()):
+            connection.execute(f"SET default_transaction_isolation = '{initial_level}'")
+            connection.execute("BEGIN READ ONLY")
+            connection.execute(change)
+            assert query_value(connection, "SHOW transaction_isolation") == initial_level
+            with pytest.raises(errors.ActiveSqlTransaction):
+                connection.execute(
+                    "ROLLBACK; BEGIN; SAVEPOINT s; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"
+                )
+
+
+def test_query_before_begin_in_one_string_takes_locks(connect):
+    connect().execute("SELECT value FROM item WHERE id = 1; BEGIN")
+    with pytest.raises(errors.LockNotAvailable):
+        connect().execute("SELECT * FROM item WHERE id = 1 FOR UPDATE NOWAIT")
+
+
+def test_slow_query_fails_if_its_session_lost_its_locks(cluster, connect):
+    def wait_for_queries(count):
+        wait_until(
+            lambda: f"dejima_queued_queries {count}" in cluster.send_request("a", "GET", "/metrics").text
+        )
+
+    slow_query = """WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1000000)
+    SELECT (SELECT value FROM item WHERE id = 2), count(*) FROM n"""
+    connection, blockers = connect(), [connect() for _ in range(QUERY_THREAD_COUNT)]
+    connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
+    assert query_value(connection, slow_query) == query_value(
+        connection, "SELECT value FROM item WHERE id = 2"
+    )
+    with ThreadPoolExecutor(QUERY_THREAD_COUNT + 1) as pool, ExitStack() as cancellations:
+        for blocker in blockers:
+            pool.submit(blocker.execute, ENDLESS_QUERY)
+            cancellations.callback(blocker.cancel)
+        wait_for_queries(QUERY_THREAD_COUNT)
+        query = pool.submit(query_value, connection, slow_query)
+        wait_for_queries(QUERY_THREAD_COUNT + 1)
+        cluster.commit_transaction("b", INCREMENT + "2")
+    assert isinstance(query.exception(), errors.SerializationFailure)
 
 
 def test_settings_follow_transactions_as_in_postgresql(connect, postgresql_url):

@@ -87,15 +87,18 @@ class TransactionManager:
         """What the client has learned about the writes of its session."""
         self._has_statements = False
         self._takes_locks = False
+        self._has_unlocked_reads = False
 
     def begin(self) -> None:
+        """The statements of the implicit transaction become part of the block."""
+        self._takes_locks |= bool(self._queue) and not self._is_read_only()
         self.status = TransactionStatus.IN_TRANSACTION
 
     def get_parameter(self, name: str) -> str:
         """Transaction modes are reported as they take effect, not as they were requested."""
         if name == "transaction_isolation":
             is_serializable = self._takes_locks or self._repeats_reads() or not self._is_read_only()
-            return "serializable" if is_serializable else "read committed"
+            return "serializable" if is_serializable and not self._has_unlocked_reads else "read committed"
         if name == "transaction_read_only":
             return "on" if self._is_read_only() else "off"
         return self.settings.get_value(name)
@@ -103,6 +106,12 @@ class TransactionManager:
     def set_parameter(self, name: str, value: str | None, *, is_local: bool) -> None:
         if name.lower() in TRANSACTION_MODES and self._has_statements:
             raise SqlError(errors.ACTIVE_SQL_TRANSACTION, "set transaction modes before the first statement")
+        if name.lower() == "transaction_isolation" and self._savepoints:
+            raise SqlError(errors.ACTIVE_SQL_TRANSACTION, "set the isolation level before any savepoint")
+        mode = name.lower().removeprefix("default_")
+        if mode in TRANSACTION_MODES and (self._has_statements or self.status is not TransactionStatus.IDLE):
+            # A new default applies only to later transactions.
+            self.settings.set_value(mode, self.settings.get_mode(mode), is_local=True)
         self.settings.set_value(name, value, is_local=is_local)
         self._check_isolation()
 
@@ -245,8 +254,18 @@ class TransactionManager:
             self._session_id = None
 
     async def _execute_query(self, statement: Statement) -> StatementResult:
-        execute_query = self.context.queries.execute_query
-        return await self.wait_for_reply(partial(execute_query, statement, self._get_timeout_seconds()))
+        """Run `statement` on a reader. Raise a conflict if the session lost its locks before the result."""
+        execute = partial(self.context.queries.execute_query, statement, self._get_timeout_seconds())
+        result: StatementResult = await self.wait_for_reply(execute)
+        if self._session_id is None:
+            self._has_unlocked_reads = True
+            return result
+        check_session = partial(self._service.execute_in_session, self._session_id, Statement("SELECT 1"))
+        outcome: Outcome = await self.wait_for_reply(check_session)
+        if outcome.error is not None:
+            raise convert_refusal(outcome.error)
+        self._session_statement_count += 1
+        return result
 
     async def _execute_in_session(self, execution: Execution) -> StatementResult | None:
         """Return None if a slow query has its locks, and can leave the only writer for a reader."""
