@@ -5,7 +5,7 @@ import random
 import socket
 import types
 import typing
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
 import pytest
@@ -35,12 +35,16 @@ def generate_value(value_type, generator):
         return generate_value(generator.choice(arguments), generator)
     if origin in (dict, Mapping):
         return dict(generate_value(list[tuple[arguments]], generator))
+    if origin is Sequence:
+        return generate_value(list[arguments], generator)
     if origin is tuple and ... not in arguments:
         return tuple(generate_value(argument, generator) for argument in arguments)
     if origin is not None:
         return origin(generate_value(arguments[0], generator) for _ in range(generator.randrange(3)))
     if issubclass(value_type, Struct):
         return value_type(*(generate_value(field.type, generator) for field in structs.fields(value_type)))
+    if issubclass(value_type, tuple):
+        return value_type(*(generate_value(each, generator) for each in value_type.__annotations__.values()))
     if issubclass(value_type, enum.Enum):
         return generator.choice(list(value_type))
     scalars = {
