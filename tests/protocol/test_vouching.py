@@ -7,10 +7,12 @@ from dejima.protocol.witness_messages import Heartbeat, Register, RegisterReply
 from dejima.simulation.actions import IncrementCounter, UpdateItem
 from dejima.simulation.layout import PeerLayout
 from dejima.simulation.log import SimulatedLog
+from dejima.simulation.scheduler import ViolationError
 from dejima.transactions import Status
 from tests.protocol.scenarios import LayoutScenario
 
 WITNESSES = ("w1", "w2", "w3")
+PRIVATE_ITEM_ID = 10
 
 
 def commit_write(scenario, origin, action):
@@ -66,8 +68,8 @@ def test_lost_private_write_is_detected_after_one_second(crashed_nodes):
     assert peer.has_state("fenced")
 
 
-def test_evidence_of_a_late_witness_fences_a_running_peer():
-    scenario = LayoutScenario("ab")
+def start_with_undetected_rollback(scenario):
+    """Make b serve without a private write. Return the filter that keeps w3 from reporting that write."""
     peer = scenario.nodes["b"]
     backup = peer.create_backup()
     heartbeats = [scenario.hold_messages(Heartbeat, receiver=witness) for witness in ("w1", "w2")]
@@ -79,10 +81,44 @@ def test_evidence_of_a_late_witness_fences_a_running_peer():
     peer.start()
     scenario.wait_until(lambda: peer.has_state("ready"))
     scenario.run_for(1.0)
+    return late_requests
+
+
+def test_evidence_of_a_late_witness_fences_a_running_peer():
+    scenario = LayoutScenario("ab")
+    late_requests = start_with_undetected_rollback(scenario)
 
     scenario.release_messages(late_requests, drop=True)
 
-    scenario.wait_until(lambda: peer.has_state("fenced"))
+    scenario.wait_until(lambda: scenario.nodes["b"].has_state("fenced"))
+
+
+@pytest.fixture
+def forked_scenario():
+    """Peer b commits a private write after its rollback, and is then fenced."""
+    scenario = LayoutScenario("ab:0")
+    late_requests = start_with_undetected_rollback(scenario)
+    commit_write(scenario, "b", UpdateItem(PRIVATE_ITEM_ID, addend=15))
+    scenario.release_messages(late_requests, drop=True)
+    scenario.wait_until(lambda: scenario.nodes["b"].has_state("fenced"))
+    return scenario
+
+
+def test_resynchronization_keeps_a_private_write_from_before_the_fence(forked_scenario):
+    forked_scenario.nodes["b"].resynchronize()
+
+    forked_scenario.heal_and_check()
+    assert forked_scenario.get_values("b", PRIVATE_ITEM_ID) == [15]
+
+
+def test_checker_reports_the_loss_of_a_private_write_from_before_the_fence(forked_scenario):
+    peer = forked_scenario.nodes["b"]
+    select_state = peer.database.select_state
+    peer.database.select_state = lambda: [row for row in select_state() if row[1] != PRIVATE_ITEM_ID]
+    peer.resynchronize()
+
+    with pytest.raises(ViolationError, match="P1: the resynchronization of b changed the private row"):
+        forked_scenario.heal_and_check()
 
 
 def test_approval_from_a_lost_witness_disk_does_not_count():

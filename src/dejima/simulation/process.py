@@ -261,6 +261,8 @@ class PeerProcess(NodeProcess[Peer]):
         """By transaction id, the latest revision that this peer had prepared before its rollback."""
         self.history_before_rollback: list[AppliedCommit] | None = None
         """Set by `restore_database_and_log`."""
+        self._has_served_after_rollback = False
+        """Whether the peer was ready between its rollback and any resynchronization."""
         self._resynchronization_start: tuple[int, AppliedCommit] | None = None
         """The position and the state at which `resynchronize` was last called."""
         self._earlier_counters: Counter[str] = Counter()
@@ -318,6 +320,8 @@ class PeerProcess(NodeProcess[Peer]):
         super()._poll_node(node)
         node.validate_state()
         self._check_read(node)
+        if self.history_before_rollback is not None and self._resynchronization_start is None:
+            self._has_served_after_rollback |= node.is_ready()
 
     def _check_read(self, node: Peer) -> None:
         if self.database.position < len(self.database.history) and node.is_ready():
@@ -389,19 +393,30 @@ class PeerProcess(NodeProcess[Peer]):
         self._resynchronization_start = self.database.position, state
         self.start()
 
+    def has_forked_history(self) -> bool:
+        """Return whether the peer served and got new commits between its rollback and resynchronization."""
+        if self._resynchronization_start is None or not self._has_served_after_rollback:
+            return False
+        earlier_ids = {commit.transaction_id for commit in self.history_before_rollback or ()}
+        commits = self.database.history[: self._resynchronization_start[0]]
+        return any(commit.operations and commit.transaction_id not in earlier_ids for commit in commits)
+
     def list_commits(self) -> list[AppliedCommit]:
         """Return the commits that the serial order must contain.
 
-        A resynchronization appears as one entry without operations, after the commits that were lost.
+        A resynchronization appears as one entry without operations, after the commits that were lost. If
+        the history has forked, it follows the commits of the new timeline instead.
         """
+        earlier = {commit.transaction_id: commit for commit in self.history_before_rollback or ()}
+        history = [
+            replace(commit, event_index=earlier.get(commit.transaction_id, commit).event_index)
+            for commit in self.database.history
+        ]
         if self._resynchronization_start is None:
-            earlier = {commit.transaction_id: commit for commit in self.history_before_rollback or ()}
-            return [
-                replace(commit, event_index=earlier.get(commit.transaction_id, commit).event_index)
-                for commit in self.database.history
-            ]
+            return history
         position, state = self._resynchronization_start
         commits = [state, *self.database.history[position:]]
         repairs = [commit for commit in commits if commit.transaction_id == RESYNCHRONIZATION_ID]
         assert self.history_before_rollback is not None
-        return [*self.history_before_rollback, replace(repairs[-1], operations=b""), *commits[len(repairs) :]]
+        served = history[:position] if self.has_forked_history() else self.history_before_rollback
+        return [*served, replace(repairs[-1], operations=b""), *commits[len(repairs) :]]

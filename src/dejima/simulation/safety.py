@@ -16,11 +16,12 @@ from dejima.simulation.layout import PAIR_SIDES, Layout
 from dejima.simulation.orders import merge_orders
 from dejima.simulation.reference import Execution, ReferenceModel
 from dejima.simulation.scheduler import ViolationError
-from dejima.simulation.state import parse_state
+from dejima.simulation.state import State, get_zone, parse_state
 from dejima.simulation.tags import find_tags
 from dejima.transactions import Outcome, Status
 
 _MODELLED_CODES = ("check_violation", "rule_rejected", "unexpected_row_count")
+_PRIVATE_TABLES = ("counter", "zone_policy")
 
 
 def check_safety(layout: Layout, cluster: Cluster, transactions: Mapping[int, Transaction]) -> None:
@@ -33,7 +34,11 @@ def check_safety(layout: Layout, cluster: Cluster, transactions: Mapping[int, Tr
             lost_numbers |= {*_list_numbers(peer.history_before_rollback)} - {*_list_numbers(histories[name])}
             for key in peer.lost_votes.keys() - {commit.transaction_id for commit in histories[name]}:
                 lost_steps[key] = _list_numbers([peer.lost_votes[key]])
-    _SafetyChecker(layout, transactions, histories, lost_numbers, lost_steps).check_histories()
+    forked_peers = [name for name, peer in cluster.peers.items() if peer.has_forked_history()]
+    for name, history in histories.items() if forked_peers else ():
+        if numbers := lost_numbers.intersection(_list_numbers(history)):
+            raise ViolationError(f"P1: {forked_peers} served without the transactions {numbers} of {name}")
+    _SafetyChecker(layout, transactions, histories, lost_numbers, lost_steps, forked_peers).check_histories()
 
 
 def check_copies(cluster: Cluster) -> None:
@@ -65,12 +70,16 @@ class _SafetyChecker:
         histories: Mapping[str, Sequence[AppliedCommit]],
         lost_numbers: Collection[int],
         lost_steps: Mapping[str, list[int]],
+        forked_peers: Collection[str],
     ) -> None:
         """`lost_numbers` are the local writes that were lost with a database and its log.
 
         `lost_steps` are the writes of each attempt that such a peer voted for and never applied. Its private
         steps appear in no history, but the shared steps after them have read their rows.
+
+        The histories of `forked_peers` lead to their resynchronization, which must keep their private rows.
         """
+        self._forked_peers = forked_peers
         self._lost_steps = lost_steps
         self._model = ReferenceModel(layout)
         self._transactions = transactions
@@ -146,7 +155,9 @@ class _SafetyChecker:
             return
         actual, expected = parse_state(commit.rows), self._model.states[name]
         if commit.transaction_id == RESYNCHRONIZATION_ID:
-            # Private data is lost. Wrong shared rows would fail a later write or `check_copies`.
+            if name in self._forked_peers:
+                self._check_private_rows(name, actual)
+            # Private data may be lost. Wrong shared rows would fail a later write or `check_copies`.
             self._model.states[name] = actual
             self._unrepaired_peers.remove(name)
             self._explain_outcomes()
@@ -159,6 +170,15 @@ class _SafetyChecker:
             raise ViolationError(
                 f"P3: after {commit.transaction_id}, {name} differs from serial execution: {differences}"
             )
+
+    def _check_private_rows(self, name: str, actual: State) -> None:
+        expected = self._model.states[name]
+        shared_zones = {zone for group in self._layout.groups_by_peer[name].values() for zone in group.zones}
+        for key in sorted({*actual, *expected}):
+            table, row_id = key
+            is_private_item = table == "item" and get_zone(row_id) not in shared_zones
+            if (is_private_item or table in _PRIVATE_TABLES) and actual.get(key) != expected.get(key):
+                raise ViolationError(f"P1: the resynchronization of {name} changed the private row {key}")
 
     def _list_outcomes_without_effect(self) -> list[tuple[Transaction, Outcome]]:
         """Return the rejections, and the commits that left no tag. Some serial state must explain each."""
