@@ -69,9 +69,24 @@ Seeds 0 to 99,999 ran once, on three versions from 200906a on, and 99,994 passed
   chosen record. Another participant then discarded that commit. A witness now voids only after its recovery. No model covers this.
 - The refusal of a probe was reported although an amendment would have changed it (seeds 2552 and 73067, fixed in 0ae1c28).
 
-Two failures remain. In seed 85666, a write in a dense cyclic layout is still retried with hints after 39 attempts and 31 s, long after
-the only failover. Seed 15841 is a false report: `list_commits` omits the private writes that a rolled-back peer commits before late
-evidence fences it, although its database keeps them.
+Two seeds still failed at bf18b33. Later versions give them other schedules.
+
+- Seed 15841 was a false report. A rolled-back peer committed a private write before late evidence fenced it. Its database kept that
+  write, but the checker replayed only the timeline before the rollback. It now replays the new timeline of such a peer, and checks
+  that this timeline lacks no shared write and that the resynchronization keeps its private rows.
+- Seed 85666 is slow but finite, and is not fixed. Two writes of one row cannot converge. Each needs six attempts of about 3 s before
+  its `non_convergent` rejection, so the second misses the 30 s timeout. In one attempt, a peer runs up to 145 trials of alternatives
+  in sequence, with job delays of up to 40 ms each way. A cache across the recursion of `_forward_alternatives` was tried: it left
+  80 trials, and took the two writes from 37 to 22 s.
+
+Two restrictions of the simulator proved too strong:
+
+- A replica buffered one checkpoint at most, but a sweep can add a second to that of a full segment. The limit is now two.
+  62 schedules with a crash around two buffered checkpoints passed.
+- No disk was lost before the peer first served. That hid a liveness fault, which is not fixed. The first primary starts three times
+  while its only standby is down, copies its log to that standby, and loses its disk before the standby is in sync. With
+  `min_log_copies = 2` it then waits forever: `authorize_repair` protects the longer log until the primary is vouched for, which needs a
+  durable frame and so that standby. No write has been acknowledged at that point. The restriction is removed.
 
 ## State outside the log
 

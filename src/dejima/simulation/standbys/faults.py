@@ -70,12 +70,12 @@ class ReplicaFaults:
         self._set.block_links(replica, names, self._draw_duration())
 
     def _replace_disk(self, replica: ReplicaProcess) -> None:
-        """Only one replica at a time is without its data, and none while it may be the only one in sync."""
+        """Only one replica at a time is without its data, and none if a write may have a single copy."""
         previous = self._damaged_replica
         if previous is not None and not (previous.server and previous.server.is_verified):
             replica = previous
         self._crash_replica(replica)
-        if self._set.min_log_copies > 1 and self._set.epoch:
+        if self._set.min_log_copies > 1:
             image, segments = self._random.choice(self._disks[replica.index])
             self._damaged_replica, replica.frames.segments = replica, segments.copy()
             replica.database.restore_image(image)

@@ -36,6 +36,8 @@ if TYPE_CHECKING:
     from dejima.simulation.standbys.replica_set import ReplicaSet
 
 _MAX_APPLY_DELAY = 0.1
+_MAX_BUFFERED_CHECKPOINT_COUNT = 2
+"""A real log can buffer one checkpoint for a full segment, and another for a sweep."""
 _READ_PROBABILITY = 0.05
 
 
@@ -156,8 +158,8 @@ class ReplicaProcess(PeerProcess):
     async def _write_frames(self, writes: list[Any], record_count: int) -> None:
         frames: list[tuple[list[bytes], bool]] = []
         for records, is_checkpoint in writes:
-            if is_checkpoint and any(frame[1] for frame in frames):
-                continue  # A real log buffers one checkpoint at most.
+            if is_checkpoint and sum(frame[1] for frame in frames) >= _MAX_BUFFERED_CHECKPOINT_COUNT:
+                continue
             if is_checkpoint or not frames or frames[-1][1]:
                 frames.append(([], is_checkpoint))
             frames[-1][0].extend(records)
