@@ -11,10 +11,14 @@ _MAX_CANDIDATE_COUNT = 32
 
 
 def find_alternatives(
-    candidate_count: int, run_trial: Callable[[frozenset[int]], Evaluation[Results]]
+    candidate_count: int,
+    run_trial: Callable[[frozenset[int]], Evaluation[Results]],
+    trials: dict[frozenset[int], Results],
 ) -> Evaluation[dict[frozenset[int], Results]]:
-    """Return maximal accepted sets of candidate indexes, so that each accepted pair is part of one."""
-    trials: dict[frozenset[int], Results] = {}
+    """Return maximal accepted sets of candidate indexes, so that each accepted pair is part of one.
+
+    `trials` caches the result of each subset. It stays valid while candidates are only appended.
+    """
 
     def is_accepted(subset: frozenset[int]) -> Evaluation[bool]:
         if subset not in trials:

@@ -57,7 +57,7 @@ class Propagator:
             is_mismatch = execution.refusals[first_index].code == PUTBACK_MISMATCH
             has_alternatives = batch is None and not (participation.transactions or cascade.is_packed)
             if (is_contradicted or is_mismatch) and has_alternatives:
-                yield from self._forward_alternatives(participation, execution)
+                yield from self._forward_alternatives(participation, execution, {})
             if is_contradicted:
                 refusal = create_non_convergence_refusal(self._roster.name, cascade.checksums)
                 execution.refusals[first_index] = refusal
@@ -104,7 +104,7 @@ class Propagator:
         return bool(withdrawn)
 
     def _forward_alternatives(
-        self, participation: ParticipantState, execution: Execution
+        self, participation: ParticipantState, execution: Execution, trials: dict[frozenset[int], Results]
     ) -> Evaluation[None]:
         """Propagate each consistent subset of contradicting deltas, as if it had arrived first.
 
@@ -119,7 +119,7 @@ class Propagator:
             step.origin = participation.header.coordinator
             return self._trials.run_until_valid(participation, {0: step})
 
-        alternatives = yield from find_alternatives(len(candidates), run_subset)
+        alternatives = yield from find_alternatives(len(candidates), run_subset, trials)
         for subset, results in alternatives.items():
             caused = [output for output in cascade.outputs if subset.issuperset(range(output.input_count))]
             if self._retract_outputs(participation, caused, results):
@@ -130,7 +130,7 @@ class Propagator:
                 )
                 self._send_deltas(participation, released)
         if len(cascade.outputs) > output_count:
-            yield from self._forward_alternatives(participation, execution)
+            yield from self._forward_alternatives(participation, execution, trials)
         elif participation.may_withhold and not all(map(cascade.is_propagated, alternatives.values())):
             execution.vote_type = VoteType.WAITING
 
