@@ -426,3 +426,19 @@ def test_trial_of_a_later_chunk_runs_again_if_a_commit_overtakes_it():
     assert scenario.select_rows("b", "SELECT id, note FROM item WHERE note <> 1") == [(31, 11), (34, 11)]
     scenario.release_messages(offers)
     scenario.heal_and_check()
+
+
+def test_chunks_of_another_group_definition_do_not_run_early():
+    scenario = create_scenario("ab")
+    held = scenario.hold_messages(DeltaOffer)
+    scenario.submit_transaction("a", UPDATE)
+    scenario.wait_for_message(DeltaOffer, is_complete=True)
+    offer, jobs = held.packets[-1].message, []
+    scenario.release_messages(held, drop=True)
+    scenario.nodes["b"].draw_job_delay = lambda job: jobs.append(type(job)) or 0.0
+    offer.delta.fingerprint += 1
+
+    scenario.cluster.network.send_message("a", "b", offer)
+
+    scenario.wait_for_message(Vote, sender="b")
+    assert RunTrials not in jobs

@@ -80,7 +80,7 @@ class Participant:
 
     def handle_delta(self, sender: str, delta: Delta) -> None:
         group, header = self._groups.get_common_group(delta.group, sender), delta.header
-        is_acceptable = group.is_started and delta.fingerprint == group.fingerprint
+        is_acceptable = group.accepts_delta(delta)
         if not is_acceptable and self._groups.defer_delta(sender, delta):
             return
         refusal = None if is_acceptable else self._groups.create_refusal(delta.group)

@@ -96,7 +96,7 @@ class DeltaTransfer:
         group = self._groups.get_common_group(offer.delta.group, sender)
         if offer.chunk_count < 1 or offer.delta.header.batch is not None:
             raise ProtocolViolationError(f"{sender} offers a delta that is empty or part of a batch")
-        if not (offer.is_complete or (group.is_started and offer.delta.fingerprint == group.fingerprint)):
+        if not (offer.is_complete or group.accepts_delta(offer.delta)):
             return
         key = (sender, offer.delta.group, offer.stream_tag)
         download = self.downloads.setdefault(key, Download(offer, self._clock.tick + _RETRY_TICKS))
@@ -105,7 +105,7 @@ class DeltaTransfer:
         self._advance_download(on_complete, sender, download)
 
     def handle_reply(self, on_complete: _OnComplete, sender: str, reply: ChunkReply) -> None:
-        self._groups.get_common_group(reply.group, sender)
+        group = self._groups.get_common_group(reply.group, sender)
         key = (sender, reply.group, reply.tag)
         if not reply.chunk:
             self.downloads.pop(key, None)
@@ -126,7 +126,7 @@ class DeltaTransfer:
             header = download.offer.delta.header
             self._outbox.send(header.coordinator, Progress(header.number))
         self._advance_download(on_complete, sender, download)
-        if key in self.downloads:
+        if key in self.downloads and group.accepts_delta(download.offer.delta):
             self.on_early_chunk(download)
 
     def _extend_stream(self, header: Header, group: str, chunks: tuple[bytes, ...]) -> int:

@@ -33,6 +33,9 @@ class GroupState:
     fingerprint: int
     is_started: bool
 
+    def accepts_delta(self, delta: Delta) -> bool:
+        return self.is_started and delta.fingerprint == self.fingerprint
+
 
 _INACTIVE = GroupState((), 0, is_started=False)
 
