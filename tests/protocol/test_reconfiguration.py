@@ -240,3 +240,20 @@ def test_withdrawn_write_does_not_affect_the_others_of_its_batch():
 
     assert list(map(scenario.wait_for_status, transactions)) == [Status.UNAVAILABLE, Status.COMMITTED]
     assert scenario.get_values("ab") == [1, 1]
+
+
+def test_idle_member_answers_an_offer_that_outlasts_the_switch_during_which_it_arrived():
+    scenario = LayoutScenario("ab")
+    alliance, config = scenario.nodes["b"].database.storage.files
+    shares = tuple(replace(share, view=f"SELECT * FROM ({share.view}) AS v") for share in config.shares)
+    scenario.nodes["b"].install_files(Files(alliance, replace(config, shares=shares)))
+    scenario.run_for(1.0)
+    assert scenario.nodes["b"].get_status().changes == {}
+    offer = scenario.list_messages(GroupOffer, sender="b", stage=Stage.STARTED, is_requested=True)[-1]
+    scenario.run_for(6.0)
+    answer_count = len(scenario.list_messages(GroupOffer, sender="a"))
+
+    scenario.cluster.network.send_message("b", "a", offer)
+    scenario.run_for(0.5)
+
+    assert len(scenario.list_messages(GroupOffer, sender="a")) > answer_count

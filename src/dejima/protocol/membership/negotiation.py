@@ -9,7 +9,7 @@ from random import Random
 
 from msgspec.structs import replace
 
-from dejima.protocol.clock import Clock
+from dejima.protocol.clock import TICK_SECONDS, Clock
 from dejima.protocol.decision.fencing import Fencing
 from dejima.protocol.membership import plan
 from dejima.protocol.membership.copy_receiver import Receivers
@@ -42,7 +42,7 @@ class Negotiator:
 
     def __post_init__(self) -> None:
         self.proposals: dict[str, Proposal] = {}
-        self._finished_nonces: RecentMap[int, int] = RecentMap(4096)
+        self._finished_nonces: RecentMap[int, float] = RecentMap(4096)
         """When each recent proposal was switched to. Its late offers must not start another scan."""
 
     def restart_proposal(self, name: str) -> None:
@@ -68,14 +68,14 @@ class Negotiator:
     def finish_proposal(self, name: str) -> None:
         if name in self.proposals:
             for nonce in self.proposals[name].collect_nonces().values():
-                self._finished_nonces.put(nonce, self._clock.tick)
+                self._finished_nonces.put(nonce, self._clock.now + _OFFER_LIFETIME_TICKS * TICK_SECONDS)
         self.restart_proposal(name)
 
     def handle_offer(self, sender: str, offer: GroupOffer) -> None:
         name, tick = offer.group, self._clock.tick
         if name not in self.proposals:
-            finish_tick = self._finished_nonces.get(offer.nonce)
-            if not offer.is_requested or (finish_tick and tick < finish_tick + _OFFER_LIFETIME_TICKS):
+            expiry_time = self._finished_nonces.get(offer.nonce) or 0.0  # An idle peer counts no ticks.
+            if not offer.is_requested or self._clock.now < expiry_time:
                 return
             if not self._answer_offer(sender, offer):
                 return
