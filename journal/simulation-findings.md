@@ -125,3 +125,17 @@ At 4af3fc2, two of 100,000 seeds failed.
 734316e passed all 100,000, but not **589 with `--reconfigure`**. Queued batches now had growing deadlines too. One of them could never finish, because a
 member had resynchronized without its group, and that member's short waits for its peer lock missed every release. A wounded attempt now keeps the base deadline.
 c4a73c4 passes seeds 0 to 99,999, and 0 to 2,999 with `--reconfigure`.
+
+## The sweeps at 7e86c32 and 21a015c
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 1115, 16677, 40514, 93919 | Amended writes to one row queued for longer than the vote deadline, without any fault. | A waiter reports progress when the head of its queue has become younger. |
+| 1891 with `--reconfigure` | The first chunks of a complete offer ran early although its group definition differed. The peer crashed. | The fingerprint is checked for each chunk. |
+| 603 with `--reconfigure` | An offer that arrived during a switch was ignored for 250 ticks, and an idle peer counts almost none. | That time is measured in seconds. |
+| 1954, 1973 with `--reconfigure` | The simulator raised where a scan process reports an error. | It reports one too. |
+| 136430 with `--standbys` | The progress check asserted that a primary exists, during a takeover that had begun before the last link healed. | It waits for one. |
+| 85666 with `--standbys` | Two writes that cannot converge needed 37 s for their rejection. | The search for alternatives caches its trials: 22 s. |
+
+Not fixed: a first primary that starts three times, copies its log to its only standby and then loses its disk before it has ever served never starts again.
+It has acknowledged no write. `authorize_repair` waits for a vouching that cannot come.

@@ -82,6 +82,9 @@ def _find_unfinished_work(cluster: Cluster, clients: Clients) -> Iterator[str]:
     if request_count := clients.count_open_requests():
         yield f"{request_count} requests have no reply"
     for name, peer in cluster.peers.items():
+        if peer.node is None:  # A takeover that began before the last link healed can end after it.
+            yield f"{name} has no primary"
+            continue
         status = peer.get_status()
         if status.state != "ready":
             yield f"{name} is {status.state} {status.fence_reason}"
@@ -97,10 +100,12 @@ def _find_unfinished_work(cluster: Cluster, clients: Clients) -> Iterator[str]:
 def _find_retained_state(cluster: Cluster) -> Iterator[str]:
     """Describe the attempts that a checkpoint of any node would still store, and the running timers."""
     for name, process in cluster.processes.items():
-        node = process.get_node()
+        if (node := process.node) is None:
+            yield f"{name} is down"
+            continue
         if node.has_timer() if isinstance(node, Peer) else node.get_deadline() < math.inf:
             yield f"{name} has a timer"
-        for record in process.get_node().create_checkpoint():
+        for record in node.create_checkpoint():
             if _holds_attempts(record, cluster):
                 yield f"{name} retains {record}"
 

@@ -5,7 +5,15 @@ from typing import Generic
 
 from dejima.config.model import Alliance, PeerConfig, SharedTable
 from dejima.database.interface import Database
-from dejima.database.scans import InlineScan, MigrationVerdict, MigrationView, Result, Scan, Snapshot
+from dejima.database.scans import (
+    InlineScan,
+    MigrationVerdict,
+    MigrationView,
+    Result,
+    Scan,
+    ScanError,
+    Snapshot,
+)
 
 CallLater = Callable[[Callable[[], None]], None]
 """Runs a function after a random delay and then polls the peer, unless it has crashed."""
@@ -16,17 +24,22 @@ class _DelayedScan(Generic[Result]):
         self, job: Callable[[Snapshot], Iterator[Result]], database: Snapshot, call_later: CallLater
     ) -> None:
         self._scan: InlineScan[Result] | None = None
-        self._is_closed = False
+        self._is_closed = self._has_failed = False
 
         def open_snapshot() -> None:
             if not self._is_closed:
                 scan = InlineScan[Result]()
-                scan.run_job(job, database)
+                try:
+                    scan.run_job(job, database)
+                except KeyError:  # An installation has removed the view.
+                    self._has_failed = True
                 call_later(lambda: setattr(self, "_scan", scan))
 
         call_later(open_snapshot)
 
     def take_result(self) -> Result | None:
+        if self._has_failed:
+            raise ScanError("KeyError")
         return None if self._scan is None else self._scan.take_result()
 
     def close(self) -> None:
