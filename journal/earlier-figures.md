@@ -1,6 +1,6 @@
-# Figures before the production profile
+# Earlier figures
 
-The manual had these figures at befe0ab. All use the `minimal` profile.
+The manual had these figures at befe0ab, except for the last section. Only that one has the `production` profile.
 
 Every run had fsync, mirrors and TLS between nodes on, and its final state was verified. Clients used TLS except over loopback.
 Latencies are in milliseconds, from the scheduled arrival to the outcome. [benchmarks.md](../docs/benchmarks.md) describes the workloads and commands.
@@ -158,3 +158,84 @@ One run with SQLite members that share 500,000 rows, and one client that pauses 
 | Evict | 1.2 s | 52 ms |
 
 Every write committed, except those between the stop of the evicted member and the switch.
+
+## The figures at 27c952b
+
+Latencies are p50/p99. The dispatchers had 4 cores, and the load generator raised the share of bookings when writes were slow.
+
+| Condition | Value |
+|---|---|
+| Machines | 76 virtual machines with shared cores, one per node: 4 cores for each app, dispatcher, the airport and the three largest fleets, and 2 for the rest. One of 8 cores sent the load. |
+| Round trip | 5 ms between nodes, and about 2 ms to the clients. Network tunnels used over half a core of a busy machine. |
+| Software | conda-forge's CPython 3.14, and PostgreSQL 15 on each member's own machine, as `dejima cluster up` configures it |
+| Settings | fsync, TLS and a mirror directory on the same disk. Defaults, except `delegate` on the airport's rows. |
+| Runs | 8 s after a warm-up of 4 s, with a verified final state unless noted. Up to four other alliances were idle on the same machines. |
+| Noise | The p99 of identical runs differs by 2x or more, and processors differ between machines. |
+
+### The `production` profile
+
+`--profile production --scale 0.04 --rides-per-vehicle 50`: 8,000 vehicles and 400,000 rides.
+
+| Writes/s | Commit | Committed/s | Standard | Hot |
+|---|---|---|---|---|
+| **700** | 27c952b | All | 67/134, **66/136**, 74/183 | 97/162, **89/180**, 110/220 |
+| 1,000 | 27c952b | All, all, 747 | 76/208, 88/281, 178/infinite | 113/217, 164/346, 4,612/infinite |
+
+The goal is 3,000/s with both p99s under 100 ms, and it is missed. The first limit is the claim of the vehicle that has waited longest.
+Such claims in one zone commit one after another, at about 10 a second, which the busiest zone exceeds at about 1,000 writes/s. The next limit is
+the one core of each dispatcher and of the largest fleet.
+
+The workload of `benchmarks.dispatcher` sends only bookings to one dispatcher. One run of 5 s each at 37164aa, against a goal of 3,000/s:
+
+| Claim | Clients | Bookings/s with 60 fleets | With 2 fleets |
+|---|---|---|---|
+| `SKIP LOCKED` | 256 | 777 | 570, and 8% are refused |
+| Longest wait | 48 | 109 | 137 |
+
+### The `minimal` profile
+
+3,000 writes/s at `--scale 0.01`. The runs of the two commits alternated. befe0ab is the previous release, with `--http-workers 2`.
+
+| Database | Commit | Committed/s | Standard | Hot |
+|---|---|---|---|---|
+| SQLite | 27c952b | All | 74/149, 73/153, 64/130 | 143/224, 136/217, 124/183 |
+| SQLite | befe0ab | All | 50/96, 48/87, 40/78 | 101/155, 94/143, 79/118 |
+| PostgreSQL | 27c952b | All | 122/398, 117/373, 120/393 | 268/445, 248/621, 267/546 |
+| PostgreSQL | befe0ab | All | 84/165, 97/165, 91/149 | 147/241, 168/247, 150/220 |
+
+The load's machine had 5 to 18% steal time in the PostgreSQL runs.
+
+On this profile, the standard p99 is 1.7x that of the previous release on SQLite, and 2.4x on PostgreSQL. On SQLite, syncing the database file before the
+acknowledgement accounts for 14 ms of the p50 and 23 ms of the p99. The dispatchers also need more CPU time, for asynchronous database jobs and a third more frames.
+
+A booking takes seven one-way hops between nodes, the client's round trip and three syncs, so the floor at these round trips is about 22 ms
+(`python -m benchmarks.floor`).
+
+### Slow members
+
+`minimal` on SQLite at 3,000/s. Each fault lasted 6 s. A cell has the latency before it, then from 1 s into it. "Other" writes neither need the slow
+member nor read a tariff that is being changed. The goal is a p50 within 1.25x, a p99 within 1.5x and no refusal. No other member's local write was refused.
+
+| Fault | Other standard writes | Other hot writes | p50 of the member's own writes |
+|---|---|---|---|
+| A fleet's round trip +50 ms ¹ | 82/173, 82/168 | 151/227, 155/245 | 332 |
+| +200 ms ² | 65/122, 70/144 | 113/162, 134/197 | 1,050 |
+| +500 ms ² (missed) | 79/142, 80/819 | 149/209, 166/infinite (5%) | 2,217; 16% infinite |
+| 3% packet loss ¹ | 84/162, 82/191 | 151/214, 150/298 | 80 |
+| Its disk does 25 operations/s ¹ | 86/158, 83/190 | 157/219, 157/274 | 86% infinite |
+| A 100 ms trigger ¹ | 71/133, 78/153 | 133/201, 149/212 | 285; 10% infinite |
+| An app's round trip +200 ms ² (missed) | 79/158, 90/infinite (5%) | All need the app | 55% infinite |
+
+¹ The median of three runs at 5f1013c, with that fleet on PostgreSQL. A machine was lost afterwards, so the writes were verified but the copies were not compared.
+² One run at 080240d, with `--scale 0.1 --rides-per-vehicle 10`.
+
+### Overload and outages
+
+`minimal` on SQLite at 3,000/s with `--retry`, one run each.
+
+| Event | Commit | During it | Standard p99 before, and from 5 s after |
+|---|---|---|---|
+| 9,000/s for 10 s | c0394ec | About 7,300/s commit. The load generator lagged by up to 0.5 s. | 169, 198 |
+| The airport pauses for 30 s | 080240d | Standard writes take 177/357, and none is refused | 199, 191 |
+| A dispatcher pauses for 30 s | 068f4cf | 3% of the writes that avoid it fail | 92, infinite. The goal of 1.5x is missed. |
+| The primary of a dispatcher with two standbys pauses (not verified) | 068f4cf | No write fails. The slowest takes 2.6 s with its retries. | 164, 133 |

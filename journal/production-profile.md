@@ -82,3 +82,28 @@ outage would then count in the latency of all others. A longer stall therefore s
 more codes for a local refusal, because a peer keeps running while its own database is down. It gained a check that no write is rejected without cause.
 
 Runs of 200 faults had no violation at 405bed2 (mixed databases, seed 2; `production`, seed 6) and at 37164aa (mixed, seed 3; `production`, seed 7).
+Nor did those at 9051798 (seeds 21 and 22) and at 21a015c (23 and 24).
+
+## Runs on 76 machines at 6b5d5a1 and 21a015c
+
+Standard p50/p99 of each verified run. The variants of one row group alternated.
+
+| Load | Variant | Runs |
+|---|---|---|
+| `production`, 700/s | 21a015c | 54/93, 56/96, 54/106 |
+| 1,500/s | 6b5d5a1 | 72/161, 71/140, 70/128 |
+| 2,300/s | 6b5d5a1 | 111/329, 120/1,438, 96/249 |
+| 2,300/s | 21a015c | 95/215, 105/261, 104/288 |
+| | Held keys only for jobs that claim, and range changes forwarded between workers. Dropped. | 110/451, 97/281, 104/236 |
+| `minimal`, PostgreSQL | 21a015c | 55/103, 57/94, 65/158, 67/114, 71/122 |
+| | befe0ab | 48/88, 48/82, 55/108, 60/114, 58/106 |
+| `minimal`, SQLite | 21a015c | 51/88, 50/77, 62/384, 56/108, 55/93 |
+| | befe0ab | 31/53, 31/48, 36/86, 34/55, 34/54 |
+| The same, later | 21a015c | 54/89, 51/101, 54/94 |
+| | Without the sync of the database file | 45/79, 45/73, 46/82 |
+| | befe0ab | 32/53, 33/51, 32/51 |
+
+So 13 ms of the p50 on SQLite are not due to that sync. Only the dispatchers' higher CPU time is known to contribute.
+
+At three times the sustainable load, 1,431, 1,322 and 1,379 writes/s committed, against 2,030/s at 1.5 times that load without retries. Those runs had 122,000 leads
+for 150,000 commits, so a saturated dispatcher counts as a slow member. Whether that causes the loss is untested.
