@@ -135,6 +135,7 @@ c4a73c4 passes seeds 0 to 99,999, and 0 to 2,999 with `--reconfigure`.
 | 603 with `--reconfigure` | An offer that arrived during a switch was ignored for 250 ticks, and an idle peer counts almost none. | That time is measured in seconds. |
 | 1954, 1973 with `--reconfigure` | The simulator raised where a scan process reports an error. | It reports one too. |
 | 136430 with `--standbys` | The progress check asserted that a primary exists, during a takeover that had begun before the last link healed. | It waits for one. |
+| 116404 with `--standbys` | A write was rejected on top of a decided commit whose lead had not passed. A later write then took an earlier timestamp, so no prefix of the order explained the rejection. | A rejection waits until every participant has applied its predecessors. No Spin model has this rule. |
 | 85666 with `--standbys` | Two writes that cannot converge needed 37 s for their rejection. | The search for alternatives caches its trials: 22 s. |
 
 Not fixed: a first primary that starts three times, copies its log to its only standby and then loses its disk before it has ever served never starts again.

@@ -1,6 +1,7 @@
 """Attempts that vote on top of undecided predecessors. Two origins' writes conflict only at the hub."""
 
 from dejima.config.model import Settings, Share
+from dejima.database.jobs import Apply
 from dejima.protocol.messages import Decision, Delta, FloorRequest, Vote
 from dejima.protocol.witness_messages import Accept, BallotReply, Watch
 from dejima.transactions import Status
@@ -128,4 +129,19 @@ def test_writes_that_follow_each_other_at_two_hubs_commit_without_a_vote_timeout
     assert [scenario.wait_for_status(entry) for entry in transactions] == [Status.COMMITTED] * 2
     assert list_sequences(scenario, "h") == list_sequences(scenario, "k")
     assert scenario.get_counter("wounded_attempts") > 0
+    assert scenario.get_counter("vote_timeouts") == 0
+
+
+def test_rejection_waits_for_the_apply_of_the_commit_that_causes_it():
+    scenario = create_scenario()
+    scenario.nodes["h"].draw_job_delay = lambda job: 0.2 if type(job) is Apply else 0.0
+    decisions = scenario.hold_messages(Decision, receiver="h")
+    insert_item(scenario, "a", 1)
+    scenario.wait_for_message(Vote, sender="h")
+    duplicate = insert_item(scenario, "b", 1)
+    scenario.run_for(0.01)
+    scenario.release_messages(decisions)
+
+    assert scenario.wait_for_status(duplicate) is Status.REJECTED
+    assert list_sequences(scenario) == [(1, 1)]
     assert scenario.get_counter("vote_timeouts") == 0

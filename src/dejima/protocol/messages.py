@@ -150,6 +150,8 @@ class Vote(_Message, tag=2):
     """The sender has waited so long for `conditions` that it may be in a deadlock."""
     granted_round: int = 0
     """Of the last `RoundGrant` that the sender has received."""
+    has_unapplied_predecessors: bool = False
+    """A rejection must wait for them. It has no timestamp that would order it after them."""
 
 
 class Decision(_Message, tag=3):

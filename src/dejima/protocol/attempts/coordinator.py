@@ -390,17 +390,22 @@ class Coordinator:
         """
         unchecked = self._list_unchecked_peers(attempt)
         has_later_locks = attempt.participation.predecessors or attempt.participation.cascade.input_count
-        if not unchecked or (len(attempt.votes) <= 2 and not has_later_locks):
+        awaits_apply = any(vote.has_unapplied_predecessors for vote in attempt.votes.values())
+        if not unchecked or (len(attempt.votes) <= 2 and not (has_later_locks or awaits_apply)):
             return True
         if not attempt.is_rechecking:
-            attempt.is_rechecking = True
+            attempt.is_rechecking = attempt.participation.is_rechecked = True
             for peer in unchecked:
                 self._outbox.send(peer, Recheck(attempt.participation.header.number))
         return False
 
     def _list_unchecked_peers(self, attempt: CoordinatorState) -> list[str]:
         name = self._roster.name
-        return [peer for peer, vote in attempt.votes.items() if peer != name and not vote.answers_recheck]
+        return [
+            peer
+            for peer, vote in attempt.votes.items()
+            if vote.has_unapplied_predecessors or (peer != name and not vote.answers_recheck)
+        ]
 
     def _propose_commit(self, attempt: CoordinatorState) -> None:
         participation, votes = attempt.participation, attempt.votes

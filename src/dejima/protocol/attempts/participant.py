@@ -161,6 +161,8 @@ class Participant:
         vote = Vote(number, self._fencing.boot << BOOT_SHIFT | participation.vote_count, vote_type, checksums)
         vote.hints, vote.answers_recheck = participation.hints, participation.is_rechecked
         vote.granted_round = participation.granted_round
+        if participation.predecessors:
+            vote.has_unapplied_predecessors = participation.has_unapplied_predecessors()
         if execution is not None:
             vote.refusals, vote.awaited_peers = execution.refusals or None, execution.awaited_peers
         elif participation.failure is not None and participation.failure.refusal is not None:

@@ -243,6 +243,9 @@ class ParticipantState(LockOwner):
         """Return whether the vote depends on an attempt that is still undecided."""
         return self.phase is not Phase.FAILED and not all(other.is_decided for other in self.predecessors)
 
+    def has_unapplied_predecessors(self) -> bool:
+        return any(other.phase is not Phase.APPLIED for other in self.predecessors)
+
     def validate_state(self) -> None:
         phase, execution = self.phase, self.execution
         is_executed, is_prepared = phase in (Phase.EXECUTED, Phase.PREPARED), phase is Phase.PREPARED

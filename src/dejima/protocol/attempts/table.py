@@ -296,6 +296,11 @@ class AttemptTable:
 
     def _release_applied(self, participation: ParticipantState) -> None:
         participation.record_apply()
+        for successor in participation.successors:
+            if successor.is_rechecked and not (
+                successor.is_decided or successor.has_unapplied_predecessors()
+            ):
+                self.pending_voters[successor] = None
         self._release_locks(participation)
 
     def _release_locks(self, participation: ParticipantState) -> None:
