@@ -158,7 +158,13 @@ def test_query_runs_again_if_the_rules_changed_meanwhile(client):
     assert client.executor.counts.thread_count == thread_count + 1
 
 
-def test_row_past_the_result_limit_is_refused_before_it_is_decoded(client, monkeypatch):
+@pytest.mark.parametrize("is_allocation_noticed", [True, False])
+def test_row_past_the_result_limit_is_refused_before_it_is_decoded(
+    client, monkeypatch, is_allocation_noticed
+):
+    if not is_allocation_noticed:
+        monkeypatch.setattr("dejima.database.postgresql.input_limit.InputLimit.is_exceeded", lambda _: False)
+
     def decode_short_rows(command, result):
         assert all(len(result.get_value(index, 0) or b"") < 1_000_000 for index in range(result.ntuples))
         return decode_rows(command, result)

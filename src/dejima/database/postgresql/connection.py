@@ -25,7 +25,7 @@ from dejima.database.postgresql.values import (
     encode_parameters,
     get_decoder,
 )
-from dejima.database.refusals import MAX_RESULT_BYTES, StepError
+from dejima.database.refusals import MAX_RESULT_BYTES, StepError, build_result_limit_error
 from dejima.errors import DatabaseUnavailableError
 from dejima.sql.text import quote_text
 
@@ -325,8 +325,14 @@ class Connection:
         return True
 
     def _stream_rows(self, command: Command) -> Iterator[Row]:
+        limit = self._limit
         while (result := self._read_result()) is not None:
             self._row_count = _check_result(result).command_tuples or 0
+            # `InputLimit` misses a buffer in reused memory. Only a row that needed a wait can be large.
+            if self._limit is not limit and (limit := self._limit) and result.ntuples:
+                values = (result.get_value(0, index) or b"" for index in range(result.nfields))
+                if sum(map(len, values)) > limit.max_message_bytes:
+                    raise build_result_limit_error()
             yield from decode_rows(command, result)
 
     def _read_result(self) -> pq.abc.PGresult | None:
