@@ -37,7 +37,7 @@ libpq receives a whole row before the peer can count it. A row of 300 MB took th
 |---|---|
 | Count the bytes before each read | Rejected from libpq's source: one call keeps reading a long message until the socket is empty. |
 | Wrap the statement in a size test | Rejected on paper: it converts every row twice, and fits neither `EXPLAIN` nor every write. |
-| **Watch for the buffer** | Chosen. libpq enlarges it at the message's header, which shows as untouched memory in `/proc/self/statm`. |
+| **Watch for the buffer** | Chosen. libpq enlarges it at the message's header, which shows as untouched memory in `/proc/self/statm`. It missed a 70 MB row once, so a received row is also measured before it is decoded. |
 
 That row now leaves the process at 89 MB. Rows arrive singly, where 64 used to accumulate: ten of 60 MB peak at 437 MB, and 200,000
 small ones take no longer. The cost is about three reads of that file per statement with a result. The connection must be closed, so

@@ -82,7 +82,8 @@ outage would then count in the latency of all others. A longer stall therefore s
 more codes for a local refusal, because a peer keeps running while its own database is down. It gained a check that no write is rejected without cause.
 
 Runs of 200 faults had no violation at 405bed2 (mixed databases, seed 2; `production`, seed 6) and at 37164aa (mixed, seed 3; `production`, seed 7).
-Nor did those at 9051798 (seeds 21 and 22) and at 21a015c (23 and 24).
+Neither did those at 9051798 (seeds 21 and 22), 21a015c (23 and 24) and 80e02ba (25 and 26). On a saturated machine at 96c3d49, `production`
+failed twice, undiagnosed: seed 5 was still refusing writes 60 s after a fault, and in seed 6 two local writes got 40001.
 
 ## Runs on 76 machines at 6b5d5a1 and 21a015c
 

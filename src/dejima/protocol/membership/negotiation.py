@@ -43,7 +43,7 @@ class Negotiator:
     def __post_init__(self) -> None:
         self.proposals: dict[str, Proposal] = {}
         self._finished_nonces: RecentMap[int, float] = RecentMap(4096)
-        """When each recent proposal was switched to. Its late offers must not start another scan."""
+        """Until when the late offers of each finished proposal must not start another scan."""
 
     def restart_proposal(self, name: str) -> None:
         """Drop the proposal for group `name`, and make a new one if the files ask for a change.
