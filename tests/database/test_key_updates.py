@@ -1,0 +1,219 @@
+"""A key update is recognized on every path, and no putback destroys private data on the way."""
+
+import pytest
+
+from dejima.database.connect import MEMORY_URL
+from tests.database.members import build_step, define_share, submit_statements
+from tests.database.test_private_data import (
+    ITEM_SCHEMA,
+    ITEM_VIEW,
+    REPAIR_QUERY,
+    REPAIR_SCHEMA,
+    WRITTEN_DELETE,
+)
+
+XFAIL = pytest.mark.xfail(strict=True)
+ITEM_SHARE = define_share("g.t", "id, note:text", ITEM_VIEW)
+READ_ONLY = {"on_insert": "reject", "on_update": "reject", "on_delete": "reject"}
+CAB_SCHEMA = "CREATE TABLE cab (id int PRIMARY KEY, seats int); INSERT INTO cab VALUES (1, 4);"
+RADIO_SCHEMA = """CREATE TABLE radio (cab_id int PRIMARY KEY {}, channel int, serial text);
+INSERT INTO radio VALUES (1, 16, 'S-1');"""
+VEHICLE_SCHEMA = (
+    "CREATE TABLE item (id int PRIMARY KEY, seats int, channel int); INSERT INTO item VALUES (1, 4, 16)"
+)
+PARTITIONED_SCHEMA = """CREATE TABLE item (id serial PRIMARY KEY, note text) PARTITION BY RANGE (id);
+CREATE TABLE low PARTITION OF item FOR VALUES FROM (0) TO (10);
+CREATE TABLE high PARTITION OF item FOR VALUES FROM (10) TO (30) PARTITION BY RANGE (id);
+CREATE TABLE high_1 PARTITION OF high FOR VALUES FROM (10) TO (20);
+CREATE TABLE high_2 PARTITION OF high FOR VALUES FROM (20) TO (30);
+INSERT INTO item VALUES (1, 'x'), (2, 'y');"""
+
+
+@pytest.fixture
+def open_origin(open_member):
+    """A function that returns a member which shares the whole table `item`."""
+    return lambda schema, columns: open_member(
+        schema, define_share("g.t", columns, "SELECT * FROM item"), url=MEMORY_URL
+    )
+
+
+@XFAIL
+@pytest.mark.parametrize(
+    "view",
+    [
+        "SELECT DISTINCT id, note FROM item",
+        "SELECT id, max(note) AS note FROM item GROUP BY id",
+        "SELECT id, note FROM (SELECT DISTINCT id + 0 AS id, note FROM item) AS inner_item",
+    ],
+)
+def test_key_update_under_a_view_that_groups_by_a_unique_key(open_member, view):
+    origin = open_member(ITEM_SCHEMA, define_share("g.t", "id, note:text", view, **READ_ONLY))
+    receiver = open_member(REPAIR_SCHEMA, ITEM_SHARE, url=MEMORY_URL)
+    assert submit_statements(origin, receiver, "UPDATE item SET id = 3 WHERE id = 1") is None
+    assert receiver.select_rows(REPAIR_QUERY) == [(3, "x", 50), (2, "y", 60)]
+
+
+def test_row_that_changes_its_group_is_no_key_update(open_member):
+    view = "SELECT id / 10 AS id, max(note) AS note FROM item GROUP BY id / 10"
+    member = open_member(ITEM_SCHEMA, define_share("g.t", "id, note:text", view, **READ_ONLY))
+    changes = member.commit_statements("UPDATE item SET id = 10 WHERE id = 1").changes
+    assert changes == {"g": [("t", (1,), None, (1, "x"))]}
+
+
+@pytest.mark.parametrize("database_url", ["postgresql"], indirect=True)
+@pytest.mark.parametrize(
+    ("statements", "expected_rows"),
+    [
+        pytest.param(["UPDATE item SET id = id + 10"], [(11, "x", 50), (12, "y", 60)], marks=XFAIL),
+        pytest.param(
+            ["UPDATE item SET id = 11 WHERE id = 1", "UPDATE item SET id = 21, note = 'z' WHERE id = 11"],
+            [(21, "z", 50), (2, "y", 60)],
+            marks=XFAIL,
+        ),
+        (["DELETE FROM item WHERE id = 1", "INSERT INTO item VALUES (11, 'x')"], [(2, "y", 60)]),
+    ],
+)
+def test_key_update_across_partitions(open_member, statements, expected_rows):
+    origin = open_member(PARTITIONED_SCHEMA, ITEM_SHARE)
+    receiver = open_member(REPAIR_SCHEMA, ITEM_SHARE, url=MEMORY_URL)
+    assert submit_statements(origin, receiver, *statements) is None
+    assert receiver.select_rows(REPAIR_QUERY) == expected_rows
+    assert sorted(origin.select_rows(ITEM_VIEW)) == sorted(receiver.select_rows(ITEM_VIEW))
+
+
+@pytest.mark.parametrize(
+    ("join", "reference"),
+    [
+        pytest.param("JOIN", "", marks=XFAIL),
+        pytest.param("LEFT JOIN", "", marks=XFAIL),
+        pytest.param("JOIN", "REFERENCES cab ON UPDATE CASCADE", marks=XFAIL),
+        ("LEFT JOIN", "REFERENCES cab ON UPDATE CASCADE"),
+    ],
+)
+def test_key_update_moves_the_rows_of_a_key_join(open_member, open_origin, join, reference):
+    origin = open_origin(VEHICLE_SCHEMA, "id, seats, channel")
+    share = define_share(
+        "g.t", "id, seats, channel", f"SELECT id, seats, channel FROM cab {join} radio ON cab_id = id"
+    )
+    receiver = open_member(CAB_SCHEMA + RADIO_SCHEMA.format(reference), share)
+    assert submit_statements(origin, receiver, "UPDATE item SET id = 2, seats = 5, channel = 17") is None
+    assert receiver.select_rows("SELECT * FROM cab") == [(2, 5)]
+    assert receiver.select_rows("SELECT * FROM radio") == [(2, 17, "S-1")]
+
+
+@XFAIL
+@pytest.mark.parametrize(
+    "options", [{"on_delete": "DELETE FROM cab WHERE id = old.id"}, {"policy": {"parent": "insert"}}]
+)
+def test_key_update_does_not_separate_a_joined_row_with_private_data(open_member, open_origin, options):
+    origin = open_origin(VEHICLE_SCHEMA, "id, seats, channel")
+    view = "SELECT id, seats, channel FROM cab LEFT JOIN radio ON cab_id = id"
+    receiver = open_member(
+        CAB_SCHEMA + RADIO_SCHEMA.format(""), define_share("g.t", "id, seats, channel", view, **options)
+    )
+    assert submit_statements(origin, receiver, "UPDATE item SET id = 2").code == "putback_rejected"
+
+
+@pytest.mark.parametrize(
+    ("view", "expected_code"),
+    [
+        pytest.param("SELECT id, mills / 10 AS value FROM item", "putback_rejected", marks=XFAIL),
+        pytest.param(
+            "SELECT id, 1234 AS value FROM item WHERE mills IN (12340, 12345)",
+            "putback_rejected",
+            marks=XFAIL,
+        ),
+        ("SELECT id, mills - 11111 AS value FROM item", None),
+    ],
+)
+def test_hidden_part_of_a_column_is_private_data(open_member, open_origin, view, expected_code):
+    schema = "CREATE TABLE item (id int PRIMARY KEY, {} int); INSERT INTO item VALUES (1, {})"
+    origin = open_origin(schema.format("value", 1234), "id, value")
+    on_insert = f"INSERT INTO item VALUES (new.id, {12340 if expected_code else 12345})"
+    share = define_share("g.t", "id, value", view, on_insert=on_insert, on_delete=WRITTEN_DELETE)
+    receiver = open_member(schema.format("mills", 12345), share)
+    refusal = submit_statements(origin, receiver, "UPDATE item SET id = 2")
+    assert (refusal and refusal.code) == expected_code
+    assert receiver.select_rows("SELECT mills FROM item") == [(12345,)]
+
+
+@XFAIL
+def test_open_transaction_cannot_replace_a_key_through_a_shared_table(open_member):
+    member = open_member(
+        ITEM_SCHEMA, define_share("g.t", "id, note:text", ITEM_VIEW, on_delete=WRITTEN_DELETE)
+    )
+    [result] = member.run_steps([build_step("UPDATE g_t SET id = 3 WHERE id = 1", is_partial=True)]).steps
+    assert result.refusal.code == "unsupported_key_update"
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        pytest.param(["UPDATE g_t SET id = id + 1"], marks=XFAIL),
+        ["UPDATE g_t SET id = -id", "UPDATE g_t SET id = 1 - id"],
+    ],
+)
+def test_replayed_update_of_a_shared_table_is_a_key_update(open_member, statements):
+    origin = open_member(ITEM_SCHEMA, ITEM_SHARE)
+    receiver = open_member(REPAIR_SCHEMA, ITEM_SHARE, url=MEMORY_URL)
+    operations = origin.run_steps([build_step(*statements, is_partial=True)]).operations
+    [result] = origin.run_steps([build_step(replay=operations)]).steps
+    receiver.apply_trial(receiver.run_incoming(*result.changes.items()))
+    assert receiver.select_rows(REPAIR_QUERY) == [(2, "x", 50), (3, "y", 60)]
+
+
+@XFAIL
+def test_relay_passes_on_an_exchange_of_the_keys_of_equal_rows(open_member):
+    equal_notes = "UPDATE item SET note = 'x';"
+    origin = open_member(ITEM_SCHEMA + equal_notes, ITEM_SHARE, url=MEMORY_URL)
+    next_share = define_share("h.t", "id, note:text", ITEM_VIEW)
+    relay = open_member(ITEM_SCHEMA + equal_notes, ITEM_SHARE, next_share, url=MEMORY_URL)
+    receiver = open_member(REPAIR_SCHEMA + equal_notes, next_share)
+    [step] = origin.run_statements("UPDATE item SET id = -id", "UPDATE item SET id = id + 3").steps
+    [step] = relay.run_incoming(*step.changes.items()).steps
+    assert receiver.run_incoming(("h", step.changes["h"])).steps[0].refusal.code == "putback_rejected"
+
+
+@XFAIL
+def test_exchange_of_unique_values_keeps_private_references(open_member, open_origin):
+    schema = (
+        "CREATE TABLE item (id int PRIMARY KEY, plate text {}); INSERT INTO item VALUES (1, 'A'), (2, 'B');"
+    )
+    fines = """CREATE TABLE fine (id int PRIMARY KEY, plate text REFERENCES item (plate) ON UPDATE CASCADE);
+        INSERT INTO fine VALUES (1, 'A'), (2, 'B')"""
+    origin = open_origin(schema.format(""), "id, plate:text")
+    share = define_share("g.t", "id, plate:text", "SELECT * FROM item")
+    receiver = open_member(schema.format("UNIQUE") + fines, share)
+    sql = "UPDATE item SET plate = CASE id WHEN 1 THEN 'B' ELSE 'A' END"
+    assert submit_statements(origin, receiver, sql) is None
+    assert receiver.select_rows("SELECT * FROM fine ORDER BY id") == [(1, "B"), (2, "A")]
+
+
+@pytest.mark.parametrize("database_url", ["sqlite"], indirect=True)
+@pytest.mark.parametrize(
+    ("sql", "expected_code"),
+    [
+        pytest.param("INSERT INTO item VALUES (3, 'Z')", "unique_violation", marks=XFAIL),
+        pytest.param("UPDATE item SET id = 3 WHERE id = 1", "unique_violation", marks=XFAIL),
+        pytest.param("UPDATE item SET plate = 'C' WHERE id = 1", "unique_violation", marks=XFAIL),
+        pytest.param("UPDATE item SET plate = CASE id WHEN 1 THEN 'B' ELSE 'A' END", None, marks=XFAIL),
+        ("INSERT INTO item VALUES (4, 'D'), (5, 'E')", None),
+    ],
+)
+def test_conflict_clause_does_not_replace_a_row(open_member, open_origin, sql, expected_code):
+    origin = open_origin(
+        "CREATE TABLE item (id int PRIMARY KEY, plate text); INSERT INTO item VALUES (1, 'A'), (2, 'B')",
+        "id, plate:text",
+    )
+    schema = """CREATE TABLE item (id INTEGER PRIMARY KEY ON CONFLICT REPLACE,
+            plate text UNIQUE ON CONFLICT REPLACE, pooled boolean, cost int);
+        CREATE TABLE last_insertion (id INTEGER PRIMARY KEY, item_id int);
+        CREATE TRIGGER t AFTER INSERT ON item
+            BEGIN INSERT OR REPLACE INTO last_insertion VALUES (1, NEW.id); END;
+        INSERT INTO item VALUES (1, 'A', true, 10), (2, 'B', true, 20), (3, 'C', false, 30)"""
+    receiver = open_member(
+        schema, define_share("g.t", "id, plate:text", "SELECT id, plate FROM item WHERE pooled")
+    )
+    refusal = submit_statements(origin, receiver, sql)
+    assert (refusal and refusal.code) == expected_code
+    assert receiver.select_rows("SELECT id, cost FROM item WHERE id < 4") == [(1, 10), (2, 20), (3, 30)]

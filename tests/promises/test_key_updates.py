@@ -1,0 +1,69 @@
+"""A key update keeps the private data of every member, or is refused, whichever path it takes."""
+
+import psycopg
+import pytest
+
+from tests.support.alliances import ON_MIXED_DATABASES, create_item_alliance
+
+XFAIL = pytest.mark.xfail(strict=True)
+ROW_COUNT = 60
+SMALL_CHUNKS = {"large_transaction_rows": 16, "chunk_rows": 7}
+PRIVATE_SCHEMA = "ALTER TABLE item ADD COLUMN cost BIGINT; UPDATE item SET cost = id;"
+COUNTER_SCHEMA = """CREATE TABLE counter (total INTEGER); INSERT INTO counter VALUES (0);
+CREATE TRIGGER t AFTER UPDATE ON item BEGIN UPDATE counter SET total = total + 1; END;"""
+WRITTEN_DELETE = "DELETE FROM item WHERE id = old.id"
+
+
+def list_costs(cluster, peer):
+    return cluster.query_rows(peer, "SELECT id, cost FROM item ORDER BY id")
+
+
+@pytest.mark.xfail(reason="depends on the chunk boundaries")
+@pytest.mark.parametrize(
+    ("schema", "view", "statements"),
+    [
+        (COUNTER_SCHEMA, "SELECT id, value FROM item", ["UPDATE item SET id = id + 1000"]),
+        ("", "SELECT id, value FROM item", ["UPDATE item SET id = -id", "UPDATE item SET id = 1000 - id"]),
+        (
+            "",
+            "SELECT id, value FROM item WHERE id > 0",
+            ["UPDATE item SET id = -id", "UPDATE item SET id = 1000 - id"],
+        ),
+        (
+            COUNTER_SCHEMA,
+            "SELECT id, value FROM item WHERE id > (SELECT 0)",
+            ["UPDATE item SET id = id + 1000"],
+        ),
+    ],
+    ids=["dependent_chunks", "two_statements", "hidden_in_between", "queried_view"],
+)
+def test_large_key_update_keeps_private_data_behind_a_relay(start_alliance, schema, view, statements):
+    alliance = create_item_alliance("ab", "bc", row_count=ROW_COUNT, **SMALL_CHUNKS)
+    alliance.schemas["a"] += schema
+    alliance.schemas["c"] += PRIVATE_SCHEMA
+    alliance.get_share("a", "ab")["view"] = view
+    cluster = start_alliance(alliance)
+    cluster.commit_transaction("a", *statements)
+    assert list_costs(cluster, "c") == [(key + 1000, key) for key in range(1, ROW_COUNT + 1)]
+
+
+@XFAIL
+@ON_MIXED_DATABASES
+def test_key_update_that_the_origin_runs_as_a_replacement(start_alliance):
+    alliance = create_item_alliance("ab", row_count=ROW_COUNT, **SMALL_CHUNKS)
+    alliance.schemas["b"] += PRIVATE_SCHEMA
+    alliance.get_share("a", "ab")["on_delete"] = WRITTEN_DELETE
+    # The change of another shared row returns to the origin, which then replays its first trial.
+    alliance.schemas["b"] += (
+        "CREATE TRIGGER t AFTER UPDATE OF id ON item WHEN OLD.id = 1 "
+        "BEGIN UPDATE item SET value = 1 WHERE id = 2; END;"
+    )
+    cluster = start_alliance(alliance)
+    with (
+        psycopg.connect(cluster.manifest.peers["a"].sql_url) as connection,
+        pytest.raises(psycopg.Error, match="key update"),
+    ):
+        connection.execute("UPDATE ab_item SET id = 1001 WHERE id = 1")
+    cluster.commit_transaction("a", "UPDATE ab_item SET id = 1001 WHERE id = 1")
+    cluster.commit_transaction("a", "UPDATE ab_item SET id = id + 1000 WHERE id < 1000")
+    assert list_costs(cluster, "b") == [(key + 1000, key) for key in range(1, ROW_COUNT + 1)]
