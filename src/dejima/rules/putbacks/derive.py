@@ -41,7 +41,10 @@ class PutbackDeriver:
 
     def derive_key_update(self) -> list[str]:
         """Return the statements of an update that may also change the key, or none."""
-        return self._writers[0].derive_update([], includes_key=True) if len(self._writers) == 1 else []
+        try:
+            return self._writers[0].derive_key_update() if len(self._writers) == 1 else []
+        except NotDerivableError:
+            return []
 
     def derive_agreement_queries(self) -> list[str]:
         parents = [parent for writer in self._writers for parent in writer.parents]

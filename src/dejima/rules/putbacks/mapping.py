@@ -216,11 +216,11 @@ class BranchMapping:
         filters = [*map(self.render_expression, self.list_filters()), *conditions]
         return f"SELECT {', '.join(items)} FROM {' '.join(clauses)}{format_where(filters)}"
 
-    def build_row_query(self, items: Sequence[str]) -> str:
-        """Return a SELECT of `items` over the base rows that produce the old shared row."""
-        outputs = self.branch.outputs
+    def build_row_query(self, items: Sequence[str], row_name: str = "old") -> str:
+        """Return a SELECT of `items` over the base rows that produce the key of row "old" or "new"."""
+        outputs, key = self.branch.outputs, self.shared_table.key
         return self.build_query(
-            items, [f"{self.render_expression(outputs[name])} = old.{name}" for name in self.shared_table.key]
+            items, [f"{self.render_expression(outputs[name])} = {row_name}.{name}" for name in key]
         )
 
     def list_filters(self) -> list[exp.Expr]:
@@ -235,9 +235,9 @@ class BranchMapping:
             if alias == self.alias and value.sql != "NULL"
         }
 
-    def locate_target(self, is_only_branch: bool) -> list[str]:
-        """Return the conditions that select the target rows that produce the old shared row."""
-        values = self.get_target_key("old")
+    def locate_target(self, is_only_branch: bool, row_name: str = "old") -> list[str]:
+        """Return the conditions that select the target rows that produce the key of row "old" or "new"."""
+        values = self.get_target_key(row_name)
         outputs = self.branch.outputs
         exact = {
             name: value.sql
@@ -252,14 +252,14 @@ class BranchMapping:
         if not self.parents:
             filters = [self.render_expression(node, self.alias) for node in self.list_filters()]
             keys = [
-                f"{self.render_expression(outputs[name], self.alias)} = old.{name}"
+                f"{self.render_expression(outputs[name], self.alias)} = {row_name}.{name}"
                 for name in self.shared_table.key
             ]
             return conditions + keys + filters
         columns = list(map(quote_name, self.target.definition.primary_key))
         if not columns:
             raise NotDerivableError(f"table {self.target.name} has no primary key")
-        query = self.build_row_query([f"{self.alias}.{column}" for column in columns])
+        query = self.build_row_query([f"{self.alias}.{column}" for column in columns], row_name)
         return [*conditions, f"({', '.join(columns)}) IN ({query})"]
 
 

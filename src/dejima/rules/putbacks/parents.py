@@ -1,7 +1,7 @@
 """Derives the writes of a join's parent tables. They run before the write of the target table."""
 
 from dejima.rules.putbacks.branches import get_aliases
-from dejima.rules.putbacks.mapping import BranchMapping
+from dejima.rules.putbacks.mapping import BranchMapping, Value
 from dejima.rules.putbacks.policy import NotDerivableError
 from dejima.rules.putbacks.tables import PartialUpdate, format_equalities
 from dejima.rules.views.query import Source
@@ -81,6 +81,42 @@ class ParentWriter:
             )
             statements += self._derive_insert([*guards, *is_needed, self._table.build_absence_test(location)])
         return statements
+
+    def is_joined_on_key(self) -> bool:
+        """Return whether the parent is written, and its row belongs to one key of the shared table."""
+        return (
+            self._is_one_to_one
+            and bool(self._get_moved_columns("new"))
+            and self._select_mode(is_insert=False) != "read_only"
+        )
+
+    def _get_moved_columns(self, row_name: str) -> dict[str, Value]:
+        """Return the join key, if it follows from the key of row "old" or "new"."""
+        values = self._mapping.compute_values(row_name, self._mapping.shared_table.key)
+        references = {name: (self._source.alias, name) for name in self._join_key}
+        if not all(reference in values for reference in references.values()):
+            return {}
+        return {name: values[reference] for name, reference in references.items()}
+
+    def derive_key_update(self) -> str:
+        """Return the statement that moves the row to the new key, or raise `NotDerivableError`."""
+        if self._select_mode(is_insert=False) != "update":
+            raise NotDerivableError(f"policy.parent does not permit an update of {self._table.name}")
+        old, new = self._get_moved_columns("old"), self._get_moved_columns("new")
+        return PartialUpdate.create(
+            self._table,
+            {name: value.sql for name, value in new.items()},
+            format_equalities({name: value.sql for name, value in old.items()}),
+            {name: value.shared_columns for name, value in new.items()},
+        )
+
+    def cascades_key_update(self) -> bool:
+        """Return whether the statement of `derive_key_update` also moves the row of the target."""
+        return any(
+            key.parent_table == self._table.name and key.on_update == "CASCADE"
+            for key in self._mapping.target.definition.foreign_keys
+            if set(key.parent_columns) == set(self._join_key)
+        )
 
     def _build_update(self, assignments: dict[str, str], conditions: list[str], is_insert: bool) -> str:
         """A row that is new, or has another parent than before, may differ from its parent in any column."""

@@ -58,16 +58,28 @@ class BranchWriter:
             (after if parent.is_extension else before).extend(parent.derive_writes(guards, is_insert))
         return before + statements + after
 
-    def derive_update(self, guards: list[str], *, includes_key: bool = False) -> list[str]:
-        mapping = self._mapping
-        assignments = mapping.build_assignments(mapping.alias, includes_key=includes_key)
-        location = mapping.locate_target(self._is_only_branch)
-        update = PartialUpdate.create(
-            self.table, assignments, location + guards, mapping.get_inputs(mapping.alias)
-        )
-        statements = [update] if assignments else []
+    def derive_update(self, guards: list[str]) -> list[str]:
+        statements = self._update_target(self._mapping.locate_target(self._is_only_branch) + guards)
         parent_guards = guards if self._is_only_branch else [*guards, self.build_membership_test()]
         return self._add_parent_writes(statements, parent_guards, is_insert=False)
+
+    def derive_key_update(self) -> list[str]:
+        """Like `derive_update` for the only branch. The rows that are joined on the key move too."""
+        parents = [parent for parent in self.parents if parent.is_joined_on_key()]
+        before, after = (
+            [parent.derive_key_update() for parent in parents if parent.is_extension == is_extension]
+            for is_extension in (False, True)
+        )
+        has_moved = any(parent.cascades_key_update() for parent in parents if not parent.is_extension)
+        location = self._mapping.locate_target(is_only_branch=True, row_name="new" if has_moved else "old")
+        statements = self._update_target(location, includes_key=not has_moved) + after
+        return before + self._add_parent_writes(statements, [], is_insert=False)
+
+    def _update_target(self, conditions: list[str], *, includes_key: bool = False) -> list[str]:
+        mapping = self._mapping
+        assignments = mapping.build_assignments(mapping.alias, includes_key=includes_key)
+        update = PartialUpdate.create(self.table, assignments, conditions, mapping.get_inputs(mapping.alias))
+        return [update] if assignments else []
 
     def build_membership_test(self) -> str:
         return f"EXISTS ({self._mapping.build_row_query(['1'])})"

@@ -5,7 +5,7 @@ maintained by finding the keys that a changed row can affect and evaluating the 
 """
 
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 
 from msgspec import Struct
@@ -20,6 +20,7 @@ from dejima.rules.views.differences import filter_operands
 from dejima.rules.views.images import Branch, Guard, find_guards, includes_unique_key, plan_branch
 from dejima.rules.views.lineage import Lineage, trace_query
 from dejima.rules.views.memberships import rewrite_memberships
+from dejima.rules.views.private_data import find_determined_columns, has_private_data, is_joined_on_key
 from dejima.rules.views.query import Block, Query, resolve_query
 from dejima.rules.views.syntax import UnsupportedViewError, parse_select
 from dejima.sql.catalog import Catalog
@@ -64,8 +65,10 @@ class ViewPlan(Struct):
     """The tables whose rows the view's key identifies."""
     output_columns: frozenset[tuple[str, str]] = frozenset()
     """The (table, column) pairs of which some shared column is a function."""
+    identifying_columns: frozenset[tuple[str, str]] = frozenset()
+    """The (table, column) pairs whose update is an update of the key."""
     has_private_data: bool = False
-    """One of `row_tables` has columns that the view does not determine, or a foreign key refers to it."""
+    """See `dejima.rules.views.private_data`."""
     numeric_columns: frozenset[str] = frozenset()
     """The decimal columns that are certainly not stored as text."""
     has_unique_key: bool = False
@@ -128,8 +131,16 @@ def compile_view(
     plan.output_columns = frozenset(
         (lineage.table, name) for lineage in lineages for name in _list_output_columns(lineage)
     )
+    key_indexes = [indexes[name] for name in shared_table.key]
+    plan.identifying_columns = frozenset(
+        (lineage.table, name)
+        for lineage in lineages
+        for name in _list_identifying_columns(lineage, key_indexes, catalog, _merges_rows(query, tree))
+    )
     plan.has_private_data = any(
-        _has_private_data(lineage, catalog) for lineage in lineages if lineage.table in plan.row_tables
+        has_private_data(lineage, query, catalog)
+        for lineage in lineages
+        if lineage.table in plan.row_tables or is_joined_on_key(lineage, query, key_indexes, catalog)
     )
     return plan
 
@@ -143,15 +154,16 @@ def _list_output_columns(lineage: Lineage) -> list[str]:
     return [names[0] for names in inputs if len(names) == 1]
 
 
-def _has_private_data(lineage: Lineage, catalog: Catalog) -> bool:
-    comparisons, alias = Comparisons(lineage.inner_sources, catalog), lineage.alias
-    known = set(_list_output_columns(lineage))
-    known.update(guard[0][0][1] for guard in find_guards(lineage.conditions, [alias], comparisons))
-    is_referenced = any(
-        key.parent_table == lineage.table for table in catalog.tables.values() for key in table.foreign_keys
-    )
-    columns = catalog.tables[lineage.table].columns
-    return is_referenced or not all(column.name in known or column.is_generated for column in columns)
+def _list_identifying_columns(
+    lineage: Lineage, key_indexes: Iterable[int], catalog: Catalog, merges_rows: bool
+) -> list[str]:
+    """A view that merges rows identifies one only if the key determines a unique key of its table."""
+    outputs = [output for index in key_indexes if (output := lineage.outputs[index])]
+    if merges_rows and not includes_unique_key(
+        list(find_determined_columns(lineage, outputs, catalog)), catalog.tables[lineage.table]
+    ):
+        return []
+    return [name for output in outputs for name in _find_columns(output, lineage.alias)]
 
 
 def _plan_queries(
@@ -312,9 +324,7 @@ def _plan_dependency(
         join_columns=[equal_columns[column] for column in columns if column[0] != lineage.alias],
         key_query="" if is_direct else _build_key_query(lineage, list(outputs.values()), catalog),
         alias=lineage.alias,
-        identifying_columns=[]
-        if merges_rows
-        else [name for node in outputs.values() for name in _find_columns(node, lineage.alias)],
+        identifying_columns=_list_identifying_columns(lineage, key_indexes.values(), catalog, merges_rows),
     )
 
 
