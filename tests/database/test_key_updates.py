@@ -37,7 +37,6 @@ def open_origin(open_member):
     )
 
 
-@XFAIL
 @pytest.mark.parametrize(
     "view",
     [
@@ -84,9 +83,9 @@ def test_key_update_across_partitions(open_member, statements, expected_rows):
 @pytest.mark.parametrize(
     ("join", "reference"),
     [
-        pytest.param("JOIN", "", marks=XFAIL),
-        pytest.param("LEFT JOIN", "", marks=XFAIL),
-        pytest.param("JOIN", "REFERENCES cab ON UPDATE CASCADE", marks=XFAIL),
+        ("JOIN", ""),
+        ("LEFT JOIN", ""),
+        ("JOIN", "REFERENCES cab ON UPDATE CASCADE"),
         ("LEFT JOIN", "REFERENCES cab ON UPDATE CASCADE"),
     ],
 )
@@ -101,7 +100,6 @@ def test_key_update_moves_the_rows_of_a_key_join(open_member, open_origin, join,
     assert receiver.select_rows("SELECT * FROM radio") == [(2, 17, "S-1")]
 
 
-@XFAIL
 @pytest.mark.parametrize(
     "options", [{"on_delete": "DELETE FROM cab WHERE id = old.id"}, {"policy": {"parent": "insert"}}]
 )
@@ -117,11 +115,10 @@ def test_key_update_does_not_separate_a_joined_row_with_private_data(open_member
 @pytest.mark.parametrize(
     ("view", "expected_code"),
     [
-        pytest.param("SELECT id, mills / 10 AS value FROM item", "putback_rejected", marks=XFAIL),
-        pytest.param(
+        ("SELECT id, mills / 10 AS value FROM item", "putback_rejected"),
+        (
             "SELECT id, 1234 AS value FROM item WHERE mills IN (12340, 12345)",
             "putback_rejected",
-            marks=XFAIL,
         ),
         ("SELECT id, mills - 11111 AS value FROM item", None),
     ],
@@ -137,7 +134,6 @@ def test_hidden_part_of_a_column_is_private_data(open_member, open_origin, view,
     assert receiver.select_rows("SELECT mills FROM item") == [(12345,)]
 
 
-@XFAIL
 def test_open_transaction_cannot_replace_a_key_through_a_shared_table(open_member):
     member = open_member(
         ITEM_SCHEMA, define_share("g.t", "id, note:text", ITEM_VIEW, on_delete=WRITTEN_DELETE)
@@ -149,7 +145,7 @@ def test_open_transaction_cannot_replace_a_key_through_a_shared_table(open_membe
 @pytest.mark.parametrize(
     "statements",
     [
-        pytest.param(["UPDATE g_t SET id = id + 1"], marks=XFAIL),
+        ["UPDATE g_t SET id = id + 1"],
         ["UPDATE g_t SET id = -id", "UPDATE g_t SET id = 1 - id"],
     ],
 )
@@ -162,7 +158,6 @@ def test_replayed_update_of_a_shared_table_is_a_key_update(open_member, statemen
     assert receiver.select_rows(REPAIR_QUERY) == [(2, "x", 50), (3, "y", 60)]
 
 
-@XFAIL
 def test_relay_passes_on_an_exchange_of_the_keys_of_equal_rows(open_member):
     equal_notes = "UPDATE item SET note = 'x';"
     origin = open_member(ITEM_SCHEMA + equal_notes, ITEM_SHARE, url=MEMORY_URL)
@@ -174,7 +169,6 @@ def test_relay_passes_on_an_exchange_of_the_keys_of_equal_rows(open_member):
     assert receiver.run_incoming(("h", step.changes["h"])).steps[0].refusal.code == "putback_rejected"
 
 
-@XFAIL
 def test_exchange_of_unique_values_keeps_private_references(open_member, open_origin):
     schema = (
         "CREATE TABLE item (id int PRIMARY KEY, plate text {}); INSERT INTO item VALUES (1, 'A'), (2, 'B');"
@@ -193,10 +187,10 @@ def test_exchange_of_unique_values_keeps_private_references(open_member, open_or
 @pytest.mark.parametrize(
     ("sql", "expected_code"),
     [
-        pytest.param("INSERT INTO item VALUES (3, 'Z')", "unique_violation", marks=XFAIL),
-        pytest.param("UPDATE item SET id = 3 WHERE id = 1", "unique_violation", marks=XFAIL),
-        pytest.param("UPDATE item SET plate = 'C' WHERE id = 1", "unique_violation", marks=XFAIL),
-        pytest.param("UPDATE item SET plate = CASE id WHEN 1 THEN 'B' ELSE 'A' END", None, marks=XFAIL),
+        ("INSERT INTO item VALUES (3, 'Z')", "unique_violation"),
+        ("UPDATE item SET id = 3 WHERE id = 1", "unique_violation"),
+        ("UPDATE item SET plate = 'C' WHERE id = 1", "unique_violation"),
+        ("UPDATE item SET plate = CASE id WHEN 1 THEN 'B' ELSE 'A' END", None),
         ("INSERT INTO item VALUES (4, 'D'), (5, 'E')", None),
     ],
 )

@@ -5,7 +5,6 @@ import pytest
 
 from tests.support.alliances import ON_MIXED_DATABASES, create_item_alliance
 
-XFAIL = pytest.mark.xfail(strict=True)
 ROW_COUNT = 60
 SMALL_CHUNKS = {"large_transaction_rows": 16, "chunk_rows": 7}
 PRIVATE_SCHEMA = "ALTER TABLE item ADD COLUMN cost BIGINT; UPDATE item SET cost = id;"
@@ -18,7 +17,6 @@ def list_costs(cluster, peer):
     return cluster.query_rows(peer, "SELECT id, cost FROM item ORDER BY id")
 
 
-@pytest.mark.xfail(reason="depends on the chunk boundaries")
 @pytest.mark.parametrize(
     ("schema", "view", "statements"),
     [
@@ -47,7 +45,7 @@ def test_large_key_update_keeps_private_data_behind_a_relay(start_alliance, sche
     assert list_costs(cluster, "c") == [(key + 1000, key) for key in range(1, ROW_COUNT + 1)]
 
 
-@XFAIL
+@pytest.mark.xfail(reason="a PostgreSQL session does not refuse the statement")
 @ON_MIXED_DATABASES
 def test_key_update_that_the_origin_runs_as_a_replacement(start_alliance):
     alliance = create_item_alliance("ab", row_count=ROW_COUNT, **SMALL_CHUNKS)

@@ -102,6 +102,7 @@ class Backend(Protocol):
 class SupportsSerialChunks(Protocol):
     """A backend without deferred triggers, whose transaction can keep writes that `operations` omit."""
 
+    layouts: dict[str, RowLayout]
     operations: list[Operation]
     has_forgotten_operations: bool
     """Becomes False when the transaction restarts, which loses those writes."""

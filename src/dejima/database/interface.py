@@ -64,6 +64,8 @@ class Step(Struct, gc=False):
     """The parts of `incoming` that members other than `origin` added."""
     is_alternative: bool = False
     """`incoming` is a subset of contradicting inputs, so none of its columns is known to be final."""
+    replaced_keys: Sequence[tuple[str, Sequence[RowChange]]] = ()
+    """The `Accepted.replaced_keys` that belong to `replay`."""
 
 
 class Accepted(Struct, gc=False):
@@ -92,6 +94,8 @@ class Accepted(Struct, gc=False):
     """`Step.side_effects` and this member's own, in every view that shows them."""
     has_masks: bool = False
     """For an alternative: an input of `awaited_groups` could hide a changed value without hiding its row."""
+    replaced_keys: Sequence[tuple[str, Sequence[RowChange]]] = ()
+    """By group, the markers of the key updates that `client_operations` have as deletions and insertions."""
     refusal: ClassVar[None] = None
 
     def get_net_changes(self) -> dict[str, list[RowChange]]:

@@ -4,24 +4,36 @@ Such a change arrives as a deletion, an insertion and a marker. A derived putbac
 UPDATE. Any other putback deletes and inserts, which is permitted only if the rows have no private data.
 """
 
+from collections.abc import Iterable, Sequence
+
 from dejima.changes import Row, RowChange, create_key_update_marker, is_key_update_marker
+from dejima.database.amendments.cells import get_key_space
 from dejima.database.projections import ViewChanges
 from dejima.database.refusals import StepError
 from dejima.database.shares import SharedView
 from dejima.rules.putbacks.form import PUTBACK_REJECTED
+from dejima.transactions import Status
 
 Request = tuple[SharedView, list[RowChange]]
 Markers = dict[SharedView, list[RowChange]]
 
 
-def combine_key_updates(requests: list[Request], markers: Markers) -> list[Request]:
-    """Express each marked key update as one change, which has the old key and both rows."""
+UNSUPPORTED_KEY_UPDATE = "unsupported_key_update"
+
+
+def combine_key_updates(requests: list[Request], markers: Markers, *, is_own: bool = False) -> list[Request]:
+    """Express each marked key update as one change, which has the old key and both rows.
+
+    `is_own` says that the requests are those of a client's statement, so that no row has moved yet.
+    """
     combined, written_tables = [], set[str]()
     for view, changes in requests:
         length = len(view.shared_table.key)
         new_keys = {keys[:length]: keys[length:] for _, keys, _, _ in markers.get(view, ()) if keys}
         # Where one row takes the key of another, a lookup cannot tell whether the rows have moved already.
-        may_shift = _protects_rows(view) and written_tables.isdisjoint(view.plan.row_tables)
+        may_shift = written_tables.isdisjoint(view.plan.row_tables) and (
+            _protects_rows(view) or (is_own and not _has_cycle(new_keys))
+        )
         if (
             new_keys
             and view.putback.updates_keys
@@ -35,6 +47,14 @@ def combine_key_updates(requests: list[Request], markers: Markers) -> list[Reque
 
 def _protects_rows(view: SharedView) -> bool:
     return view.plan.has_private_data and not view.putback.replaces_updated_keys
+
+
+def _has_cycle(new_keys: dict[Row, Row]) -> bool:
+    remaining = new_keys.copy()
+    for key in new_keys.keys() - new_keys.values():
+        while key in remaining:
+            key = remaining.pop(key)
+    return bool(remaining)
 
 
 def _combine_changes(view: SharedView, changes: list[RowChange], new_keys: dict[Row, Row]) -> list[RowChange]:
@@ -51,7 +71,7 @@ def _combine_changes(view: SharedView, changes: list[RowChange], new_keys: dict[
     return moves + [change for change in others if change[2] != change[3]]
 
 
-def check_key_updates(requested: Markers, changes: ViewChanges) -> None:
+def check_key_updates(requested: Markers, changes: ViewChanges, views: Iterable[SharedView]) -> None:
     """Refuse each key update that replaced a row with private data. Mark the other replacements."""
     for view, markers in requested.items():
         own_markers = set(filter(is_key_update_marker, changes.get(view, ())))
@@ -61,7 +81,43 @@ def check_key_updates(requested: Markers, changes: ViewChanges) -> None:
         if _protects_rows(view):
             message = f"{view.label}: this change of a key would separate rows from their private data"
             raise StepError(PUTBACK_REJECTED, message, 'policy.key_update = "replace" permits it')
-        for other, other_changes in changes.items():
-            if other is not view and not other.plan.row_tables.isdisjoint(view.plan.row_tables):
-                other_changes.append(create_key_update_marker(other.table, (), ()))
+        # A row that takes the key of an equal row causes no change.
+        length, changed_keys = len(view.shared_table.key), {each[1] for each in changes.get(view, ())}
+        unchanged_keys = [each[1][:length] for each in missing if each[1][:length] not in changed_keys]
+        for other in views:
+            if (
+                other is not view
+                and not other.plan.row_tables.isdisjoint(view.plan.row_tables)
+                and (other in changes or _may_show_rows(other, view, unchanged_keys))
+            ):
+                changes.setdefault(other, []).append(create_key_update_marker(other.table, (), ()))
         changes.setdefault(view, []).extend(missing)
+
+
+def _may_show_rows(view: SharedView, source: SharedView, keys: list[Row]) -> bool:
+    """Return whether `view` may show a row that has one of `keys` in `source`."""
+    if get_key_space(view) != get_key_space(source):
+        return any(keys)
+    return any(view.read_row(key) for key in keys if key)
+
+
+def has_split_key_update(changes: Sequence[RowChange]) -> bool:
+    """Return whether a marker in the chunk `changes` may depend on the changes of another chunk."""
+    markers = list(filter(is_key_update_marker, changes))
+    if not markers:
+        return False
+    deleted = {(table, key) for table, key, before, after in changes if before and not after}
+    inserted = {(table, key) for table, key, before, after in changes if after and not before}
+    return not all(
+        (table, keys[: len(keys) // 2]) in deleted and (table, keys[len(keys) // 2 :]) in inserted
+        for table, keys, _, _ in markers
+    )
+
+
+def build_replacement_error(view: SharedView) -> StepError:
+    """The operations of an open transaction are replayed, which does not tell a key update from others."""
+    message = (
+        f"{view.label}: this key update runs as a deletion and an insertion, which a transaction block "
+        "cannot share. Update the base table, or send the statement to the HTTP API"
+    )
+    return StepError(UNSUPPORTED_KEY_UPDATE, message, status=Status.INVALID)

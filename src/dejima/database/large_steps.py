@@ -5,6 +5,7 @@ their combination is what running the chunks one after another gives.
 """
 
 from array import array
+from collections.abc import Sequence
 from functools import partial
 
 from dejima.changes import EXCLUSIVE, READ, WRITE, LockSet, RowChange, merge_side_effects
@@ -62,11 +63,16 @@ class TrialMerger(PackedEffects):
         for group, awaited in (result.awaited_groups or {}).items():
             self.awaited_groups[group] = tuple(sorted({*awaited, *self.awaited_groups.get(group, ())}))
 
-    def build_trial(self, results: list[StatementResult], locks: LockSet) -> Trial:
+    def build_trial(
+        self,
+        results: list[StatementResult],
+        locks: LockSet,
+        replaced_keys: Sequence[tuple[str, Sequence[RowChange]]] = (),
+    ) -> Trial:
         """Return a trial whose changes leave out the incoming ones."""
         changes = {group: self._build_changes(chunks) for group, chunks in self.changes.items()}
         result = Accepted([], changes, results, [], tuple(self.operations.chunks), self.awaited_groups)
-        result.side_effects = self.side_effects or None
+        result.side_effects, result.replaced_keys = self.side_effects or None, replaced_keys
         return Trial([result], locks)
 
     def _build_changes(self, chunks: ChunkList) -> list[RowChange]:
@@ -106,10 +112,10 @@ def run_large_step(database: Database, settings: Settings, job: RunLargeStep) ->
     budget.add_operations(job.step.replay or ())
     incoming = [(group, expand_changes(changes, budget)) for group, changes in job.step.incoming]
     step = Step(job.step.replay, job.step.statements, incoming=incoming, origin=job.step.origin)
-    step.side_effects = job.step.side_effects
+    step.side_effects, step.replaced_keys = job.step.side_effects, job.step.replaced_keys
     [trial] = database.run_trials([TrialRequest([step], connection_id=job.connection_id)])
     if isinstance(result := trial.steps[0], Refused):
         return trial
     merger = TrialMerger(settings)
     merger.add_result(step, result)
-    return merger.build_trial(result.results, trial.locks)
+    return merger.build_trial(result.results, trial.locks, result.replaced_keys)

@@ -12,7 +12,7 @@ from dejima.database.amendments.rows import list_differences
 from dejima.database.backend import Operation, SupportsForeignKeyDeferral, ViewWrite
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import PUTBACK_MISMATCH
-from dejima.database.key_updates import Markers, Request, combine_key_updates
+from dejima.database.key_updates import Markers, Request, build_replacement_error, combine_key_updates
 from dejima.database.projections import ViewChanges
 from dejima.database.refusals import FOREIGN_KEY_VIOLATION, StepError
 from dejima.database.shares import SharedView
@@ -39,7 +39,7 @@ def run_putbacks(requests: list[Request], executor: SqlExecutor, earlier: Sequen
     view, changes = requests[0] if len(requests) == 1 else (None, [])
     if view and len(changes) == 1:
         if changed_tables.isdisjoint(view.base_tables):
-            view.prepared_putback.apply_changes((view.format_change(changes[0][2:]),), executor.execute_rule)
+            view.prepared_putback.apply_changes((view.format_change(changes[0][2:]),), view.execute_putback)
         else:
             _run_putback(view, changes, executor, trusts_before=False)
         return
@@ -79,10 +79,10 @@ def _run_putback(
     if not pairs:
         return True
     operation_count = len(executor.backend.operations)
-    if len(pairs) >= _MIN_BATCH_ROW_COUNT and view.putback.is_row_wise:
+    if len(pairs) >= _MIN_BATCH_ROW_COUNT and view.putback.is_row_wise and not view.replacing_tables:
         _apply_in_batches(view.prepared_putback, sorted(pairs, key=get_execution_rank), executor)
     else:
-        view.prepared_putback.apply_changes(pairs, executor.execute_rule)
+        view.prepared_putback.apply_changes(pairs, view.execute_putback)
     return len(executor.backend.operations) > operation_count
 
 
@@ -188,18 +188,29 @@ def _run_until_blocked(requests: list[Request], executor: SqlExecutor, protects_
         ]  # A chain of dependencies in either direction then takes two passes.
 
 
-def _try_putback(request: Request, executor: SqlExecutor, protects_rows: bool = False) -> bool:
-    """Like `_run_putback`, but an error leaves no operations."""
+def _try_putback(
+    request: Request, executor: SqlExecutor, protects_rows: bool = False, *, is_temporary: bool = False
+) -> bool:
+    """Like `_run_putback`, but an error leaves no operations. Neither does a temporary NULL that spreads."""
     yield_if_due()
     start = len(executor.backend.operations)
     executor.backend.push_savepoint()
     try:
-        return _run_putback(*request, executor, trusts_before=False, protects_rows=protects_rows)
+        has_written = _run_putback(*request, executor, trusts_before=False, protects_rows=protects_rows)
+        if is_temporary and sum(map(_sets_null, executor.backend.operations[start:])) > 1:
+            _undo_operations(start, executor)  # The final value would not find the rows that followed it.
+            return False
+        return has_written
     except (StepError, RefusalError):
         _undo_operations(start, executor)
         raise
     finally:
         executor.backend.pop_savepoint()
+
+
+def _sets_null(operation: Operation) -> bool:
+    _, old, new = operation
+    return any(left is not None and right is None for left, right in zip(old or (), new or (), strict=False))
 
 
 def _run_with_retries(
@@ -228,7 +239,8 @@ def _release_values(number: int, request: Request, executor: SqlExecutor) -> boo
         replacements = dict(zip(indexes, values, strict=True))
         row = tuple(replacements.get(index, value) for index, value in enumerate(before))
         try:
-            if view.get_key(row) == key and _try_putback((view, [(table, key, before, row)]), executor):
+            temporary: Request = view, [(table, key, before, row)]
+            if view.get_key(row) == key and _try_putback(temporary, executor, is_temporary=True):
                 return True
         except (StepError, RefusalError) as error:
             if not _is_order_dependent(error):
@@ -315,15 +327,19 @@ def _is_rounded(actual: str | float | None, expected: str | float | None) -> boo
 
 
 def write_shared_table(
-    view: SharedView, writes: Sequence[ViewWrite], executor: SqlExecutor, markers: Markers
+    view: SharedView, writes: Sequence[ViewWrite], executor: SqlExecutor, markers: Markers | None
 ) -> None:
     """Apply the rows that one client statement writes to `view` through the member's own putback.
 
-    Its key updates are added to `markers`.
+    The key updates that run as deletions and insertions are added to `markers`, or refused if that is None.
     """
     changes, new_markers = convert_view_writes(view, writes)
-    markers.setdefault(view, []).extend(new_markers)
-    run_putbacks(combine_key_updates([(view, changes)], {view: new_markers}), executor, None)
+    requests = combine_key_updates([(view, changes)], {view: new_markers}, is_own=True)
+    if new_markers and requests[0][1] is changes:
+        if markers is None:
+            raise build_replacement_error(view)
+        markers.setdefault(view, []).extend(new_markers)
+    run_putbacks(requests, executor, None)
     for _, key, _, after in changes:
         _check_row(view, key, after, view.putback.amended_columns)
 

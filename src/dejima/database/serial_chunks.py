@@ -6,10 +6,10 @@ from collections.abc import Callable, Iterable, Sequence
 
 from msgspec import structs
 
-from dejima.changes import RowChange, merge_side_effects
-from dejima.database.backend import SupportsSerialChunks
+from dejima.changes import RowChange, is_key_update_marker, merge_side_effects
+from dejima.database.backend import Operation, SupportsSerialChunks
 from dejima.database.chunks import PackedEffects, unpack_changes
-from dejima.database.interface import Refused, Step
+from dejima.database.interface import Accepted, Refused, Step
 from dejima.database.refusals import StepError
 from dejima.database.steps import StepRunner
 from dejima.rules.putbacks.form import RULE_REJECTED, get_execution_rank
@@ -27,6 +27,9 @@ class SerialChunkRunner:
         self._key_hashes = [array("q") for _ in range(_BUCKET_COUNT)]
         self._table_indexes: dict[str, int] = {}
         self._last_rank = (0, 0)
+        self._identifying_indexes: dict[str, list[int]] = {}
+        for table, name in {cell for view in runner.views.values() for cell in view.plan.identifying_columns}:
+            self._identifying_indexes.setdefault(table, []).append(backend.layouts[table].columns.index(name))
 
     def run_chunks(self, list_steps: Callable[[], Iterable[Step]]) -> bool:
         """Return whether `effects` are now those of the whole step. Raise `StepError` if it is refused."""
@@ -52,6 +55,8 @@ class SerialChunkRunner:
             result = self._runner.run_step(structs.replace(step, replay=step.replay or []))
             if isinstance(result, Refused) or (index and not backend.has_forgotten_operations):
                 return False
+            if self._has_key_update(result, backend.operations[start:]):
+                return False  # Its marker depends on the first and the last image of the row.
             self._effects.add_step(step, backend.operations[start:], result.changes)
             merge_side_effects(self._effects.side_effects, (result.side_effects or {}).items())
             for group, changes in result.changes.items():
@@ -63,6 +68,16 @@ class SerialChunkRunner:
             for totals in self._runner.totals:
                 totals.forget_operations()
         return True
+
+    def _has_key_update(self, result: Accepted, operations: Sequence[Operation]) -> bool:
+        return any(
+            is_key_update_marker(each) for changes in result.changes.values() for each in changes
+        ) or any(
+            old[index] != new[index]
+            for table, old, new in operations
+            if old and new
+            for index in self._identifying_indexes.get(table, ())
+        )
 
     def _continues_order(self, changes: Sequence[RowChange]) -> bool:
         """Return whether the whole step would also run the putbacks of `changes` after all earlier ones."""
@@ -115,9 +130,8 @@ def _iterate_net_changes(
     for changes in map(unpack_changes, chunks):
         net_changes = []
         for key_hash, (table, key, before, after) in zip(_hash_keys(group, changes), changes, strict=True):
-            is_marker = before is after
             if key_hash in repeated_hashes:
                 after = last_images.pop((table, key), before)
-            if before != after or is_marker:
+            if before != after:
                 net_changes.append((table, key, before, after))
         yield net_changes

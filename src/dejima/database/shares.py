@@ -1,6 +1,7 @@
 """A member's compiled shares."""
 
 from functools import cache, cached_property
+from typing import Any
 
 from msgspec import structs
 
@@ -8,11 +9,11 @@ from dejima.changes import Row
 from dejima.config.model import Alliance, PeerConfig, Share, SharedTable
 from dejima.database.backend import Backend
 from dejima.database.execution import SqlExecutor
-from dejima.database.refusals import StepError
+from dejima.database.refusals import UNIQUE_VIOLATION, StepError
 from dejima.database.row_rules import RejectCheck, compile_reject_checks, prepare_putback
 from dejima.database.timestamp_formats import TimestampFormat, format_timestamps
 from dejima.errors import ConfigurationError
-from dejima.rules.putbacks.compile import compile_putback, get_view_sql
+from dejima.rules.putbacks.compile import ROW_NAMES, compile_putback, get_view_sql
 from dejima.rules.putbacks.form import Change, Putback
 from dejima.rules.putbacks.tables import BaseTable
 from dejima.rules.putbacks.triggers import Volatility, find_volatility
@@ -50,6 +51,9 @@ class SharedView:
         tables = [BaseTable(name, executor.backend.catalog) for name in self.base_tables]
         self.may_cascade = any(table.has_delete_actions() or table.definition.triggers for table in tables)
         """Deleting one row may delete others."""
+        self.replacing_tables = {table.name for table in tables if table.definition.has_conflict_clause}
+        """The base tables in which an INSERT or an UPDATE may delete the rows that conflict with it."""
+        self._backend = executor.backend
         self.get_key = build_getter(list(shared_table.columns), shared_table.key)
         dialect = executor.backend.catalog.dialect
         self._canonicalize_row = RowCanonicalizer(shared_table.columns, dialect).canonicalize_row
@@ -84,6 +88,26 @@ class SharedView:
         if not (formats := self.timestamp_formats):
             return change
         return format_timestamps(change[0], formats), format_timestamps(change[1], formats)
+
+    def execute_putback(self, sql: str, parameters: dict[str, Any]) -> list[Row]:
+        """Run a statement of `prepared_putback`. Unless the member wrote it, it must not replace a row.
+
+        `OR ABORT` would also override the conflict clauses in triggers.
+        """
+        if not self.replacing_tables or sql.startswith("DELETE") or sql in self._written_statements:
+            return self._execute_rule(sql, parameters)
+        start = len(self._backend.operations)
+        rows = self._execute_rule(sql, parameters)
+        operations = (each for each in self._backend.operations[start:] if each[0] in self.replacing_tables)
+        if (first := next(operations, None)) and first[2] is None:
+            raise StepError(*UNIQUE_VIOLATION, f"ON CONFLICT REPLACE would delete a row of {first[0]}")
+        return rows
+
+    @cached_property
+    def _written_statements(self) -> set[str]:
+        putback = self.prepared_putback
+        operations = (name for name in ROW_NAMES if name not in putback.derived_operations)
+        return {statement.sql for name in operations for statement in getattr(putback, name) or ()}
 
     def get_lookup_sql(self, columns: tuple[str, ...]) -> str:
         return self._get_lookup_sql(columns, ())

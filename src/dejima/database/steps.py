@@ -129,7 +129,9 @@ class StepRunner:
                 if len(step.replay) > row_limit:
                     raise build_row_limit_error(self._max_changed_rows)
                 backend.replay_operations([_decode_operation(*operation) for operation in step.replay])
-            result.results = self._execute_statements(step, markers)
+            self._list_requests(step.replaced_keys, markers)
+            result.results = self._execute_statements(step, None if step.is_partial else markers)
+            result.replaced_keys = [(view.group, found.copy()) for view, found in markers.items()]
             backend.run_deferred_triggers()
             result.client_operations = backend.operations[start:]
         if self._uses_origin:
@@ -181,7 +183,7 @@ class StepRunner:
                 sources = [each[0] for each in requests]
                 result.awaited_groups = self.partial_inputs.find_awaited_groups(sources, changes)
         if markers:
-            check_key_updates(markers, changes)
+            check_key_updates(markers, changes, self.views.values())
         for view in self._constrained_views:
             self._check_rule_constraints(view, operations)
         effects: SideEffects = {}
@@ -286,7 +288,7 @@ class StepRunner:
         self._executor.lock_operations(start)
         return self.maintainer.compute_changes(self._backend.operations[start:])
 
-    def _execute_statements(self, step: Step, markers: Markers) -> list[StatementResult]:
+    def _execute_statements(self, step: Step, markers: Markers | None) -> list[StatementResult]:
         results, byte_count = [], 0
         try:
             for index, statement in enumerate(step.statements):  # noqa: B007
@@ -304,7 +306,7 @@ class StepRunner:
             # The refusal would reach the queue host. The origin runs a mispredicted write again by itself.
             raise _build_misprediction_error(step.expected) from None
 
-    def _execute_statement(self, statement: Statement, markers: Markers) -> StatementResult:
+    def _execute_statement(self, statement: Statement, markers: Markers | None) -> StatementResult:
         result, target, view_writes = self._executor.execute_statement(statement)
         if view_writes:
             if target not in self._views_by_sql_name:

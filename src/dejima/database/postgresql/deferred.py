@@ -5,9 +5,9 @@ from typing import Any, NamedTuple
 
 from dejima.changes import Row
 from dejima.database.backend import Operation
-from dejima.database.postgresql.errors import FOREIGN_KEY_VIOLATION, UNIQUE_VIOLATION
 from dejima.database.postgresql.statements import Query
 from dejima.database.postgresql.tables import StoredTable
+from dejima.database.refusals import FOREIGN_KEY_VIOLATION, UNIQUE_VIOLATION
 from dejima.rules.rows import RowGetter, build_getter
 from dejima.sql.text import quote_name
 

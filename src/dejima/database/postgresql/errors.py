@@ -4,7 +4,7 @@ from typing import Protocol
 
 from psycopg import pq
 
-from dejima.database.refusals import StepError
+from dejima.database.refusals import FOREIGN_KEY_VIOLATION, UNIQUE_VIOLATION, StepError
 from dejima.errors import StorageError
 from dejima.transactions import Status
 
@@ -15,8 +15,6 @@ UNDEFINED_TABLE = "42P01"
 INDETERMINATE_DATATYPE = "42P18"
 READ_ONLY_TRANSACTION = "25006"
 STALE_RESULT_TYPE = "0A000"
-FOREIGN_KEY_VIOLATION = ("foreign_key_violation", "a foreign key constraint is violated")
-UNIQUE_VIOLATION = ("unique_violation", "a unique constraint is violated")
 
 _CONSTRAINT_REFUSALS = {
     "23502": ("not_null_violation", "a not-null constraint is violated"),

@@ -4,7 +4,7 @@ import apsw
 
 from dejima.database import waiting
 from dejima.database.origin import ORIGIN_FUNCTION
-from dejima.database.refusals import FOREIGN_KEY_VIOLATION, StepError
+from dejima.database.refusals import FOREIGN_KEY_VIOLATION, UNIQUE_VIOLATION, StepError
 from dejima.database.sqlite.collations import register_collations
 from dejima.database.sqlite.damage import is_corruption, mark_corrupt
 from dejima.errors import StorageError
@@ -22,14 +22,13 @@ _PAGE_SIZE = 1024
 """Of a new database. A commit writes and checksums each changed page whole."""
 _MAX_IDLE_WAL_BYTES = 32 << 20
 _STORAGE_ERRORS = (apsw.CantOpenError, apsw.IOError, apsw.ReadOnlyError)
-_UNIQUE_VIOLATION = ("unique_violation", "a unique constraint is violated")
 _CONSTRAINT_REFUSALS = {
     apsw.SQLITE_CONSTRAINT_CHECK: ("check_violation", "a check constraint is violated"),
     apsw.SQLITE_CONSTRAINT_FOREIGNKEY: FOREIGN_KEY_VIOLATION,
     apsw.SQLITE_CONSTRAINT_NOTNULL: ("not_null_violation", "a not-null constraint is violated"),
-    apsw.SQLITE_CONSTRAINT_PRIMARYKEY: _UNIQUE_VIOLATION,
-    apsw.SQLITE_CONSTRAINT_ROWID: _UNIQUE_VIOLATION,
-    apsw.SQLITE_CONSTRAINT_UNIQUE: _UNIQUE_VIOLATION,
+    apsw.SQLITE_CONSTRAINT_PRIMARYKEY: UNIQUE_VIOLATION,
+    apsw.SQLITE_CONSTRAINT_ROWID: UNIQUE_VIOLATION,
+    apsw.SQLITE_CONSTRAINT_UNIQUE: UNIQUE_VIOLATION,
 }
 
 

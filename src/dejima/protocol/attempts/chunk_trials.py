@@ -8,6 +8,7 @@ from dejima.changes import LockSet
 from dejima.database.amendments.versions import AMENDMENT_PENDING
 from dejima.database.interface import Accepted, Refused, Step, Trial, TrialRequest
 from dejima.database.jobs import CaptureStep, Job, ListFinalTables, RunLargeStep
+from dejima.database.key_updates import has_split_key_update
 from dejima.database.large_steps import BUCKET_COUNT, ConflictDetector, TrialMerger, unpack_step
 from dejima.protocol.apply.history import CommitHistory
 from dejima.protocol.attempts.lookahead import Lookahead
@@ -40,7 +41,7 @@ class ChunkRun:
     detector: ConflictDetector = field(default_factory=ConflictDetector)
     refused: Refused | None = None
     is_divisible: bool = True
-    """False once two chunks conflict, or a refused one may need writes that another has omitted."""
+    """False once two chunks conflict or split a key update, or a refused one may need another's writes."""
     withheld_groups: set[str] = field(default_factory=set)
     """These groups get no further chunk before the whole step has run."""
     awaits_round: bool = False
@@ -84,7 +85,8 @@ class ChunkTrials:
         if trial is None or self._tracker.is_enabled:
             trial = yield from self.run_until_valid(owner, TrialRequest([step]), step)
         run.chunks.append(chunk := chunks[index])
-        if not run.detector.add_locks(trial.locks):
+        is_split = any(has_split_key_update(changes) for _, changes in step.incoming)
+        if is_split or not run.detector.add_locks(trial.locks):
             run.is_divisible = False
         elif isinstance(result := trial.steps[0], Refused):
             if result.refusal.code == AMENDMENT_PENDING:

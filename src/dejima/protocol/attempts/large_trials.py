@@ -8,6 +8,7 @@ from dejima.database.amendments.versions import AMENDMENT_PENDING, check_delta_s
 from dejima.database.chunks import get_chunks
 from dejima.database.interface import Refused, Step, Trial
 from dejima.database.jobs import CaptureStep, LockEstimator, RunLargeStep
+from dejima.database.key_updates import UNSUPPORTED_KEY_UPDATE
 from dejima.database.refusals import StepError
 from dejima.protocol.attempts.chunk_trials import ChunkTrials
 from dejima.protocol.attempts.participant_state import ParticipantState
@@ -58,13 +59,14 @@ class LargeTrials:
         chunks: Sequence[bytes] = ()
         if step.incoming:
             chunks = get_chunks(step.incoming[0][1])
-        elif participation.connection_id is None:
+        elif participation.connection_id is None and not step.replaced_keys:
             [captured] = (
                 yield from self._chunk_trials.run_until_valid(participation, CaptureStep(step), step)
             ).steps
-            if isinstance(captured, Refused):
+            if not isinstance(captured, Refused):
+                chunks, results = captured.chunks, captured.results
+            elif captured.refusal.code != UNSUPPORTED_KEY_UPDATE:
                 return Trial([captured], {})
-            chunks, results = captured.chunks, captured.results
         if chunks:
             trial = yield from self._merge_trials(participation, step, chunks, results)
             if trial and (refusal := trial.steps[0].refusal) and refusal.code == AMENDMENT_PENDING:
