@@ -1,0 +1,156 @@
+"""A join compares the copies first, and its copy deletes only rows that the joiner has given up."""
+
+import pytest
+from msgspec.structs import replace
+
+from dejima.config.model import ColumnType, Group, Share, SharedTable
+from dejima.protocol.membership.plan import Files
+from dejima.protocol.messages import CopyChunk, Decision, GroupOffer, Stage
+from dejima.transactions import Status
+from tests.protocol.scenarios import SqlAction, create_rule_scenario
+
+TABLE = SharedTable(("id",), dict.fromkeys(("id", "value"), ColumnType.INTEGER))
+SCHEMA = """CREATE TABLE entry (id INTEGER PRIMARY KEY, value INTEGER); INSERT INTO entry VALUES (1, 0);
+    CREATE TABLE trip (id INTEGER PRIMARY KEY, value INTEGER);"""
+TRIP_ROWS = "INSERT INTO trip VALUES (1, 0), (2, 0);"
+TRIP_VIEW = "SELECT id, value FROM trip"
+ENTRY_SHARE = Share("base", "entry", view="SELECT id, value FROM entry")
+UPDATE_ENTRY, INSERT_TRIP = "UPDATE entry SET value = 5", "INSERT INTO trip VALUES (7, 7)"
+TRIP_TRIGGER = f"CREATE TRIGGER add_trip AFTER UPDATE ON entry BEGIN {INSERT_TRIP}; END;"
+
+
+def create_scenario(**scripts):
+    """All peers share `entry`, and each has run its script on the private table `trip`."""
+    return create_rule_scenario(**{name: (SCHEMA + sql, ENTRY_SHARE) for name, sql in scripts.items()})
+
+
+def share_trips(scenario, **share_keys):
+    """Install files that add the group `trips` at the peers in `share_keys`."""
+    for name, keys in share_keys.items():
+        alliance, config = scenario.nodes[name].database.storage.files
+        groups = alliance.groups | {"trips": Group(tuple(share_keys), {"trip": TABLE})}
+        shares = (ENTRY_SHARE, Share("trips", "trip", **({"view": TRIP_VIEW} | keys)))
+        scenario.nodes[name].install_files(
+            Files(replace(alliance, groups=groups), replace(config, shares=shares))
+        )
+    scenario.wait_until(
+        lambda: all("trips" in scenario.nodes[name].get_status().groups for name in share_keys)
+    )
+
+
+def get_record(scenario, name, group="trips"):
+    return scenario.nodes[name].node.reconfiguration.records[group]
+
+
+def is_refused(scenario, name, group="trips"):
+    return scenario.nodes[name].node.reconfiguration.proposals[group].is_refused()
+
+
+def list_trip_ids(scenario, name):
+    return [row[0] for row in scenario.select_rows(name, "SELECT id FROM trip ORDER BY id")]
+
+
+@pytest.mark.parametrize(
+    ("origin", "statements", "trigger_sql"),
+    [("b", (INSERT_TRIP, UPDATE_ENTRY), ""), ("a", (UPDATE_ENTRY,), TRIP_TRIGGER)],
+    ids=["local_write", "trigger_of_incoming_write"],
+)
+@pytest.mark.xfail(strict=True)
+def test_write_of_another_group_cannot_change_a_view_during_its_copy(origin, statements, trigger_sql):
+    scenario = create_scenario(a=TRIP_ROWS, b=trigger_sql)
+    chunks = scenario.hold_messages(CopyChunk)
+    share_trips(scenario, a={}, b={})
+    scenario.wait_for_message(CopyChunk)
+
+    transaction = scenario.submit_transaction(origin, *map(SqlAction, statements))
+
+    assert scenario.wait_for_status(transaction) is Status.UNAVAILABLE
+    scenario.release_messages(chunks)
+    scenario.wait_until(lambda: get_record(scenario, "b").stage is Stage.STARTED)
+    assert scenario.select_rows("b", "SELECT value FROM entry") == [(0,)]
+
+
+@pytest.mark.xfail(strict=True)
+def test_copy_waits_for_an_undecided_write_of_its_view():
+    scenario = create_scenario(a=TRIP_ROWS, b=TRIP_TRIGGER)
+    offers = scenario.hold_messages(GroupOffer, receiver="b")
+    share_trips(scenario, a={}, b={})
+    scenario.run_for(1.0)
+    decisions = scenario.hold_messages(Decision, receiver="b")
+    transaction = scenario.submit_transaction("a", SqlAction(UPDATE_ENTRY))
+    scenario.wait_for_message(Decision, receiver="b")
+    scenario.release_messages(offers)
+    scenario.run_for(0.1)
+
+    scenario.release_messages(decisions)
+
+    assert scenario.wait_for_status(transaction) is Status.COMMITTED
+    scenario.run_for(3.0)
+    assert list_trip_ids(scenario, "b") == [7]
+    assert is_refused(scenario, "b")
+
+
+@pytest.mark.parametrize("empty_keys", [{}, {"replace_rows": True}])
+@pytest.mark.xfail(strict=True)
+def test_new_group_copies_from_the_member_that_has_rows(empty_keys):
+    scenario = create_scenario(a="", b=TRIP_ROWS)
+
+    share_trips(scenario, a=empty_keys, b={"replace_rows": True})
+
+    scenario.wait_until(lambda: get_record(scenario, "b").stage is Stage.STARTED)
+    assert list_trip_ids(scenario, "a") == list_trip_ids(scenario, "b") == [1, 2]
+
+
+@pytest.mark.xfail(strict=True)
+def test_removing_replace_rows_stops_the_copy():
+    scenario = create_scenario(a=TRIP_ROWS, b=INSERT_TRIP)
+    chunks = scenario.hold_messages(CopyChunk)
+    share_trips(scenario, a={}, b={"replace_rows": True})
+    scenario.wait_for_message(CopyChunk)
+
+    share_trips(scenario, a={}, b={})
+    scenario.release_messages(chunks)
+
+    scenario.run_for(3.0)
+    assert list_trip_ids(scenario, "b") == [7]
+    assert is_refused(scenario, "b")
+
+
+@pytest.mark.xfail(strict=True)
+def test_partial_copy_stays_partial_under_another_view_and_is_no_source():
+    scenario = create_scenario(a="", b=TRIP_ROWS)
+    share_trips(scenario, a={"view": f"{TRIP_VIEW} WHERE id < 2"}, b={})
+    scenario.run_for(3.0)
+    assert (list_trip_ids(scenario, "a"), is_refused(scenario, "a")) == ([1], True)
+
+    share_trips(scenario, a={}, b={"replace_rows": True})
+
+    scenario.run_for(3.0)
+    assert list_trip_ids(scenario, "b") == [1, 2]
+    assert get_record(scenario, "a").copied_tables == ("trip",)
+    transaction = scenario.submit_transaction("a", SqlAction("UPDATE trip SET value = 1"))
+    assert scenario.wait_for_status(transaction) is Status.UNAVAILABLE
+    share_trips(scenario, a={"replace_rows": True}, b={})
+    scenario.wait_until(lambda: get_record(scenario, "a").stage is Stage.STARTED)
+    assert list_trip_ids(scenario, "a") == [1, 2]
+
+
+@pytest.mark.xfail(strict=True)
+def test_evicted_member_returns_only_with_equal_rows():
+    scenario = create_scenario(a="", b="", c="")
+    original_files = {name: scenario.nodes[name].database.storage.files for name in "ab"}
+    scenario.nodes["c"].crash()
+    for name, (alliance, config) in original_files.items():
+        peers, groups = dict.fromkeys("ab", "main"), {"base": Group(("a", "b"), {"entry": TABLE})}
+        scenario.nodes[name].install_files(Files(replace(alliance, peers=peers, groups=groups), config))
+    scenario.run_for(3.0)
+    transaction = scenario.submit_transaction("a", SqlAction(UPDATE_ENTRY))
+    assert scenario.wait_for_status(transaction) is Status.COMMITTED
+
+    for name, files in original_files.items():
+        scenario.nodes[name].install_files(files)
+    scenario.nodes["c"].start()
+
+    scenario.run_for(5.0)
+    assert get_record(scenario, "a", "base").definition.members == ("a", "b")
+    assert is_refused(scenario, "a", "base")
