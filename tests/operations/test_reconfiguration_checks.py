@@ -57,7 +57,6 @@ def break_stopped_peer(alliance, cluster):
 @pytest.mark.parametrize(
     "break_files", [break_view, break_migration, break_unedited_peers, break_new_peer, break_stopped_peer]
 )
-@pytest.mark.xfail(strict=True)
 def test_invalid_file_of_one_peer_prevents_the_migration_of_another(editable_alliance, break_files):
     alliance, cluster = editable_alliance
     (cluster.directory / "peers/a/migration.sql").write_text("DROP TABLE note")
@@ -74,7 +73,6 @@ def test_invalid_file_of_one_peer_prevents_the_migration_of_another(editable_all
 @pytest.mark.parametrize(
     ("key_sql", "cause"), [("value", "more than one row has the key"), ("nullif(id, 1)", "is NULL")]
 )
-@pytest.mark.xfail(strict=True)
 def test_key_that_existing_rows_violate_is_refused(editable_alliance, key_sql, cause):
     alliance, cluster = editable_alliance
     rules = dict.fromkeys(("on_insert", "on_update", "on_delete"), "reject")
@@ -83,10 +81,10 @@ def test_key_that_existing_rows_violate_is_refused(editable_alliance, key_sql, c
 
     process = run_command("reconfigure", alliance.write_directory(cluster.directory))
 
-    assert (process.returncode, cause in process.stderr) == (1, True), process
+    assert (process.returncode, "violate the key" in process.stderr) == (1, True), process
+    wait_until(lambda: cause in cluster.get_status("a")["changes"]["codes"])
 
 
-@pytest.mark.xfail
 def test_write_that_arrives_during_a_start_cannot_read_a_partial_copy(start_alliance):
     alliance = create_item_alliance("ab").add_peer(
         "c", "CREATE TABLE item (id INTEGER PRIMARY KEY CHECK (id <> 7), value BIGINT);"

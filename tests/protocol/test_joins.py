@@ -55,7 +55,6 @@ def list_trip_ids(scenario, name):
     [("b", (INSERT_TRIP, UPDATE_ENTRY), ""), ("a", (UPDATE_ENTRY,), TRIP_TRIGGER)],
     ids=["local_write", "trigger_of_incoming_write"],
 )
-@pytest.mark.xfail(strict=True)
 def test_write_of_another_group_cannot_change_a_view_during_its_copy(origin, statements, trigger_sql):
     scenario = create_scenario(a=TRIP_ROWS, b=trigger_sql)
     chunks = scenario.hold_messages(CopyChunk)
@@ -70,7 +69,6 @@ def test_write_of_another_group_cannot_change_a_view_during_its_copy(origin, sta
     assert scenario.select_rows("b", "SELECT value FROM entry") == [(0,)]
 
 
-@pytest.mark.xfail(strict=True)
 def test_copy_waits_for_an_undecided_write_of_its_view():
     scenario = create_scenario(a=TRIP_ROWS, b=TRIP_TRIGGER)
     offers = scenario.hold_messages(GroupOffer, receiver="b")
@@ -91,7 +89,6 @@ def test_copy_waits_for_an_undecided_write_of_its_view():
 
 
 @pytest.mark.parametrize("empty_keys", [{}, {"replace_rows": True}])
-@pytest.mark.xfail(strict=True)
 def test_new_group_copies_from_the_member_that_has_rows(empty_keys):
     scenario = create_scenario(a="", b=TRIP_ROWS)
 
@@ -101,7 +98,6 @@ def test_new_group_copies_from_the_member_that_has_rows(empty_keys):
     assert list_trip_ids(scenario, "a") == list_trip_ids(scenario, "b") == [1, 2]
 
 
-@pytest.mark.xfail(strict=True)
 def test_removing_replace_rows_stops_the_copy():
     scenario = create_scenario(a=TRIP_ROWS, b=INSERT_TRIP)
     chunks = scenario.hold_messages(CopyChunk)
@@ -116,7 +112,6 @@ def test_removing_replace_rows_stops_the_copy():
     assert is_refused(scenario, "b")
 
 
-@pytest.mark.xfail(strict=True)
 def test_partial_copy_stays_partial_under_another_view_and_is_no_source():
     scenario = create_scenario(a="", b=TRIP_ROWS)
     share_trips(scenario, a={"view": f"{TRIP_VIEW} WHERE id < 2"}, b={})
@@ -135,7 +130,6 @@ def test_partial_copy_stays_partial_under_another_view_and_is_no_source():
     assert list_trip_ids(scenario, "a") == [1, 2]
 
 
-@pytest.mark.xfail(strict=True)
 def test_evicted_member_returns_only_with_equal_rows():
     scenario = create_scenario(a="", b="", c="")
     original_files = {name: scenario.nodes[name].database.storage.files for name in "ab"}

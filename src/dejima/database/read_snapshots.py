@@ -6,6 +6,7 @@ from contextlib import ExitStack, closing
 from dejima.changes import Row
 from dejima.config.model import SharedTable
 from dejima.database.connect import get_dialect, get_sqlite_path
+from dejima.sql.text import quote_names
 from dejima.values import InvalidValueError, RowCanonicalizer
 
 ViewQueries = dict[tuple[str, str], tuple[str, SharedTable]]
@@ -18,6 +19,8 @@ class ReadSnapshot:
     def __init__(self, database_url: str, views: ViewQueries, script: str = "") -> None:
         """Queries also see the effect of the migration `script`, which is never committed."""
         self._views, self._dialect = views, get_dialect(database_url)
+        self._value_errors: dict[str, str] = {}
+        """By query, the cause of a row without a canonical form."""
         self.stream_rows: Callable[[str], Iterable[Row]]
         with ExitStack() as resources:
             if (path := get_sqlite_path(database_url)) is None:
@@ -51,5 +54,19 @@ class ReadSnapshot:
         for row in self.stream_rows(sql):
             try:
                 yield canonicalize_row(row)
-            except InvalidValueError:
+            except InvalidValueError as error:
+                self._value_errors[sql] = str(error)
                 yield row
+
+    def describe_invalid_row(self, group: str, table: str) -> str:
+        sql, definition = self._views[group, table]
+        if cause := self._value_errors.get(sql):
+            return f"{group}.{table}: {cause}"
+        key = quote_names(definition.key)
+        conditions = ["count(*) > 1", *(f"{quote_names([name])} IS NULL" for name in definition.key)]
+        query = f"SELECT {key} FROM ({sql}) AS s GROUP BY {key} HAVING {' OR '.join(conditions)} LIMIT 1"
+        for row in list(self.stream_rows(query)):
+            if None in row:
+                return f"{group}.{table}: key column {definition.key[row.index(None)]} is NULL"
+            return f"{group}.{table}: more than one row has the key {list(row)}"
+        return ""

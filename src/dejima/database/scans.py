@@ -3,7 +3,7 @@
 from collections import deque
 from collections.abc import Callable, Iterator
 from itertools import islice
-from typing import Generic, NamedTuple, Protocol, TypeVar
+from typing import Generic, NamedTuple, Protocol, TypeVar, runtime_checkable
 
 from dejima.changes import Row
 from dejima.config.model import Alliance, PeerConfig, SharedTable
@@ -24,6 +24,20 @@ class Snapshot(Protocol):
     def get_applied_position(self) -> int: ...
 
     def scan_shared_table(self, group: str, table: str) -> Iterator[Row]: ...
+
+
+@runtime_checkable
+class SupportsRowChecks(Protocol):
+    """A snapshot whose scans yield invalid rows instead of raising an error."""
+
+    def describe_invalid_row(self, group: str, table: str) -> str:
+        """After a scan of the table, return how a row violates its key or a column type, or ""."""
+
+
+class GroupSummary(NamedTuple):
+    position: int
+    tables: dict[str, RangeSummary]
+    invalid_row_cause: str
 
 
 class Scan(Protocol[Result]):
@@ -82,13 +96,14 @@ class InlineScan(Generic[Result]):
         self._results.clear()
 
 
-def summarize_group(
-    group: str, tables: dict[str, SharedTable], snapshot: Snapshot
-) -> Iterator[tuple[int, dict[str, RangeSummary]]]:
-    """Yield the position of `snapshot` with the summary of each table."""
+def summarize_group(group: str, tables: dict[str, SharedTable], snapshot: Snapshot) -> Iterator[GroupSummary]:
     position = snapshot.get_applied_position()
     scan = snapshot.scan_shared_table
-    yield position, {name: summarize_rows(scan(group, name), tables[name], KeyRanges()) for name in tables}
+    summaries = {name: summarize_rows(scan(group, name), tables[name], KeyRanges()) for name in tables}
+    causes = []
+    if isinstance(snapshot, SupportsRowChecks):
+        causes = [snapshot.describe_invalid_row(group, name) for name in tables]
+    yield GroupSummary(position, summaries, next(filter(None, causes), ""))
 
 
 def list_keys(

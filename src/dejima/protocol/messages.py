@@ -335,6 +335,12 @@ class GroupOffer(_Message, tag=30):
     """By the definition that is in effect at the sender."""
     refused_nonce: int = 0
     """The receiver's proposal, if a switch found that the copies differ."""
+    is_empty: bool = False
+    """The sender joins, and its views show no row."""
+    is_partial: bool = False
+    """The sender joins, and has begun to copy rows from another member."""
+    has_invalid_rows: bool = False
+    """A proposed view of the sender violates the key or a column type of its table."""
 
 
 class SwitchRequest(_Message, tag=31):

@@ -119,4 +119,5 @@ async def start_peer(
     service.get_certificate_expiry_time = process.get_certificate_expiry_time
     process.reloader.loaders.append(load_credentials)
     process.reloader.install_launch = service.install_launch
+    process.reloader.check_launch = service.check_launch
     process.reloader.load_initial_files()

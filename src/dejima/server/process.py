@@ -21,6 +21,7 @@ from dejima.server.reloads import Reloader
 EXPIRY_CHECK_SECONDS = 3600
 READY_CHECK_SECONDS = 0.02
 FENCE_CHECK_SECONDS = 1.0
+REFUSAL_RETENTION_SECONDS = 5.0
 
 logger = logging.getLogger(__name__)
 
@@ -38,6 +39,8 @@ class NodeProcess:
         self.launch = publications.merge_into(launch)
         self.resources = resources
         self._client_expiry_time = math.inf
+        self._reload_count = 0
+        self._refusal_timer: asyncio.TimerHandle | None = None
         self.identity = TlsIdentity(self.launch)
         self.reloader = Reloader(launch, publications)
         self.reloader.loaders.append(self.identity.prepare_reload)
@@ -52,6 +55,8 @@ class NodeProcess:
     async def run_until_stopped(self, reload_launch: Callable[[], Launch]) -> None:
         loop = asyncio.get_running_loop()
         stop_event = asyncio.Event()
+        (self.data_directory / "dry_run").unlink(missing_ok=True)
+        self._erase_refusal()
         loop.add_signal_handler(signal.SIGTERM, stop_event.set)
         loop.add_signal_handler(signal.SIGINT, stop_event.set)
         loop.add_signal_handler(signal.SIGHUP, self._reload_configuration, reload_launch)
@@ -109,13 +114,33 @@ class NodeProcess:
             self.failure.set_result(error)
 
     def _reload_configuration(self, reload_launch: Callable[[], Launch]) -> None:
-        """Write the file `reloaded` for the command that sent the signal. It has the cause of any refusal."""
-        report = partial(self._write_file, "reloaded")
+        """With the file `dry_run`, the command that sent the signal asks only for a check."""
+        dry_run_file = self.data_directory / "dry_run"
+        self._reload_count += 1
+        report = partial(self._report_reload, self._reload_count)
         try:
-            self.reloader.reload_files(reload_launch(), report)
+            is_dry_run = dry_run_file.exists()
+            dry_run_file.unlink(missing_ok=True)
+            (self.reloader.check_files if is_dry_run else self.reloader.reload_files)(reload_launch(), report)
         except (DejimaError, OSError) as error:
             logger.error("reload_failed", extra={"cause": str(error)})
             report(str(error))
+
+    def _report_reload(self, number: int, cause: str) -> None:
+        """Answer the latest signal in the file `reloaded`. A refusal may quote rows, so it expires."""
+        if number == self._reload_count:
+            self._write_file("reloaded", cause)
+            if self._refusal_timer is not None:
+                self._refusal_timer.cancel()
+            if cause:
+                self._refusal_timer = asyncio.get_running_loop().call_later(
+                    REFUSAL_RETENTION_SECONDS, self._erase_refusal
+                )
+
+    def _erase_refusal(self) -> None:
+        with suppress(FileNotFoundError):
+            if (self.data_directory / "reloaded").read_text():
+                self._write_file("reloaded", "its cause was not read in time; repeat the command")
 
     def _write_file(self, name: str, text: str) -> Path:
         temporary_file = self.data_directory / f"{name}.tmp"

@@ -25,6 +25,8 @@ class Reloader:
         """Each is part of every activation."""
         self.install_launch: Callable[[Launch, Activation, Callable[[str], None]], None] = _install_at_once
         """A peer first checks the launch's rules. See `InstallationRequest` for the two callbacks."""
+        self.check_launch: Callable[[Launch, Callable[[str], None]], None] = lambda _, report: report("")
+        """Reports why `install_launch` would refuse the launch's migration, or ""."""
         self._active: Activation | None = None
         self._accepted: Activation | None = None
 
@@ -37,10 +39,6 @@ class Reloader:
 
     def reload_files(self, launch: Launch, report: Callable[[str], object] = lambda _: None) -> None:
         """Raise `DejimaError`, or call `report` with "" at the activation and with the cause at a refusal."""
-        running, reloaded = _get_fixed_values(self._launch), _get_fixed_values(launch)
-        for key, value in running.items():
-            if reloaded[key] != value:
-                raise DejimaError(f"{key} cannot change while {self._launch.name} runs")
         activation = self._prepare_activation(launch)
         self.install_launch(
             self._publications.merge_into(launch),
@@ -48,6 +46,11 @@ class Reloader:
             partial(self._finish_reload, activation, report),
         )
         self._launch = launch
+
+    def check_files(self, launch: Launch, report: Callable[[str], None]) -> None:
+        """Like `reload_files` without any effect. Rules are compiled only together with a new migration."""
+        self._prepare_activation(launch)
+        self.check_launch(self._publications.merge_into(launch), report)
 
     def adopt_publication(self, signed_publication: bytes) -> None:
         """This does not read the node's configuration again, which may have unfinished edits."""
@@ -71,6 +74,10 @@ class Reloader:
         report(cause)
 
     def _prepare_activation(self, launch: Launch) -> Activation:
+        running, reloaded = _get_fixed_values(self._launch), _get_fixed_values(launch)
+        for key, value in running.items():
+            if reloaded[key] != value:
+                raise DejimaError(f"{key} cannot change while {self._launch.name} runs")
         merged = self._publications.merge_into(launch)
         activations = [load(merged) for load in self.loaders]
 

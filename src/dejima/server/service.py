@@ -68,13 +68,24 @@ class RunningPeer:
         self._announced_position = peer.position
         driver.poll_listeners.append(self._announce_commits)
         peer.reconfiguration.listeners.append(self._handle_reconfiguration)
+        peer.reconfiguration.find_read_refusal = self.find_read_refusal
         self.partial_copy_pattern = self._compile_partial_copy_pattern()
 
+    def check_launch(self, launch: Launch, on_finished: Callable[[str], None]) -> None:
+        self.install_launch(launch, lambda: None, on_finished, is_dry_run=True)
+
     def install_launch(
-        self, launch: Launch, activate: Callable[[], None], on_finished: Callable[[str], None]
+        self,
+        launch: Launch,
+        activate: Callable[[], None],
+        on_finished: Callable[[str], None],
+        *,
+        is_dry_run: bool = False,
     ) -> None:
         assert isinstance(launch, PeerLaunch)
-        request = InstallationRequest(Files(launch.alliance, launch.peer), activate, on_finished)
+        request = InstallationRequest(
+            Files(launch.alliance, launch.peer), activate, on_finished, is_dry_run=is_dry_run
+        )
         self._peer.reconfiguration.request_installation(request)
         self._driver.schedule_poll()
 
@@ -127,8 +138,6 @@ class RunningPeer:
 
     def submit(self, request: TransactionRequest, reply: ReplyCallback) -> None:
         refusal = self._check_admission(request.idempotency_key)
-        for statement in request.statements if self.partial_copy_pattern and self.is_ready() else ():
-            refusal = refusal or self.find_read_refusal(statement.sql)
         self._call_peer(self._peer.submit, request, reply, time(), refusal)
 
     async def get_outcome(self, idempotency_key: str) -> Outcome | None:

@@ -7,14 +7,12 @@ from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from pathlib import Path
 
-import msgspec
-
 from dejima.config.alliance import list_nodes, load_alliance
-from dejima.config.launch import PeerLaunch
 from dejima.errors import DejimaError
 from dejima.protocol.interface import PeerStatus
 from dejima.tools import cluster
 from dejima.tools.credentials import NodeDirectory, is_deployment
+from dejima.tools.edit_checks import check_edits, list_edits
 from dejima.tools.endpoints import find_endpoints
 from dejima.tools.files import write_private_file
 from dejima.tools.manifest import ClusterError, Manifest, RunDirectory
@@ -58,48 +56,60 @@ def reload_nodes(
 
 
 def _reload_cluster(directory: Path, host: str | None, deadline: float) -> Manifest:
-    """Reload the peers with edited files first. If one refuses, all return to their previous launches."""
+    """Check the files of all nodes before any installs them. After a refusal, all keep their launches."""
     run_directory = RunDirectory(directory)
     patterns = ("*.json", "launch/*", "certificates/*")
     previous = {file: file.read_bytes() for pattern in patterns for file in run_directory.path.glob(pattern)}
-    manifest = cluster.prepare_cluster(directory, host)
-    running = {name: Path(entry.data_directory) for name, entry in manifest.nodes.items() if entry.pid}
-    edited = {
-        name: path
-        for name, path in running.items()
-        if name in manifest.peers and _is_edited(run_directory.get_launch_file(name), previous)
-    }
+    edited: dict[str, Path] = {}
     try:
+        manifest = cluster.prepare_cluster(directory, host)
+        running = {name: Path(entry.data_directory) for name, entry in manifest.nodes.items() if entry.pid}
+        edits = list_edits(run_directory, manifest, host, previous)
+        # The installation of a single edit is its check, so its writes wait for only one.
+        is_single = len(edits) == 1 and edits.keys() <= running.keys()
+        unchecked = edits if is_single else {}
+        check_edits(directory, {name: edits[name] for name in edits.keys() - unchecked.keys()}, running)
+        checked = {name: path for name, path in running.items() if name not in unchecked}
+        edited = {name: path for name, path in running.items() if name in edits}
+        _signal_nodes(checked, deadline, is_dry_run=True)
         _signal_nodes(edited, deadline)
-    except ClusterError:
+    except ReloadPendingError:
+        raise
+    except DejimaError:
         for file, content in previous.items():
             write_private_file(file, content)
-        with suppress(ClusterError):
+        with suppress(DejimaError):
             _signal_nodes(edited, deadline)
         raise
     _signal_nodes({name: path for name, path in running.items() if name not in edited}, deadline)
     return manifest
 
 
-def _is_edited(launch_file: Path, previous: dict[Path, bytes]) -> bool:
-    old, new = (
-        msgspec.json.decode(text, type=PeerLaunch)
-        for text in (previous[launch_file], launch_file.read_bytes())
-    )
-    return old.peer != new.peer
-
-
-def _signal_nodes(data_directories: dict[str, Path], deadline: float) -> None:
+def _signal_nodes(data_directories: dict[str, Path], deadline: float, *, is_dry_run: bool = False) -> None:
+    """Return once all nodes have accepted their files, and raise `ClusterError` once all have answered."""
+    pids = {name: _require_ready_pid(name, path) for name, path in data_directories.items()}
     for name, path in data_directories.items():
         (path / "reloaded").unlink(missing_ok=True)
-        os.kill(_require_ready_pid(name, path), signal.SIGHUP)
-    for name, path in data_directories.items():
-        while not (path / "reloaded").exists():
-            _require_ready_pid(name, path)
-            if time.monotonic() > deadline:
-                raise ReloadPendingError(f"{name} is still installing its files")
-            time.sleep(POLL_INTERVAL_SECONDS / 10)
-        if cause := (path / "reloaded").read_text():
+        (path / "dry_run").unlink(missing_ok=True)
+        if is_dry_run:
+            (path / "dry_run").touch()
+        os.kill(pids[name], signal.SIGHUP)
+    causes: dict[str, str] = {}
+    while remaining := [name for name in data_directories if name not in causes]:
+        if time.monotonic() > deadline and any(causes.values()):
+            break
+        if time.monotonic() > deadline and is_dry_run:
+            raise ClusterError(f"{remaining[0]} has not finished the check of its files, so nothing changed")
+        if time.monotonic() > deadline:
+            raise ReloadPendingError(f"{remaining[0]} is still installing its files")
+        time.sleep(POLL_INTERVAL_SECONDS / 10)
+        _require_ready_pid(remaining[0], data_directories[remaining[0]])
+        for name in remaining:
+            with suppress(FileNotFoundError):
+                causes[name] = (file := data_directories[name] / "reloaded").read_text()
+                file.unlink()
+    for name in data_directories:
+        if cause := causes.get(name):
             raise ClusterError(f"{name} keeps its configuration, because the change is refused: {cause}")
 
 

@@ -72,7 +72,7 @@ class RowWriter:
         # A step with `replay` is this member's own write, to which no `reject` rule applies.
         step = Step(replay=None if is_join else [], incoming=[(view, changes)])
         [trial] = yield RunTrials([TrialRequest([step])])
-        view_changes = self._tracker.split_changes([step], trial)
+        view_changes = self._tracker.split_changes([step], trial, is_copy=True)
         is_valid = not (
             own_rows is None or self.is_stopped or self._history.is_stale(trial.locks, position, {})
         )

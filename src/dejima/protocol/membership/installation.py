@@ -61,6 +61,8 @@ class InstallationRequest:
     """Called once with the cause of the refusal, or "". After a refusal, the caller undoes any activation."""
     reads: tuple[LockSet, int] | None = None
     """The locks and the position of the reads on which the migration's text depends."""
+    is_dry_run: bool = False
+    """Only check the witness sets and the migration of `files`, and install nothing."""
     is_activated: bool = False
     is_started: bool = False
 
@@ -105,6 +107,8 @@ class Installer:
     def request_installation(self, request: InstallationRequest) -> None:
         """Raise `ConfigurationError`, without any effect, if the files change the witness sets."""
         files = request.files
+        if request.is_dry_run:
+            return self._request_dry_run(request)
         self._record_nodes(files.alliance)
         self._outbox.log(self.record)
         self.error, self._lock_tick = "", self._clock.tick
@@ -119,6 +123,18 @@ class Installer:
             # The session still holds the peer lock, so no waiting write can come between the two.
             self._locks.acquire_peer_lock(self._owner)
         self._update_alliance()
+
+    def _request_dry_run(self, request: InstallationRequest) -> None:
+        self._check_witness_sets(request.files.alliance)
+        pending = self.pending
+        if not self._needs_migration(request.files):
+            request.on_finished("")
+        elif pending is None or pending.is_dry_run:
+            self.pending, self._lock_tick = request, self._clock.tick
+        elif _list_migration_digests(pending.files) == _list_migration_digests(request.files):
+            request.on_finished("")  # The pending installation runs this script in any case.
+        else:
+            request.on_finished("it is still installing earlier files; repeat the command afterwards")
 
     def activate_request(self, request: InstallationRequest) -> None:
         if not request.is_activated:
@@ -142,13 +158,6 @@ class Installer:
         self.files = files
         self._groups.targets = {name: files.create_target(name, record) for name, record in records.items()}
         self._update_alliance()
-
-    def reserve_view(self, name: str) -> bool:
-        """Begin to refuse local writes to the view that a copy will fill. None may still be in flight."""
-        if any(name in (entry.view_changes or ()) for entry in self._apply_queue.queue):
-            return False
-        self._groups.set_stage(name, Stage.COPYING)
-        return True
 
     def advance_installation(self) -> None:
         waited_ticks = self._clock.tick - self._lock_tick
@@ -188,7 +197,7 @@ class Installer:
 
     def _finish_installation(self, request: InstallationRequest, error: str = "") -> Procedure[None]:
         request.is_started = True
-        if not error:
+        if not (error or request.is_dry_run):
             try:
                 yield from self.install_files(request.files)
             except ConfigurationError as configuration_error:
@@ -197,12 +206,13 @@ class Installer:
         if not error:
             self.activate_request(request)
         if self.pending is request:
-            self.pending, self.error = None, error
+            self.pending, self.error = None, self.error if request.is_dry_run else error
         if self._empty_check is not None:
             self._empty_check.close()
         self._migrating = self._empty_check = None
         self._runner.is_paused = self._is_checker_loaded = False
-        self._on_installed()
+        if not request.is_dry_run:
+            self._on_installed()
         self._locks.release(self._owner)
         request.on_finished(error)
 
@@ -229,8 +239,8 @@ class Installer:
             return
         self._check.close()
         self._check = None
-        if verdict.refusal:
-            error = f"migration.sql was not applied: {verdict.refusal}"
+        if verdict.refusal or request.is_dry_run:
+            error = verdict.refusal and f"migration.sql was not applied: {verdict.refusal}"
             self._jobs.run_procedure(self._finish_installation(request, error))
             return
         records: dict[str, GroupRecord] = {}
@@ -247,7 +257,7 @@ class Installer:
         on_applied = partial(self._jobs.run_procedure, self._finish_installation(request))
         self._apply_queue.enqueue_local(QueuedCommit(commit, {}, on_applied))
 
-    def _record_nodes(self, alliance: Alliance) -> None:
+    def _check_witness_sets(self, alliance: Alliance) -> None:
         """Refuse to look for a decision at other witnesses than those that may hold it."""
         record = self.record
         changed = [
@@ -264,9 +274,12 @@ class Installer:
             cause = "it has changed since this peer first started, and the former witnesses hold decisions"
             fix = "restore it; to replace a witness, keep its name and change its address and generation"
             raise ConfigurationError(ALLIANCE_FILE_NAME, changed[0], cause, fix)
-        home_sets = record.home_sets | alliance.peers
+
+    def _record_nodes(self, alliance: Alliance) -> None:
+        self._check_witness_sets(alliance)
+        home_sets = self.record.home_sets | alliance.peers
         self.record = replace(
-            record,
+            self.record,
             home_sets=alliance.peers if home_sets == alliance.peers else home_sets,
             witness_sets=alliance.witness_sets,
         )

@@ -5,7 +5,7 @@ from functools import partial
 from random import Random
 from typing import Any
 
-from dejima.database.interface import Commit
+from dejima.database.interface import Commit, Step, StepResult
 from dejima.database.jobs import Procedure, ReserveKeys
 from dejima.protocol import messages
 from dejima.protocol.apply.history import CommitHistory
@@ -41,6 +41,7 @@ from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import GroupRecord, Installed, Record, decode_configuration
 from dejima.protocol.transactions.table import TransactionTable
 from dejima.protocol.trial_runner import TrialRunner
+from dejima.transactions import Refusal
 
 _RELEASE_INTERVAL_TICKS = 10
 
@@ -101,7 +102,18 @@ class Reconfiguration:
             roster, clock, outbox, fencing, groups, locks, attempts, participant, coordinator, receivers
         )
         self._negotiator = Negotiator(
-            roster, clock, outbox, random, fencing, groups, installer, tracker, receivers, switches
+            roster,
+            clock,
+            outbox,
+            random,
+            fencing,
+            groups,
+            installer,
+            tracker,
+            receivers,
+            switches,
+            attempts,
+            apply_queue,
         )
         self._evictions = Evictions(roster, outbox, groups, consensus, transactions, attempts, delivery)
         self._resynchronizer = Resynchronizer(
@@ -120,11 +132,19 @@ class Reconfiguration:
         )
         apply_queue.observer = self
         self.proposals = self._negotiator.proposals
-        tracker.find_refusal = Withdrawals(groups, self.proposals).find_refusal
+        self._withdrawals = Withdrawals(groups, self.proposals)
+        tracker.find_refusal = self._find_refusal
+        self.find_read_refusal: Callable[[str], Refusal | None] = lambda _: None
+        """Returns the refusal of SQL that could read a partial copy."""
         self.records, self.listeners = groups.records, groups.listeners
         self.is_active = True
         """Whether `advance_changes` has anything to do."""
         self._clock.add_timer(self._handle_tick, lambda: self.is_active)
+
+    def _find_refusal(self, step: Step, result: StepResult) -> Refusal | None:
+        """Check after the trial, because a copy can begin while an admitted write waits."""
+        refusals = (self.find_read_refusal(statement.sql) for statement in step.statements)
+        return next(filter(None, refusals), None) or self._withdrawals.find_refusal(step, result)
 
     def install_at_start(self, files: Files, installed: Installed | None) -> Procedure[None]:
         yield from self._installer.install_at_start(files, installed)
@@ -137,7 +157,8 @@ class Reconfiguration:
 
     def request_installation(self, request: InstallationRequest) -> None:
         self._installer.request_installation(request)
-        if self._fencing.is_resynchronizing:  # It installs nothing yet, and may wait for an evicted peer.
+        if self._fencing.is_resynchronizing and not request.is_dry_run:
+            # It installs nothing yet, and may wait for an evicted peer.
             self._roster.listed_peers = request.files.alliance.peers.keys()
         self.is_active = True
         self._activate_if_stalled()

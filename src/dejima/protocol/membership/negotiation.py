@@ -9,6 +9,8 @@ from random import Random
 
 from msgspec.structs import replace
 
+from dejima.protocol.apply.queue import ApplyQueue
+from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import TICK_SECONDS, Clock
 from dejima.protocol.decision.fencing import Fencing
 from dejima.protocol.membership import plan
@@ -18,7 +20,7 @@ from dejima.protocol.membership.installation import Installer
 from dejima.protocol.membership.proposal import Proposal
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.switch import Switches
-from dejima.protocol.membership.tracking import Tracker
+from dejima.protocol.membership.tracking import TrackedCopy, Tracker
 from dejima.protocol.messages import GroupOffer, Stage
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.recent import RecentMap
@@ -39,6 +41,8 @@ class Negotiator:
     _tracker: Tracker
     _receivers: Receivers
     _switches: Switches
+    _attempts: AttemptTable
+    _apply_queue: ApplyQueue
 
     def __post_init__(self) -> None:
         self.proposals: dict[str, Proposal] = {}
@@ -107,7 +111,9 @@ class Negotiator:
         offer = GroupOffer(name, compute_fingerprint(target.definition), record.stage)
         offer.nonce, offer.is_requested = 1 + self._random.getrandbits(62), is_requested
         keeps_view = record.stage is Stage.STARTED and plan.has_same_views(record, target)
-        offer.has_new_view = target.stage is Stage.STARTED and not keeps_view
+        # A member that was evicted while it was down does not know that it joins.
+        adds_member = not set(target.definition.members) <= set(old_members)
+        offer.has_new_view = target.stage is Stage.STARTED and (adds_member or not keeps_view)
         self.proposals[name] = Proposal(
             self._roster.name, target, tuple(sorted(parties)), {self._roster.name: offer}
         )
@@ -132,10 +138,23 @@ class Negotiator:
             self._track_copy(proposal)
             if not any(offer.is_requested for offer in proposal.list_consenting_offers()):
                 del self.proposals[name]
+            elif proposal.copy is not None and proposal.copy.invalid_row_cause:
+                self._refuse_invalid_rows(proposal, proposal.copy)
             elif proposal.offer.stage is Stage.INITIAL:
                 self._advance_first_start(name, proposal)
             else:
                 self._advance_change(name, proposal)
+
+    def _refuse_invalid_rows(self, proposal: Proposal, copy: TrackedCopy) -> None:
+        """Refuse the current proposal of each party, and scan again when one of them makes another."""
+        nonces = proposal.collect_nonces()
+        has_invalid_rows = proposal.refused_nonces.items() <= nonces.items()
+        proposal.refused_nonces, proposal.differences = (nonces, []) if has_invalid_rows else ({}, None)
+        if not has_invalid_rows:
+            copy.discard_digests()
+        own = replace(proposal.offer, is_scanned=False, is_ready=False, has_invalid_rows=has_invalid_rows)
+        own.refused_nonce = own.nonce if has_invalid_rows else 0
+        self._send_offer(proposal, own, proposal.parties)
 
     def _advance_first_start(self, name: str, proposal: Proposal) -> None:
         """The first member by name compares with all the others, and they with it."""
@@ -165,7 +184,7 @@ class Negotiator:
         self._send_offer(proposal, own, receivers)
 
     def _advance_change(self, name: str, proposal: Proposal) -> None:
-        own, leader = replace(proposal.offer), proposal.find_leader()
+        own, leader = replace(proposal.offer, has_invalid_rows=False), proposal.find_leader()
         digests = proposal.copy.digests if proposal.copy else {}
         if digests is not None:
             own.is_scanned = True
@@ -173,6 +192,11 @@ class Negotiator:
                 share.replace_rows or not digests.get(share.table) for share in proposal.target.shares
             )
             own.takes_rows = own.stage is Stage.COPYING or (own.stage is Stage.JOINING and is_replaceable)
+            is_joining = own.stage in (Stage.JOINING, Stage.COPYING)
+            own.is_empty = is_joining and not any(digests.values())
+            own.is_partial = own.stage is Stage.COPYING or bool(
+                self._groups.records.get(name, proposal.target).copied_tables
+            )
         own.is_ready = digests is not None and leader is not None and not proposal.is_omitted
         if (
             own.is_ready
@@ -182,6 +206,8 @@ class Negotiator:
         ):
             own.is_ready = self._advance_copy(name, proposal, leader)
             own.stage = self._groups.records[name].stage
+        elif proposal.copy is not None:
+            proposal.copy.reserve_tick = None
         own.refused_nonce = own.nonce if proposal.refused_nonces == proposal.collect_nonces() else 0
         self._send_offer(proposal, own, tuple({*proposal.parties, *proposal.offers}))
         is_due = (
@@ -195,7 +221,7 @@ class Negotiator:
         assert proposal.copy is not None
         receiver = self._receivers.by_group.get(name)
         if receiver is None:
-            if proposal.offer.stage is Stage.COPYING or self._installer.reserve_view(name):
+            if proposal.offer.stage is Stage.COPYING or self._reserve_view(name, proposal.copy):
                 self._receivers.start_copy(
                     name, proposal.offer.fingerprint, proposal.copy, source, is_proposed=True
                 )
@@ -215,6 +241,17 @@ class Negotiator:
             return False
         self._receivers.stop_copy(name)
         return False
+
+    def _reserve_view(self, name: str, copy: TrackedCopy) -> bool:
+        """Refuse writes to the view that a copy will fill, and return True once none is in flight."""
+        if copy.reserve_tick is None:
+            copy.reserve_tick = self._clock.tick
+        if any(entry.start_tick <= copy.reserve_tick for entry in self._attempts.participations.values()):
+            return False
+        if any(entry.view_changes is None or name in entry.view_changes for entry in self._apply_queue.queue):
+            return False
+        self._groups.set_stage(name, Stage.COPYING)
+        return True
 
     def _send_offer(self, proposal: Proposal, offer: GroupOffer, receivers: tuple[str, ...]) -> None:
         if offer == proposal.offer and self._clock.tick < proposal.send_tick:

@@ -69,12 +69,18 @@ def plan_records(records: dict[str, GroupRecord], files: Files, new_stage: Stage
         elif record is None or record.stage is Stage.LEFT:
             planned[name] = replace(target, stage=new_stage)
         else:
-            # Another view may show rows of this member, which a running copy would delete.
-            keeps_stage = record.stage is Stage.INITIAL or has_same_views(record, target)
-            planned[name] = replace(target, stage=Stage.JOINING)
-            if keeps_stage:
-                planned[name] = replace(target, stage=record.stage, copied_tables=record.copied_tables)
+            keeps_stage = record.stage is Stage.INITIAL or _may_continue_copy(record, target)
+            stage = record.stage if keeps_stage else Stage.JOINING
+            planned[name] = replace(target, stage=stage, copied_tables=record.copied_tables)
     return planned
+
+
+def _may_continue_copy(record: GroupRecord, target: GroupRecord) -> bool:
+    """Return False if the copy could delete rows of this member that `target` does not give up."""
+    old_tables, new_tables = (
+        {share.table for share in entry.shares if share.replace_rows} for entry in (record, target)
+    )
+    return has_same_views(record, target) and old_tables <= new_tables
 
 
 def suspend_changed_groups(records: dict[str, GroupRecord], files: Files) -> dict[str, GroupRecord]:

@@ -31,6 +31,11 @@ def describe_progress(proposal: Proposal, receiver: CopyReceiver | None) -> str:
 
 def _describe_refusal(proposal: Proposal, receiver: CopyReceiver | None) -> str:
     offer = proposal.offer
+    if others := [party for party, each in proposal.offers.items() if each.has_invalid_rows]:
+        summary = f"existing rows of {', '.join(others)} violate the key or a column type of a shared table"
+        cause = proposal.copy.invalid_row_cause if proposal.copy else ""
+        fix = "correct the rows, or make the view convert or exclude them"
+        return "\n  ".join(filter(None, [summary, cause, fix]))
     if others := sorted(set(proposal.list_initial_conflicts()) & set(proposal.list_missing_consents())):
         return f"the alliance.toml of {', '.join(others)} defines group {offer.group} differently"
     if proposal.differences is None:

@@ -53,9 +53,12 @@ class Proposal:
             return None
         return min(self.parties, key=self._rank_party)
 
-    def _rank_party(self, party: str) -> tuple[bool, bool, bool, str]:
+    def _rank_party(self, party: str) -> tuple[bool | str, ...]:
+        """An empty or partial copy comes last: as the source, it would delete the rows of the others."""
         offer = self.offers[party]
         return (
+            offer.is_empty,
+            offer.is_partial,
             offer.takes_rows,
             offer.stage is not Stage.STARTED,
             party not in self.target.definition.members,
@@ -82,5 +85,5 @@ class Proposal:
     def is_refused(self) -> bool:
         nonce = self.offer.nonce
         return any(offer.refused_nonce == nonce for offer in self.offers.values()) or bool(
-            self.list_initial_conflicts()
+            self.offer.has_invalid_rows or self.list_initial_conflicts()
         )

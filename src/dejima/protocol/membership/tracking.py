@@ -11,9 +11,10 @@ from itertools import filterfalse
 
 from dejima.changes import RowChange, is_key_update_marker
 from dejima.config.model import SharedTable
+from dejima.database.chunks import expand_changes
 from dejima.database.interface import Accepted, Refused, Step, StepResult, Trial
 from dejima.database.ranges import KeyRanges, RangeSummary, summarize_rows
-from dejima.database.scans import Scan, ScanError, ScanRunner, TableKey, summarize_group
+from dejima.database.scans import GroupSummary, Scan, ScanError, ScanRunner, TableKey, summarize_group
 from dejima.protocol.apply.queue import QueuedCommit, ViewChanges
 from dejima.protocol.clock import Clock
 from dejima.protocol.membership.groups import Groups
@@ -24,6 +25,17 @@ COPY_ID = "resynchronization"
 """The transaction id of every commit that copies rows from another member."""
 
 _RESCAN_TICKS = 50
+
+
+def _is_relayed(step: Step, changes: dict[str, list[RowChange]], view: str, groups: Iterable[str]) -> bool:
+    """Return whether `step` is another member's write, and `groups` share each row that it changes in `view`.
+
+    A copy cannot undo such a change, because it never changes another group.
+    """
+    if step.statements or step.replay or not (step.incoming or step.prediction):
+        return False
+    keys = {change[:2] for group in groups for change in expand_changes(changes.get(group, []))}
+    return all(change[:2] in keys for change in expand_changes(changes.get(view, [])))
 
 
 class TrackedCopy:
@@ -37,7 +49,11 @@ class TrackedCopy:
         """Each receives the key of every changed row."""
         self.large_commit_count = 0
         """The changes of a large commit are not tracked, so it outdates the digests and the key queues."""
-        self.scan: Scan[tuple[int, dict[str, RangeSummary]]] | None = None
+        self.invalid_row_cause = ""
+        """How a row that the scan found violates the key or a column type."""
+        self.reserve_tick: int | None = None
+        """Since when writes to the view are refused, because a copy is about to fill it."""
+        self.scan: Scan[GroupSummary] | None = None
         self.scan_tick = 0
         self.scan_error = ""
         self._scan_position = 0
@@ -66,17 +82,17 @@ class TrackedCopy:
                     if total := (digests.pop(residue, 0) + sign * digest) % 2**64:
                         digests[residue] = total
 
-    def finish_scan(self, position: int, summaries: dict[str, RangeSummary]) -> None:
+    def finish_scan(self, position: int, summaries: dict[str, RangeSummary], invalid_row_cause: str) -> None:
         changes = [change for later, changes in self._unscanned if later > position for change in changes]
         self.discard_digests()
         self.digests = {table: summary.digests for table, summary in summaries.items()}
-        self._scan_position = position
+        self._scan_position, self.invalid_row_cause = position, invalid_row_cause
         self._update_digests(changes)
 
     def discard_digests(self) -> None:
         if self.scan is not None:
             self.scan.close()
-        self.digests, self.scan, self._unscanned = None, None, []
+        self.digests, self.scan, self._unscanned, self.invalid_row_cause = None, None, [], ""
 
 
 class Tracker:
@@ -116,7 +132,7 @@ class Tracker:
                 copy.scan_error, copy.scan_tick = str(error), self._clock.tick + _RESCAN_TICKS
 
     def _is_idle(self) -> bool:
-        return len(self._groups.unstarted) == len(self._groups.states)
+        return all(self._groups.records[name].stage is Stage.INITIAL for name in self._groups.states)
 
     def find_withdrawn_step(self, steps: Sequence[Step], trial: Trial) -> tuple[int, Refused] | None:
         """Return the index and the result of the first step that would send rows of a withdrawn share."""
@@ -132,8 +148,11 @@ class Tracker:
             trial.steps[index:] = [refused] * (len(steps) - index)
         return self.split_changes(steps, trial)
 
-    def split_changes(self, steps: Sequence[Step], trial: Trial) -> ViewChanges:
-        """Return the changes of all views, and leave in `trial` only those of the groups in effect."""
+    def split_changes(self, steps: Sequence[Step], trial: Trial, *, is_copy: bool = False) -> ViewChanges:
+        """Return the changes of all views, and leave in `trial` only those of the groups in effect.
+
+        Unless `is_copy`, changes that a copy would undo stay too, so that the executor refuses their step.
+        """
         view_changes: ViewChanges = {}
         for step, result in zip(steps, trial.steps, strict=True):
             if not isinstance(result, Accepted):
@@ -142,11 +161,18 @@ class Tracker:
                 for view, changes in result.get_net_changes().items():
                     view_changes.setdefault(view, []).extend(filterfalse(is_key_update_marker, changes))
             visible = self._select_changes(result.changes, Stage.STARTED, Stage.INITIAL, Stage.SUSPENDED)
-            if not visible and not step.incoming:
-                # The copy would undo this local write, so the executor must see and refuse it.
-                visible = self._select_changes(result.changes, Stage.COPYING)
+            for view in () if is_copy else list(filter(self._is_reserved, result.changes)):
+                if not _is_relayed(step, result.get_net_changes(), view, visible):
+                    visible = visible | {view: result.changes[view]}
             result.changes = visible
         return view_changes
+
+    def _is_reserved(self, view: str) -> bool:
+        """Return whether a copy is filling `view`, has partly filled it, or is about to."""
+        record, copy = self._groups.records.get(view), self._copies.get(view)
+        if record is not None and (record.stage is Stage.COPYING or record.copied_tables):
+            return True
+        return copy is not None and copy.reserve_tick is not None
 
     def _select_changes(
         self, changes: dict[str, list[RowChange]], *stages: Stage

@@ -1,0 +1,29 @@
+"""Compiles a member's rules against the schema of its database, without changing that."""
+
+from contextlib import closing, suppress
+
+from msgspec.structs import replace
+
+from dejima.config.model import Alliance, PeerConfig
+from dejima.database.connect import MEMORY_URL, get_sqlite_path, open_database
+from dejima.database.read_snapshots import ReadSnapshot
+from dejima.database.sqlite.schema import DEFINITIONS_SQL
+from dejima.errors import DatabaseUnavailableError
+
+
+def check_rules(database_url: str, alliance: Alliance, config: PeerConfig) -> None:
+    """Raise `ConfigurationError` if the shares of `config` do not compile. Its migration does not run.
+
+    A database that is absent or unreachable has no schema to check against.
+    """
+    if (path := get_sqlite_path(database_url)) is None:
+        from dejima.database.postgresql.migration_check import check_migrated_rules
+
+        with suppress(DatabaseUnavailableError):
+            check_migrated_rules(database_url, alliance, replace(config, migration_sql=None))
+        return
+    if not path.exists():
+        return
+    with closing(ReadSnapshot(database_url, {})) as snapshot:
+        schema_sql = "\n;".join(sql for (sql,) in snapshot.stream_rows(DEFINITIONS_SQL))
+    open_database(alliance, replace(config, schema_sql=schema_sql), MEMORY_URL, durable=False).close()
