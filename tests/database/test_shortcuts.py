@@ -1,5 +1,6 @@
 """Column copies, spilled operations and cached totals give the rows and locks of the plain path."""
 
+from collections import Counter
 from contextvars import Context
 from random import Random
 
@@ -22,7 +23,6 @@ WHERE id = (SELECT id FROM vehicle WHERE zone = 1 AND ride_id IS NULL ORDER BY f
 VEHICLE_VIEW = "SELECT id, ride_id, free_since FROM vehicle"
 
 
-@pytest.mark.xfail(strict=True)
 def test_batch_of_column_copies_has_the_locks_of_its_sql(open_member):
     member = open_member(
         VEHICLES,
@@ -73,7 +73,6 @@ SMALL_WRITES = (
 )
 
 
-@pytest.mark.xfail
 @pytest.mark.parametrize("name", LARGE_TRANSACTIONS)
 def test_captured_chunks_equal_the_operations_of_a_trial(open_member, name):
     member = open_member(JOBS, chunk_rows=50)
@@ -82,11 +81,11 @@ def test_captured_chunks_equal_the_operations_of_a_trial(open_member, name):
     captured = member.database.capture_statements(statements)
     operations = [each for chunk in captured.steps[0].chunks for each in unpack_operations(chunk)]
     assert captured.steps[0].results == expected.steps[0].results
-    assert sorted(operations) == sorted(expected.operations)
+    assert Counter(operations) == Counter(expected.operations)
     for sql in SMALL_WRITES:
         small = member.run_statements(sql)
         [after_small] = member.run_steps([build_step(*statements)], small.operations).steps
-        if sorted(after_small.operations) != sorted(expected.operations):
+        if Counter(after_small.operations) != Counter(expected.operations):
             assert have_conflict(captured.locks, small.locks), sql
 
 
@@ -122,7 +121,6 @@ def get_next_balance(member):
     return change[2:]
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("database_url", ["postgresql"], indirect=True)
 def test_totals_that_were_read_during_a_staged_commit_are_not_cached(billing_member, monkeypatch):
     database, chunks = billing_member.database, ChunkList(1)
@@ -137,7 +135,6 @@ def test_totals_that_were_read_during_a_staged_commit_are_not_cached(billing_mem
     assert get_next_balance(billing_member) == ((1, 11), (1, 111))
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("database_url", ["postgresql"], indirect=True)
 def test_totals_stay_exact_if_another_trial_runs_during_their_query(billing_member, monkeypatch):
     def run_other_trial():

@@ -5,15 +5,15 @@ from contextlib import closing
 import psycopg
 import pytest
 
-from dejima.database.interface import Commit, Step
-from dejima.errors import StorageError
+from dejima.database.interface import Step
 from dejima.spans import have_conflict
 from dejima.transactions import Statement
 from tests.database.members import Member, define_share
 
 SCHEMA = """CREATE TABLE cab (id int PRIMARY KEY, fare int, note text);
 INSERT INTO cab VALUES (1, 1, 'a'), (2, 500, 'b');
-CREATE TABLE permit (id int PRIMARY KEY, number int UNIQUE, period int4range, EXCLUDE USING gist (period WITH &&));
+CREATE TABLE permit (id int PRIMARY KEY, number int UNIQUE, period int4range,
+    EXCLUDE USING gist (period WITH &&));
 INSERT INTO permit SELECT generate_series(1001, 1100)"""
 SHARE = define_share("pool.cab", "id, fare", "SELECT id, fare FROM cab")
 DIRECT_CHANGES = {
@@ -55,7 +55,6 @@ def steps(request, member):
     }[request.param]
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("change", DIRECT_CHANGES)
 def test_write_that_a_direct_change_forbids_is_refused(member, connection, steps, change):
     assert member.run_steps(steps).steps[-1].refusal is None
@@ -63,7 +62,6 @@ def test_write_that_a_direct_change_forbids_is_refused(member, connection, steps
     assert member.run_steps(steps).steps[-1].refusal is not None
 
 
-@pytest.mark.xfail(strict=True)
 def test_write_is_refused_while_a_direct_change_is_uncommitted(member, connection, steps):
     with connection.transaction(force_rollback=True):
         connection.execute(DIRECT_CHANGES["check"])
@@ -77,7 +75,6 @@ def test_write_that_a_direct_change_permits_commits(member, connection, steps):
     assert member.select_rows("SELECT fare FROM cab WHERE id = 1") == [(500,)]
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize(
     ("large_sql", "small_values"),
     [

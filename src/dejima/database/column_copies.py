@@ -38,9 +38,6 @@ class CopyPlan:
         self.get_requested_key = build_index_getter([parameter.column_index for parameter in copy.key])
         self.get_stored_key = build_index_getter([columns.index(name) for name in table.primary_key])
         self.compute_image = copy.compile_function(columns)
-        self.changes_index = any(
-            name in copy.assignments for index in table.indexes for name in index.columns
-        )
         self.view = view
         self._projections = projections
         self.project_image, views = projections.find_common_projection()
@@ -157,8 +154,7 @@ class ColumnCopyRunner:
         change: Any = step.incoming[0][1][0]
         key, after = plan.get_requested_key(change[2]), change[3]
         image_key = plan.table, key
-        previous_image = images.get(image_key)
-        if (old := previous_image or self._fetch_image(plan, key)) is None:
+        if (old := images.get(image_key) or self._fetch_image(plan, key)) is None:
             return None
         new = plan.compute_image(old, after)
         if new is None or (changes := plan.compute_changes(old, new, change)) is None:
@@ -166,8 +162,7 @@ class ColumnCopyRunner:
         operation = plan.table, old, new
         images[image_key] = new
         unwritten.append(operation)
-        if previous_image is None or plan.changes_index:
-            self._executor.add_operation_locks((operation,), self._executor.locks)
+        self._executor.add_operation_locks((operation,), self._executor.locks)
         return Accepted([operation], changes)
 
     def _find_delegated_plan(self, step: Step, plan: CopyPlan, change: RowChange) -> CopyPlan | None:

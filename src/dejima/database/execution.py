@@ -26,6 +26,7 @@ _MAX_RULE_COUNT = 4096
 
 _locks: ContextVar[LockSet] = ContextVar("locks")
 _allows_spans = ContextVar("allows_spans", default=False)
+"""Set in the trial of a large transaction, whose operations may be spilled to chunks as they arrive."""
 
 
 @runtime_checkable
@@ -187,9 +188,9 @@ class SqlExecutor:
         template, parameters = self.compile_client_statement(statement)
         prepared, lock_plan, claim_runner = template.plan
         try:
-            outcome = claim_runner and self._run_claim(
-                claim_runner, parameters, accepts_fewer=lock_plan.is_query
-            )
+            outcome = None
+            if claim_runner and not _allows_spans.get():  # A claim cannot read or undo spilled operations.
+                outcome = self._run_claim(claim_runner, parameters, accepts_fewer=lock_plan.is_query)
             if outcome is None:
                 reads = lock_plan.read_plan
                 (reads.add_range_locks if _allows_spans.get() else reads.add_locks)(parameters, locks)

@@ -56,6 +56,7 @@ class GroupTotals:
         if key not in self._groups:
             event_count = self._apply_event_count
             [row] = self._executor.execute_rule(self._plan.totals_sql, parameters)
+            self.follow_trial()  # Another trial may have run during the query.
             if event_count % 2 or event_count != self._apply_event_count:
                 return None  # Whether `row` includes the commits of that apply is unknown.
             if not all(isinstance(total, int | Decimal) for total in row):

@@ -85,6 +85,8 @@ class PostgresqlBackend:
         )
         self.is_replay_complete = not self._deferred.trigger_queries
         """Once a statement has returned, its server transaction holds nothing that replay cannot restore."""
+        self._replay_query = build_query("SELECT")
+        """It has no `read_tables`, so the server first gets all operations."""
         self._get_set_query = lru_cache(256)(build_set_query)
         self._get_lookup_query = cache(lambda sql, parameter_count: Query(sql, range(parameter_count)))
 
@@ -181,6 +183,8 @@ class PostgresqlBackend:
     def replay_operations(self, operations: Sequence[Operation]) -> None:
         state = _get_state()
         state.operations += _exclude_sequences(operations)
+        if any(map(self._pool.monitor.needs_server_write, {operation[0] for operation in operations})):
+            self.fetch_rows(self._replay_query, ())
 
     def fetch_rows(self, statement: Query | str, parameters: Any) -> list[Row]:
         if (state := _current_state.get()) is None:

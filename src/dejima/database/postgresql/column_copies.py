@@ -1,6 +1,6 @@
 """Runs the steps that are column copies on cached rows, with no write on the server."""
 
-from collections.abc import Container, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from contextlib import suppress
 from itertools import groupby
 from operator import ne
@@ -60,7 +60,9 @@ class CachedCopyRunner(ColumnCopyRunner):
         predictor: Predictor,
         tables: Mapping[str, StoredTable],
         scheduler: StepScheduler,
+        needs_server_write: Callable[[str], bool],
     ) -> None:
+        self._needs_server_write = needs_server_write
         self._tables = tables
         super().__init__(runner, executor, predictor)
         self.cache = RowCache({tables[plan.table] for plan in self.plans.values()}, self._backend.fetch_rows)
@@ -81,7 +83,7 @@ class CachedCopyRunner(ColumnCopyRunner):
             )
         except StepError:
             return None
-        if plan is None:
+        if plan is None or self._needs_server_write(plan.table):
             return None
         _, _, before, after = step.incoming[0][1][0]
         variant = plan, *map(ne, before or (), after or ())
@@ -91,6 +93,17 @@ class CachedCopyRunner(ColumnCopyRunner):
                 return None
             self._tested_variants.add(variant)
         return plan
+
+    def find_candidate_plan(self, step: Step) -> CopyPlan | None:
+        """Return the plan with which `step` could run, whatever its rules and the state of its table."""
+        if step.statements or step.replay is not None:
+            return None
+        if update := step.prediction:
+            return self.plans.get((update.group, update.table))
+        match step.incoming:
+            case [(group, [(table, _, before, after)])] if before and after:
+                return self.plans.get((group, table))
+        return None
 
     def remove_plans(self, tables: Container[str]) -> None:
         self.plans = {name: plan for name, plan in self.plans.items() if plan.table not in tables}

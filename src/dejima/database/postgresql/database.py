@@ -223,7 +223,6 @@ class PostgresqlDatabase(Engine):
         self, requests: Sequence[TrialRequest], trials: Sequence[Trial], start_time: float
     ) -> None:
         """Add the operations on sequences, and raise `StepError` if the trials ran on a changed schema."""
-        monitor = self.pool.monitor
         pairs = [
             pair
             for request, trial in zip(requests, trials, strict=True)
@@ -232,10 +231,7 @@ class PostgresqlDatabase(Engine):
         try:
             if any(step.replay and not step.incoming for step, _ in pairs):
                 self.pool.run_sentinel(start_time)  # Such a step may have run no statement.
-            if monitor.notice_count != monitor.checked_notice_count:
-                with self.pool.use_connection() as connection:
-                    self._check_schema(connection)
-                self.backend.check_writability()
+            self.requests.check_schema_if_noticed()
             self.store.sequences.complete_results(pairs, self.pool.use_connection)
         except StorageError as error:
             raise translate_error(error, is_client_sql=False) from None
@@ -266,9 +262,12 @@ class PostgresqlDatabase(Engine):
         elif len(commits) == 1 and commits[0].chunks and not commits[0].operations:
             commit_open_transaction = partial(self._staged_writes.commit_stage, commits[0].chunks)
         if commit_open_transaction is not None:
+            for totals in self._totals:
+                totals.begin_apply()
             self.store.apply_commits(commits, position, now, commit_open_transaction)
             for totals in self._totals:
                 totals.forget_groups()
+                totals.end_apply(())
         else:
             super().apply_commits(commits, position, now)
         self.row_cache.add_committed_operations(self.row_cache.select_operations(commits))
@@ -310,12 +309,8 @@ class PostgresqlDatabase(Engine):
         yield
         if self.pool.monitor.poll_changes(self.store.connection, self.pool.auditor.version):
             yield
-            self._check_schema(self.store.connection)
+            self.requests.check_schema(self.store.connection)
         yield
-
-    def _check_schema(self, connection: Connection) -> None:
-        self.pool.monitor.check_schema(connection)
-        self.requests.copies.remove_plans(self.pool.monitor.tables_with_new_checks)
 
     def close(self) -> None:
         self.is_closed = True

@@ -1,6 +1,6 @@
 """The connections on which trials run."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from contextvars import ContextVar
 from weakref import WeakSet
@@ -9,7 +9,7 @@ from dejima.database.memory import MemoryBudget
 from dejima.database.postgresql.attachment import Attachment
 from dejima.database.postgresql.audit import Auditor
 from dejima.database.postgresql.capture import Capture
-from dejima.database.postgresql.connection import Connection
+from dejima.database.postgresql.connection import Connection, build_call
 from dejima.database.postgresql.notifications import build_notify_settings
 from dejima.database.postgresql.reader import SharedViews
 from dejima.database.postgresql.schema import MemberSchema
@@ -19,7 +19,7 @@ from dejima.database.postgresql.store import PostgresqlStore, check_writer_sessi
 from dejima.database.postgresql.transaction import TrialTransaction
 from dejima.database.postgresql.trials import TrialRunner, build_trial_settings
 from dejima.database.postgresql.triggers import CONFIRMATION_SECRET
-from dejima.errors import DatabaseUnavailableError
+from dejima.errors import DatabaseUnavailableError, StorageError
 
 MAX_CONNECTION_COUNT = 4
 _PINNED_SETTINGS_SQL = (
@@ -140,6 +140,18 @@ class RunnerPool:
         if not any(runner.transaction.begin_time > min_time for runner in unused):
             with self.use_connection() as connection:
                 connection.fetch_rows(self.monitor.sentinel_sql)
+
+    def try_table_locks(self, tables: Iterable[str]) -> bool:
+        """Take and release a writer's lock on `tables`. After True, `monitor` has noticed their changes."""
+        names = ", ".join(f"ONLY {self._schema.tables[name].sql_name}" for name in tables)
+        with suppress(StorageError), ExitStack() as cleanup:
+            cleanup.callback(self.release_runner, runner := self.acquire_runner())
+            sentinel_call = runner.connection.bind_values(self.monitor.sentinel_sql)
+            runner.transaction.queue_begin()
+            runner.connection.queue += [build_call(f"LOCK {names} IN ROW EXCLUSIVE MODE"), sentinel_call]
+            runner.connection.execute_queue()
+            return True
+        return False
 
     def list_backend_pids(self) -> list[int]:
         return [runner.connection.backend_pid for runner in self.runners]

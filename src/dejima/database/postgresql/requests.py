@@ -1,6 +1,6 @@
 """Chooses how each trial of a job runs: on cached rows, interleaved with others, or alone."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 
 from dejima.changes import LockSet
@@ -12,12 +12,15 @@ from dejima.database.interface import Refused, Step, Trial, TrialRequest
 from dejima.database.postgresql.backend import PostgresqlBackend
 from dejima.database.postgresql.checked_copies import CheckedCopyRunner
 from dejima.database.postgresql.column_copies import CachedCopyRunner, has_repeated_rows
+from dejima.database.postgresql.connection import Connection
+from dejima.database.postgresql.errors import translate_error
 from dejima.database.postgresql.pool import RunnerPool
 from dejima.database.postgresql.scheduling import StepScheduler
 from dejima.database.postgresql.tables import StoredTable
 from dejima.database.prediction import Predictor
 from dejima.database.refusals import StepError
 from dejima.database.steps import StepRunner
+from dejima.errors import StorageError
 
 
 class RequestRunner:
@@ -34,11 +37,14 @@ class RequestRunner:
         self._peer, self._backend, self._pool = peer, backend, pool
         self._runner, self._executor = runner, executor
         self._scheduler = StepScheduler(backend, runner, executor)
-        self.copies = CachedCopyRunner(runner, executor, predictor, tables, self._scheduler)
+        self.copies = CachedCopyRunner(
+            runner, executor, predictor, tables, self._scheduler, pool.monitor.needs_server_write
+        )
         self._checked_copies = CheckedCopyRunner(peer, self.copies, executor, backend, predictor)
 
     def run_requests(self, requests: Sequence[TrialRequest]) -> list[Trial]:
         """Try cached rows first, then one transaction for all remaining trials, and then one for each."""
+        self._check_unwritten_tables(requests)
         plans = [list(map(self.copies.find_plan, request.steps)) for request in requests]
         trials: dict[int, Trial] = {}
         if copy_indexes := [index for index, each in enumerate(plans) if all(each)]:
@@ -62,13 +68,41 @@ class RequestRunner:
                 trials |= self._run_as_sql(switching, plans)
         return [trials[index] for index in range(len(requests))]
 
+    def _check_unwritten_tables(self, requests: Sequence[TrialRequest]) -> None:
+        """Find the direct changes of the tables that `requests` may change without a write at the server."""
+        steps = (step for request in requests for step in request.steps)
+        tables = {name for step in steps for name in self._iterate_unwritten_tables(step)}
+        if not (tables := tables & self._backend.layouts.keys()):
+            return
+        locked_tables = set()
+        if not self._pool.try_table_locks(tables):
+            locked_tables = {name for name in tables if not self._pool.try_table_locks([name])}
+        self.check_schema_if_noticed()
+        self._pool.monitor.locked_tables = self._pool.monitor.locked_tables - tables | locked_tables
+
+    def _iterate_unwritten_tables(self, step: Step) -> Iterator[str]:
+        yield from (operation[0] for operation in step.replay or ())
+        if plan := self.copies.find_candidate_plan(step):
+            yield plan.table
+
+    def check_schema_if_noticed(self) -> None:
+        """Raise `StepError` if the server has reported a change after which the peer must not write."""
+        if self._pool.monitor.notice_count != self._pool.monitor.checked_notice_count:
+            try:
+                with self._pool.use_connection() as connection:
+                    self.check_schema(connection)
+            except StorageError as error:
+                raise translate_error(error, is_client_sql=False) from None
+            self._backend.check_writability()
+
+    def check_schema(self, connection: Connection) -> None:
+        self._pool.monitor.check_schema(connection)
+        self.copies.remove_plans(self._pool.monitor.tables_with_new_checks)
+
     def may_be_copy(self, step: Step) -> bool:
         """Return whether `step` probably runs on a cached row, which costs less than sending it elsewhere."""
-        match step.incoming:
-            case [(group, [(table, _, before, after)])] if not step.statements and step.replay is None:
-                plan = self.copies.plans.get((group, table))
-                return bool(before and after and plan and not plan.view.reject_checks)
-        return False
+        plan = self.copies.find_candidate_plan(step) if step.incoming else None
+        return plan is not None and not plan.view.reject_checks
 
     def has_claim(self, steps: Sequence[Step]) -> bool:
         """Return whether `steps` probably claim rows."""

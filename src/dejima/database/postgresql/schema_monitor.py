@@ -55,6 +55,15 @@ SELECT root::bigint, kind, md5(string_agg(DISTINCT item, ',')) FROM (
             condeferred, conexclop, conbin))
     FROM tree JOIN pg_constraint ON conrelid = tree.oid AND contype IN ('c', 'f', 'x')
         AND conparentid = 0 AND coninhcount = 0
+    UNION ALL SELECT root, '', concat(relreplident,
+        ARRAY(SELECT has_table_privilege(oid, unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]))),
+        ARRAY(SELECT indkey::text FROM pg_index WHERE indrelid = tree.oid AND indisreplident),
+        ARRAY(SELECT concat(pubupdate, pubdelete, pubviaroot, prqual, prattrs) FROM pg_publication AS p
+            LEFT JOIN pg_publication_rel ON prpubid = p.oid AND prrelid = tree.oid
+            WHERE puballtables OR prrelid IS NOT NULL OR EXISTS (
+                SELECT FROM pg_publication_namespace WHERE pnpubid = p.oid AND pnnspid = relnamespace)
+            ORDER BY 1))
+    FROM tree JOIN pg_class USING (oid)
     UNION ALL SELECT root, 'a referencing foreign key', conrelid::text
     FROM tree JOIN pg_trigger ON tgrelid = tree.oid
     JOIN pg_constraint AS c ON c.oid = tgconstraint AND confrelid = tgrelid AND conparentid = 0
@@ -73,7 +82,10 @@ UNION ALL SELECT root::bigint, 'a partition', oid::text FROM tree JOIN pg_class 
 WHERE relispartition
 UNION ALL SELECT 0, 'function ' || proname, md5(concat(prosrc, prosqlbody)) FROM pg_proc
 WHERE proname = ANY (ARRAY(SELECT json_array_elements_text($3))::name[]) AND oid >= 16384"""
-"""The table, the kind and the digest of each definition. The kind is empty for plain indexes and checks."""
+"""The table, the kind and the digest of each definition.
+
+The kind is empty for what can only make a write fail: plain indexes, checks, privileges and publications.
+"""
 _PARTITION = "a partition"
 _PARTITION_SQL = """SELECT format('%s.%I', relnamespace::regnamespace, relname), pg_has_role(relowner,
     'USAGE'),
@@ -98,8 +110,9 @@ class SchemaMonitor:
         self.problem = ""
         """Names a change after which the peer must not write."""
         self.tables_with_new_checks: set[str] = set()
-        """They have other plain indexes or CHECK constraints than at start-up, which only the server
-            tests."""
+        """Their definitions of the empty kind differ from those at start-up. Only the server tests those."""
+        self.locked_tables: set[str] = set()
+        """Their latest `RunnerPool.try_table_locks` has failed, so a change of theirs may be uncommitted."""
         self.shared_tables: Collection[str] = ()
         """The tables that shared views read."""
         self.notice_count = self.checked_notice_count = 0
@@ -133,6 +146,10 @@ class SchemaMonitor:
         definitions = sorted(row for row in self._definitions if row[1] and row[0] in (0, *oids))
         unguarded_seconds = time.monotonic() - self._start_time if oids & self._unguarded_oids else 0.0
         return f"{zlib.crc32(json.encode(definitions))} {unguarded_seconds // _UNGUARDED_INTERVAL_SECONDS}"
+
+    def needs_server_write(self, table: str) -> bool:
+        """Return whether a trial must write its rows of `table` at the server to know that they apply."""
+        return table in self.tables_with_new_checks or table in self.locked_tables
 
     def handle_notice(self, notice: pq.abc.PGresult) -> None:
         self.notice_count += notice.error_field(pq.DiagnosticField.SQLSTATE) == PLANNING_NOTICE

@@ -60,6 +60,7 @@ class StatementPlan:
         self.read_plan = self._solve_reads(analyzer)
         self.written_tables = analyzer.written_tables & schema.tables.keys()
         """The base tables that the statement, its triggers and its foreign-key actions may write."""
+        self._writes_unique_value = analyzer.writes_unique_value
         unplanned_tables = (schema.tables.keys() & reported_tables) - self.read_plan.tables
         # Triggers and constraint checks are locked by row operation, so only the failure plan has them.
         if unplanned_tables and (missed_tables := unplanned_tables - self.tables):
@@ -79,9 +80,9 @@ class StatementPlan:
 
     @cached_property
     def has_implicit_reads(self) -> bool:
-        """Whether its row operations can depend on rows that `read_plan` omits, as those of a trigger do."""
+        """Whether a trigger or a constraint can read rows that `read_plan` omits."""
         tables = [self._schema.tables[name].definition for name in self.tables]
-        return "replace" in split_words(self.sql, self._schema.dialect) or any(
+        return self._writes_unique_value or any(
             table.triggers or table.foreign_keys or table.has_conflict_clause for table in tables
         )
 

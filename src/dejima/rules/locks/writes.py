@@ -48,6 +48,8 @@ class StatementAnalyzer:
         self.procedural_tables: set[str] = set()
         """The tables that code which is not analyzed may read or write."""
         self.written_tables: set[str] = set()
+        self.writes_unique_value = False
+        """Whether a write can add an entry to a unique index."""
         self._stable_target: exp.Table | None = None
         self.graph = self._queries.graph
         self.has_unknown_tables: Callable[[], bool] = lambda: self._queries.has_unknown_tables
@@ -215,12 +217,11 @@ class StatementAnalyzer:
         if self._has_feedback(write.target):
             write = write._replace(old=Relation())
         write = _forget_assigned_columns(write)
-        if table and write.event != "delete" and (self._covers_failure or "IGNORE" in write.policies):
-            indexes = [
-                each for each in table.unique_indexes if write.assigns_any(table.list_index_inputs(each))
-            ]
+        indexes = _list_written_unique_indexes(table, write) if table else []
+        self.writes_unique_value |= bool(indexes)
+        if table and indexes and (self._covers_failure or "IGNORE" in write.policies):
             self._add_unique_checks(table, indexes, write.new)
-            if indexes and "REPLACE" in write.policies:
+            if "REPLACE" in write.policies:
                 self._expand_write(_Write(table.name, "delete", Relation(), Relation(), None, write.policies))
         if table and (self._covers_failure or self._can_skip_cascade(table)):
             self._add_foreign_key_checks(table, write)
@@ -290,6 +291,11 @@ class StatementAnalyzer:
         for name, row_column in zip(columns, row_columns, strict=True):
             self.graph.add_constraint(variables[name], [row.get_term(row_column)])
         return Relation(list(variables.items()), table)
+
+
+def _list_written_unique_indexes(table: TableSchema, write: _Write) -> list[Index]:
+    indexes = () if write.event == "delete" else table.unique_indexes
+    return [index for index in indexes if write.assigns_any(table.list_index_inputs(index))]
 
 
 def _forget_assigned_columns(write: _Write) -> _Write:
