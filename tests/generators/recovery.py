@@ -207,7 +207,7 @@ class RecoveryRun:
             if wait_until(self.observe_peer) == "ready":
                 return
         self.cluster.stop_node("a")
-        self.run_tool("peer", "resynchronize", self.cluster.directory, "a")
+        self.run_tool("peer", "resynchronize", self.cluster.directory, "a", "--discard-log")
         self.cluster.start_node("a")
 
     def check_recovered(self, cursor):

@@ -12,8 +12,6 @@ from tests.support.clusters import wait_until
 from tests.support.deployments import invoke_command
 from tests.support.storage import list_storage_parts
 
-pytestmark = pytest.mark.xfail(strict=True, reason="the commands erase the last copy")
-
 INCREMENT = "UPDATE item SET value = value + 1 WHERE id = 1"
 INSERT_NOTE = "INSERT INTO note (id, body) VALUES (1, 'private')"
 ADD_COLUMN = "ALTER TABLE note ADD COLUMN title TEXT"
@@ -94,7 +92,7 @@ def test_commands_keep_an_undecided_vote(start_alliance):
         with pytest.raises(DejimaError, match="still prepared"):
             run_peer_command(cluster, verb)
 
-    cluster.start_node("a")
+    cluster.start_node("a", wait=False)
     cluster.commit_when_available("b", "UPDATE item SET value = value + 10 WHERE id = 1")
     cluster.stop_node("a")
     assert "are erased" in run_peer_command(cluster, "uninstall")
@@ -131,3 +129,15 @@ def test_replaced_file_outlasts_another_restore_and_uninstall(start_alliance, tm
     path = Path(cluster.manifest.peers["a"].data_directory, "database.db.replaced")
     assert b"only in the replaced file" in path.read_bytes()
     assert str(path) in output
+
+
+def test_uninstall_names_the_sqlite_objects_that_need_the_origin_function(start_alliance):
+    alliance = create_note_alliance("ab")
+    alliance.schemas["a"] += """CREATE TRIGGER record_origin AFTER UPDATE ON item
+        BEGIN INSERT INTO note (body) VALUES (dejima_origin()); END;"""
+    cluster = start_alliance(alliance)
+    cluster.stop_node("a")
+
+    output = run_peer_command(cluster, "uninstall")
+
+    assert "record_origin" in output and "accepts direct writes" not in output

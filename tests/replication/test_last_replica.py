@@ -3,15 +3,12 @@
 import shutil
 from pathlib import Path
 
-import pytest
-
 from tests.support.clusters import wait_until
 from tests.support.replicas import REPLICAS, create_replicated_alliance, wait_until_in_sync
 
 SELECT_NOTES = "SELECT body FROM note"
 
 
-@pytest.mark.xfail(strict=True, reason="the empty primary overwrites the standby")
 def test_empty_replicas_keep_the_files_of_a_standby_that_was_out_of_sync(start_alliance):
     cluster = start_alliance(create_replicated_alliance())
     directories = {name: Path(cluster.manifest.nodes[name].data_directory) for name in REPLICAS}
@@ -38,3 +35,15 @@ def test_empty_replicas_keep_the_files_of_a_standby_that_was_out_of_sync(start_a
     wait_until(lambda: (has_logged("keeps its log") and has_logged("'fenced'")) or not has_log_record())
     assert has_log_record()
     assert cluster.query_database(survivor, SELECT_NOTES) == [("private",)]
+
+
+def test_standby_deletes_its_replaced_file_after_the_retention(start_alliance):
+    cluster = start_alliance(create_replicated_alliance(1, min_log_copies=1, log_retention_seconds=2))
+    primary = wait_until_in_sync(cluster, REPLICAS[:2])
+    [standby] = set(REPLICAS[:2]) - {primary}
+    cluster.stop_node(standby)
+    cluster.query_database(primary, "CREATE INDEX by_body ON note (body)")
+    cluster.start_node(standby)
+
+    wait_until(lambda: "database_replaced" in [entry["event"] for entry in cluster.read_log(standby)])
+    wait_until(lambda: not any(Path(cluster.manifest.nodes[standby].data_directory).glob("*.replaced*")))

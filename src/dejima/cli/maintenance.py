@@ -9,6 +9,9 @@ import typer
 from dejima.cli.arguments import AllianceDirectory, DataDirectory, NodeName
 
 BackupDirectory = Annotated[Path, typer.Argument(help="The directory of the backup.")]
+DiscardLog = Annotated[
+    bool, typer.Option("--discard-log", help="Erase the log even if it has writes that the database lacks.")
+]
 
 
 def back_up_peer(
@@ -36,12 +39,14 @@ def restore_peer(
     from dejima.tools.endpoints import find_own_peer_launch
 
     launch = find_own_peer_launch(directory, name, data_directory)
-    manifest = maintenance.restore_peer(launch, backup)
+    manifest, replaced_path = maintenance.restore_peer(launch, backup)
     typer.echo(
         f"Restored {name} to position {manifest.position} in {launch.database_url}.\n"
         "At its next start it replays its log and mirror. "
         "If both are lost, run `dejima peer resynchronize` first."
     )
+    if replaced_path is not None:
+        typer.echo(f"The previous database is kept as {replaced_path}.")
 
 
 def resynchronize_peer(
@@ -51,13 +56,16 @@ def resynchronize_peer(
     lost_secret: Annotated[
         bool, typer.Option("--lost-secret", help="Accept that repeated idempotency keys run again.")
     ] = False,
+    discard_log: DiscardLog = False,
 ) -> None:
     """Let a stopped peer that is fenced, or whose copies differ, take its neighbors' shared rows."""
     from dejima.server import maintenance
     from dejima.tools.endpoints import find_own_peer_launch
 
     state = maintenance.prepare_resynchronization(
-        find_own_peer_launch(directory, name, data_directory), may_lose_keys=lost_secret
+        find_own_peer_launch(directory, name, data_directory),
+        may_lose_keys=lost_secret,
+        discards_log=discard_log,
     )
     applied_time = datetime.fromtimestamp(state.applied_time, UTC).isoformat(timespec="seconds")
     start = f"position {state.position} ({applied_time})" if state.applied_time else "its first start"
@@ -76,20 +84,34 @@ def switch_primary(directory: AllianceDirectory, name: NodeName) -> None:
 
 
 def uninstall_peer(
-    directory: AllianceDirectory, name: NodeName, data_directory: DataDirectory = None
+    directory: AllianceDirectory,
+    name: NodeName,
+    data_directory: DataDirectory = None,
+    discard_log: DiscardLog = False,
 ) -> None:
     """Remove a stopped peer from its database, and erase its log and mirror. The member's rows stay."""
     from dejima.server import maintenance
     from dejima.tools.endpoints import find_latest_launch, list_other_replicas
 
     launch = find_latest_launch(directory, name, data_directory, must_be_stopped=True)
-    cause = maintenance.uninstall_peer(launch)
-    for standby in () if cause else list_other_replicas(directory, launch, data_directory):
-        cause = maintenance.uninstall_peer(standby) or cause
-    typer.echo(f"The database of {name} accepts direct writes again.")
-    if cause:
-        typer.echo(f"The log and the mirror were kept: {cause}\nTo erase them, repeat this command.")
+    standbys = list_other_replicas(directory, launch, data_directory)
+    result = maintenance.uninstall_peer(launch, standbys, discards_log=discard_log)
+    if result.origin_readers:
+        typer.echo(
+            f"The database of {name} has no guards any more, but a direct statement fails if it needs "
+            f"dejima_origin(), which these objects call: {', '.join(result.origin_readers)}.\n"
+            "Redefine them, or register that function in the application's connections."
+        )
+    else:
+        typer.echo(f"The database of {name} accepts direct writes again.")
+    if result.cause:
+        typer.echo(
+            f"The log and the mirror were kept: {result.cause}\n"
+            "Restore a backup that they continue and repeat this command, or erase them with --discard-log."
+        )
     else:
         typer.echo("The log and the mirror are erased.")
+    for path in result.kept_paths:
+        typer.echo(f"Kept {path}, which may be the only copy of unmanaged rows. Delete it yourself.")
     if launch.replica_count > 1:
         typer.echo(f"Delete the data directory of each replica except {launch.data_directory}.")

@@ -12,6 +12,7 @@ from dejima.config.launch import PeerLaunch
 from dejima.database.connect import get_sqlite_path
 from dejima.errors import ReplacedError
 from dejima.protocol.interface import ReplicaStatus
+from dejima.protocol.recovery import recover_state
 from dejima.protocol.witness_messages import ReplicaConfiguration
 from dejima.replication.keep_alive import KeepAliveSender
 from dejima.replication.messages import KeepAlive, StandbyClient
@@ -21,6 +22,7 @@ from dejima.replication.standby_link import StandbyLink
 from dejima.runtime.writer import LogWriter
 from dejima.storage.directory import LogDirectory
 from dejima.storage.interface import MirrorUnavailableError
+from dejima.storage.replay import read_current_records
 
 TICK_SECONDS = 0.025
 DISK_TIMEOUT_SECONDS = 5.0
@@ -145,11 +147,12 @@ class Primary(Replicator[StandbyLink]):
         """Return if this replica may overwrite the log of a standby that has just begun to follow it."""
         # Unless this replica may write alone, one more frame is a first frame that it had not synced.
         max_sequence = self.local.next_sequence + (self._min_copy_count > 1)
-        if self._was_promoted_alone and not self.is_vouched() and next_sequence > max_sequence:
+        # The election has compared the logs of the other in-sync replicas with this one.
+        is_uncompared = self._was_promoted_alone or all(link.index != index for link in self._in_sync)
+        is_at_risk = is_uncompared and next_sequence > 0 and not self.is_vouched()
+        if is_at_risk and (next_sequence > max_sequence or self._is_log_fenced()):
             # If this disk is old, that standby has the best remaining copy.
-            raise MirrorUnavailableError(
-                f"replica {index} keeps its longer log until this one is vouched for"
-            )
+            raise MirrorUnavailableError(f"replica {index} keeps its log until this one is vouched for")
         await self._validate_epoch()
 
     def finish_rounds(self) -> None:
@@ -170,6 +173,10 @@ class Primary(Replicator[StandbyLink]):
             self._keep_alive_senders[link].request = KeepAlive(
                 self.epoch, rank, self.get_configuration_digest()
             )
+
+    def _is_log_fenced(self) -> bool:
+        """Such a log grows with each start, so its length says nothing about its commits."""
+        return bool(recover_state(read_current_records(self.local)).identity.fence_reason)
 
     def _is_silent(self, link: StandbyLink) -> bool:
         return bool(link.failure) or self._silent_tick_counts[link] > self._timeout_tick_count

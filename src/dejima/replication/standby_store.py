@@ -18,13 +18,15 @@ from dejima.database.managed import ManagedDatabase
 from dejima.database.sqlite.connection import open_connection
 from dejima.database.sqlite.damage import check_marked_database, check_structure
 from dejima.database.sqlite.direct_changes import SchemaVersion, import_tables, read_schema_version
+from dejima.database.sqlite.snapshots import open_snapshot
+from dejima.database.timelines import read_history
 from dejima.errors import ConfigurationError, DejimaError, StorageError
 from dejima.storage.directory import LogDirectory
 from dejima.storage.files import sync_path
 from dejima.storage.follower import LogFollower, read_needed_frames
 from dejima.storage.interface import LogFrame
-from dejima.storage.mirror import compute_schema_digest, install_snapshot, is_snapshot_usable
-from dejima.storage.recovery import replace_database
+from dejima.storage.mirror import CompactionError, compute_schema_digest, is_snapshot_usable
+from dejima.storage.replacement import install_database, replace_database
 from dejima.storage.retention_clock import RetentionClock
 
 APPLY_INTERVAL_SECONDS = 0.025
@@ -125,28 +127,23 @@ class StandbyStore:
     def describe_schema(self) -> SchemaVersion | None:
         """Return None unless the database is intact and the log continues it."""
         with suppress(StorageError):
-            if self.describe_snapshot() is not None:
+            if self.log.next_sequence and self.describe_snapshot() is not None:
                 return read_schema_version(self.snapshot_path)
         return None
 
     def install_staged_snapshot(self) -> None:
-        """A file with another schema may have direct changes that no other replica has, so it is kept."""
+        """A file with another schema or history may have rows that no other replica has, so it is kept."""
         sync_path(self.staging_path)
         with self._database_lock:
             self._close_database()
-            has_same_schema = not self.snapshot_path.exists()
-            with suppress(StorageError):
-                has_same_schema = read_schema_version(self.snapshot_path) == read_schema_version(
-                    self.staging_path
-                )
-            if has_same_schema or self._clock is not None:
-                install_snapshot(self.staging_path, self.snapshot_path)
-            else:
-                replace_database(self.snapshot_path, self.staging_path.replace)
-                cause = (
-                    f"it is corrupt or has another schema than the primary's; kept as {self._path}.replaced"
-                )
-                logger.warning("database_replaced", extra={"cause": cause})
+            try:
+                if self._clock is not None or _is_continued(self.snapshot_path, self.staging_path):
+                    install_database(self.staging_path, self.snapshot_path)
+                elif path := replace_database(self.snapshot_path, self.staging_path.replace):
+                    cause = f"it is corrupt, or differs from the primary's in schema or history; see {path}"
+                    logger.warning("database_replaced", extra={"cause": cause})
+            except StorageError as error:  # Such as the write lock of a direct connection.
+                raise CompactionError(str(error)) from error
             self._is_damaged, self._is_scanned = False, True
 
     def install_staged_tables(self, exempt_tables: tuple[str, ...]) -> None:
@@ -258,6 +255,17 @@ class StandbyStore:
         if self._path and not self._is_scanned:
             self._is_scanned = True
             Thread(target=_mark_if_corrupt, args=(str(self._path),), daemon=True).start()
+
+
+def _is_continued(path: Path, new_path: Path) -> bool:
+    """Return whether the file at `new_path` has the schema and all commits of that at `path`."""
+    with suppress(StorageError):
+        if read_schema_version(path) == read_schema_version(new_path):
+            with closing(open_snapshot(path)) as old, closing(open_snapshot(new_path)) as new:
+                position = old.get_applied_position()
+                is_ancestor = read_history(new).has_state(read_history(old), position)
+                return is_ancestor and position <= new.get_applied_position()
+    return False
 
 
 def _mark_if_corrupt(filename: str) -> None:

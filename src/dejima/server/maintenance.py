@@ -2,6 +2,7 @@
 
 import math
 import time
+from collections.abc import Sequence
 from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import NamedTuple
@@ -12,6 +13,7 @@ from msgspec import msgpack
 from dejima.config.launch import PeerLaunch
 from dejima.database.connect import get_sqlite_path
 from dejima.database.interface import CommitStore
+from dejima.database.origin import ORIGIN_FUNCTION
 from dejima.database.sqlite.connection import open_writer
 from dejima.database.sqlite.guards import install_guards
 from dejima.database.sqlite.schema import PROTOCOL_TABLES
@@ -19,18 +21,28 @@ from dejima.database.timelines import read_history, write_history
 from dejima.errors import ConfigurationError, DejimaError, LogGapError
 from dejima.protocol.membership.resynchronization import create_resynchronization_log
 from dejima.protocol.messages import Stage
+from dejima.protocol.recovery import RecoveredState
 from dejima.runtime.mirror_client import RemoteMirror
 from dejima.runtime.tls import TlsIdentity
 from dejima.server.peer_storage import PeerStorage
 from dejima.server.process import get_directory_owner
 from dejima.server.sweeps import remove_database_copies
 from dejima.storage.backup import BackupManifest, create_backup, restore_backup
+from dejima.storage.coverage import Coverage, compute_coverage
 from dejima.storage.directory import LogDirectory
+from dejima.storage.interface import LogCopy
+from dejima.storage.mirror import read_definitions
+from dejima.storage.replacement import list_replaced_databases
+from dejima.storage.replay import read_current_records
 from dejima.storage.segments import CorruptLogError
+from dejima.storage.unmanaged_tables import has_unmanaged_tables
 
 MIN_POSITION_GAP = 10**10
 MAX_COMMITS_PER_SECOND = 10**5
 """A resynchronization skips every position that may have been used, because a cursor may lack a timeline."""
+
+
+_OTHER_HISTORY_CAUSE = "the database has another history than the log"
 
 
 class SurvivingState(NamedTuple):
@@ -41,82 +53,175 @@ class SurvivingState(NamedTuple):
     """The peer has lost no commit, but its copies differ from those of a group."""
 
 
+class Uninstallation(NamedTuple):
+    cause: str
+    """Why the logs and the mirror were kept, or ""."""
+    kept_paths: list[Path]
+    """Replaced SQLite files, whose unmanaged rows may exist nowhere else."""
+    origin_readers: list[str]
+    """The member's SQLite objects that call `ORIGIN_FUNCTION`, which only the peer defines."""
+
+
 def back_up_peer(launch: PeerLaunch, backup_directory: Path) -> BackupManifest:
     return create_backup(_get_database_path(launch), get_directory_owner(launch), backup_directory)
 
 
-def restore_peer(launch: PeerLaunch, backup_directory: Path) -> BackupManifest:
+def restore_peer(launch: PeerLaunch, backup_directory: Path) -> tuple[BackupManifest, Path | None]:
     database_path = _get_database_path(launch)
     with closing(_lock_log(launch)):
         return restore_backup(backup_directory, get_directory_owner(launch), database_path)
 
 
-def prepare_resynchronization(launch: PeerLaunch, *, may_lose_keys: bool = False) -> SurvivingState:
+def prepare_resynchronization(
+    launch: PeerLaunch, *, may_lose_keys: bool = False, discards_log: bool = False
+) -> SurvivingState:
     """Replace the log of a stopped peer that has lost data, so that its next start repairs its copies."""
     with ExitStack() as resources:
         storage = resources.enter_context(closing(PeerStorage(launch, TlsIdentity(launch))))
-        database, is_complete = _open_surviving_database(launch, storage, resources)
+        database, is_complete = _open_surviving_database(launch, storage, resources, discards_log)
         position, applied_time = database.get_applied_position(), database.get_applied_time()
         storage.history = read_history(database).begin_timeline(position)
         write_history(database, storage.history)
         next_position = max(position + MIN_POSITION_GAP, int(time.time() * MAX_COMMITS_PER_SECOND))
         database.apply_commits([], next_position, applied_time)
         database.sync_commits()
-        copies = [storage.local] if storage.mirror is None else [storage.local, storage.mirror]
-        # A mirror that is more than one frame behind also gets a new snapshot at the next start.
+        if storage.mirror is not None and (path := get_sqlite_path(launch.database_url)):
+            storage.mirror.store_snapshot(path)
+        copies = _list_copies(storage)
         first_sequence = max(next_position, *(copy.describe_log().next_sequence + 1 for copy in copies))
-        for copy in copies:
-            copy.retain_segments([])
         records = [
             storage.create_header(lambda: applied_time),
             *create_resynchronization_log(next_position, may_lose_keys=may_lose_keys),
         ]
-        storage.local.install_segment(first_sequence, [msgpack.encode([records])])
+        for copy in copies:
+            copy.retain_segments([])
+            copy.install_segment(first_sequence, [msgpack.encode([records])])
         return SurvivingState(
             position, applied_time and applied_time + storage.history.clock_offset, is_complete
         )
 
 
 def _open_surviving_database(
-    launch: PeerLaunch, storage: PeerStorage, resources: ExitStack
+    launch: PeerLaunch, storage: PeerStorage, resources: ExitStack, discards_log: bool
 ) -> tuple[CommitStore, bool]:
     """Return the recovered database, and whether it has all commits. Refuse a peer that needs no repair."""
+    resources.callback(storage.managed_database.close)
+    cause, is_complete = _OTHER_HISTORY_CAUSE, False
     try:
-        recovery = storage.recover_database()
-    except (LogGapError, CorruptLogError):
-        return resources.enter_context(closing(storage.managed_database.open_handle())), False
-    resources.enter_context(closing(recovery.database))
-    is_complete = not (recovery.state.identity.fence_reason or recovery.state.is_log_stale)
-    if is_complete and all(each.stage is not Stage.SUSPENDED for each in recovery.state.groups.values()):
-        raise DejimaError(
-            f"{launch.name} is not fenced, and resynchronizing would discard its log; "
-            "start it, and repeat this command only if `dejima status` reports it as fenced"
-        )
-    return recovery.database, is_complete
+        state = storage.recover_database().state
+    except (LogGapError, CorruptLogError) as error:
+        cause = str(error)
+    else:
+        is_complete = not (state.identity.fence_reason or state.is_log_stale)
+        if is_complete and all(each.stage is not Stage.SUSPENDED for each in state.groups.values()):
+            raise DejimaError(
+                f"{launch.name} is not fenced, and resynchronizing would discard its log; "
+                "start it, and repeat this command only if `dejima status` reports it as fenced"
+            )
+        if is_complete and not discards_log:
+            _check_no_votes(launch, state)
+        is_complete = is_complete and not state.prepared
+    coverage = compute_coverage(_list_copies(storage), _open_installed_database(launch, storage))
+    if coverage > Coverage.TOO_OLD and not discards_log:
+        raise _create_unapplied_error(launch, cause)
+    database = storage.managed_database
+    return database if database.is_open else database.open_handle(), is_complete
 
 
-def uninstall_peer(launch: PeerLaunch) -> str:
-    """Remove a stopped peer from its database, and erase its log and mirror if that has all their commits.
+def uninstall_peer(
+    launch: PeerLaunch, standbys: Sequence[PeerLaunch] = (), *, discards_log: bool = False
+) -> Uninstallation:
+    """Remove a stopped peer from its database, and erase its logs and mirror if that has all their commits.
 
-    Return why they were kept, or "". A log without records remains, so that a later start is refused.
+    A log without records remains, so that a later start is refused.
     """
-    with closing(PeerStorage(launch, TlsIdentity(launch))) as storage:
-        cause = ""
-        try:
-            if not storage.is_uninstalled():
-                storage.recover_database().database.close()
-            elif isinstance(storage.mirror, RemoteMirror):
-                storage.mirror.connect()
-        except (LogGapError, CorruptLogError, ConfigurationError) as error:
-            cause = str(error)
+    with ExitStack() as resources:
+        launches = [launch, *standbys]
+        storages = [
+            resources.enter_context(closing(PeerStorage(each, TlsIdentity(each)))) for each in launches
+        ]
+        copies = [copy for storage in storages for copy in _list_copies(storage)]
+        with closing(storages[0].managed_database):
+            cause = _apply_log(launch, storages[0], copies, discards_log)
         _remove_objects(launch)
-        if not cause and (next_sequence := storage.local.describe_log().next_sequence):
-            if storage.mirror is not None:
-                storage.mirror.erase_files()
-            storage.local.erase_files()
-            storage.local.install_segment(next_sequence, [msgpack.encode([])])
-            remove_database_copies(launch, math.inf)
-        return cause
+        path = get_sqlite_path(launch.database_url)
+        definitions = read_definitions(path) if path else []
+        origin_readers = [name for name, sql in definitions if ORIGIN_FUNCTION in (sql or "").lower()]
+        if cause and not discards_log:
+            return Uninstallation(cause, [], origin_readers)
+        for standby in standbys if path else ():
+            if read_definitions(_get_database_path(standby)):
+                _remove_objects(standby)
+        kept_paths: list[Path] = []
+        for replica, storage in zip(launches, storages, strict=True):
+            replaced_paths = list_replaced_databases(_get_database_path(replica)) if path else []
+            kept_paths += filter(has_unmanaged_tables, replaced_paths)
+            _erase_log(storage)
+            remove_database_copies(replica, math.inf, kept_paths)
+        return Uninstallation("", kept_paths, origin_readers)
+
+
+def _apply_log(launch: PeerLaunch, storage: PeerStorage, copies: list[LogCopy], discards_log: bool) -> str:
+    """Return why the database may lack something that `copies` hold, or "".
+
+    Raise `DejimaError` if it can still get that, because it cannot once the peer's tables are removed.
+    """
+    if isinstance(storage.mirror, RemoteMirror):
+        storage.mirror.connect()
+    if storage.is_uninstalled():
+        intact_copies = [copy for copy in copies if not copy.describe_log().corruption]
+        is_erased = intact_copies == copies and not any(map(read_current_records, copies))
+        return "" if is_erased else "the database has none of the peer's tables"
+    cause = ""
+    try:
+        state = storage.recover_database().state
+        if not discards_log:
+            _check_no_votes(launch, state)
+    except (LogGapError, CorruptLogError, ConfigurationError) as error:
+        cause = str(error)
+    try:
+        coverage = compute_coverage(copies, _open_installed_database(launch, storage))
+    except ConfigurationError:
+        coverage = Coverage.REPLAYABLE if compute_coverage(copies, None) else Coverage.COMPLETE
+    if coverage is Coverage.REPLAYABLE and not discards_log:
+        raise _create_unapplied_error(launch, cause or "a standby's log is longer")
+    return cause or (_OTHER_HISTORY_CAUSE if coverage else "")
+
+
+def _erase_log(storage: PeerStorage) -> None:
+    if next_sequence := max(copy.describe_log().next_sequence for copy in _list_copies(storage)):
+        for copy in reversed(_list_copies(storage)):
+            copy.erase_files()
+        storage.local.install_segment(next_sequence, [msgpack.encode([])])
+
+
+def _list_copies(storage: PeerStorage) -> list[LogCopy]:
+    return [storage.local] if storage.mirror is None else [storage.local, storage.mirror]
+
+
+def _open_installed_database(launch: PeerLaunch, storage: PeerStorage) -> CommitStore | None:
+    """Return None, and create nothing, if the database lacks the peer's tables."""
+    database, path = storage.managed_database, get_sqlite_path(launch.database_url)
+    if database.is_open:
+        return database
+    is_empty = path is not None and not read_definitions(path)
+    return None if is_empty or storage.is_uninstalled() else database.open_handle()
+
+
+def _check_no_votes(launch: PeerLaunch, state: RecoveredState) -> None:
+    if vote_count := len(state.prepared):
+        raise DejimaError(
+            f"{launch.name} has writes that are still prepared and may have committed ({vote_count=}); "
+            "start it, stop it once `dejima status` shows no undecided attempt, and repeat this command; "
+            "if it cannot start, --discard-log gives up its part of those writes"
+        )
+
+
+def _create_unapplied_error(launch: PeerLaunch, cause: str) -> DejimaError:
+    return DejimaError(
+        f"the log of {launch.name} has commits that the database lacks: {cause}\n"
+        "Correct or restore the database, and start the peer. To give those commits up, pass --discard-log."
+    )
 
 
 def _remove_objects(launch: PeerLaunch) -> None:

@@ -33,6 +33,7 @@ from dejima.server.peer import import_peer_modules, start_peer
 from dejima.server.peer_storage import PeerStorage
 from dejima.server.process import NodeProcess
 from dejima.server.reloads import Activation
+from dejima.server.sweeps import run_standby_sweeps
 
 STANDBY_SWITCH_INTERVAL_SECONDS = 0.0002
 """The longest that the apply thread delays each step of a frame's acknowledgement."""
@@ -135,6 +136,7 @@ async def _run_standby(
         )
         loop = asyncio.get_running_loop()
         store.on_failure = lambda error: loop.call_soon_threadsafe(server.handle_database_failure, error)
+        resources.callback(asyncio.create_task(run_standby_sweeps(launch)).cancel)
         resources.push_async_callback(server.wait_for_upload)
         resources.callback(server.close)
         resources.callback((await start_listener(server.create_connection, launch.listen_address)).close)

@@ -2,14 +2,14 @@
 
 import asyncio
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from pathlib import Path
 
 from dejima.config.launch import PeerLaunch
 from dejima.database.connect import get_sqlite_path
 from dejima.runtime.driver import Driver
-from dejima.storage.mirror import SQLITE_SIDECAR_SUFFIXES
+from dejima.storage.replacement import list_database_files, list_replaced_databases
 
 
 async def run_sweeps(
@@ -25,12 +25,20 @@ async def run_sweeps(
             await asyncio.to_thread(remove_database_copies, launch, time.time() - retention.log_seconds)
 
 
-def remove_database_copies(launch: PeerLaunch, end_time: float) -> None:
+async def run_standby_sweeps(launch: PeerLaunch) -> None:
+    """A standby's log follows the primary's sweeps, but its database copies are its own."""
+    while True:
+        await asyncio.to_thread(remove_database_copies, launch, time.time() - launch.retention.log_seconds)
+        await asyncio.sleep(launch.retention.sweep_seconds)
+
+
+def remove_database_copies(launch: PeerLaunch, end_time: float, kept_paths: Collection[Path] = ()) -> None:
     """Delete what a restore or an interrupted upload has left before the system time `end_time`."""
     if (database_path := get_sqlite_path(launch.database_url)) is None:
         return
-    suffixes = [".restoring", *(f".replaced{suffix}" for suffix in ("", *SQLITE_SIDECAR_SUFFIXES))]
-    paths = [Path(f"{database_path}{suffix}") for suffix in suffixes]
+    copies = [Path(f"{database_path}.{suffix}") for suffix in ("restoring", "staging", "exempt")]
+    copies += [path for path in list_replaced_databases(database_path) if path not in kept_paths]
+    paths = [path for copy in copies for path in list_database_files(copy)]
     for path in (*paths, *Path(launch.data_directory).glob("*.upload*")):
         with suppress(FileNotFoundError):
             if path.stat().st_ctime < end_time:

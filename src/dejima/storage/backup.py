@@ -12,7 +12,7 @@ from dejima.database.sqlite.snapshots import copy_database, open_snapshot
 from dejima.database.timelines import read_history
 from dejima.errors import FormatVersionError, StorageError
 from dejima.storage.files import create_directory, replace_file
-from dejima.storage.recovery import replace_database
+from dejima.storage.replacement import replace_database
 
 BACKUP_FORMAT_VERSION = 1
 MANIFEST_FILE_NAME = "backup.json"
@@ -51,15 +51,17 @@ def create_backup(database_path: Path, owner: str, directory: Path) -> BackupMan
     return manifest
 
 
-def restore_backup(directory: Path, owner: str, database_path: Path) -> BackupManifest:
-    """Replace the database of a stopped peer. A backup that fails a check changes nothing."""
+def restore_backup(directory: Path, owner: str, database_path: Path) -> tuple[BackupManifest, Path | None]:
+    """Replace the database of a stopped peer, and also return the path at which the previous one is kept.
+
+    A backup that fails a check changes nothing.
+    """
     manifest, copy_path = _read_manifest(directory / MANIFEST_FILE_NAME), directory / DATABASE_FILE_NAME
     if manifest.owner != owner:
         raise StorageError(f"the backup {directory} belongs to {manifest.owner!r}, not to {owner!r}")
     if _compute_checksum(copy_path) != manifest.sha256:
         raise StorageError(f"{copy_path} does not match the sha256 in {MANIFEST_FILE_NAME}")
-    replace_database(database_path, partial(shutil.copyfile, copy_path))
-    return manifest
+    return manifest, replace_database(database_path, partial(shutil.copyfile, copy_path))
 
 
 def _read_manifest(file: Path) -> BackupManifest:

@@ -11,11 +11,11 @@ from dejima.database.sqlite.damage import CorruptDatabaseError
 from dejima.database.timelines import TimelineHistory
 from dejima.errors import LogGapError
 from dejima.protocol.recovery import RecoveredState, recover_state
-from dejima.storage.files import create_directory, replace_file, sync_path
 from dejima.storage.follower import LogFollower
 from dejima.storage.interface import LogCopy, Mirror
 from dejima.storage.log import list_segments, reconcile_copies
-from dejima.storage.mirror import SQLITE_SIDECAR_SUFFIXES, compute_schema_digest
+from dejima.storage.mirror import compute_schema_digest
+from dejima.storage.replacement import replace_database
 from dejima.storage.replay import adopt_header, check_ancestor, read_current_records, replay_segments
 from dejima.storage.retention_clock import RetentionClock
 from dejima.storage.unmanaged_tables import refuse_outdated_tables
@@ -133,24 +133,10 @@ def _restore_database(
         mirror.fetch_snapshot(path)
         prepare_snapshot(path)
 
-    replace_database(database_path, write_copy)
+    if replaced_path := replace_database(database_path, write_copy):
+        cause += f"; the previous file is kept as {replaced_path}"
     logger.warning("database_restored", extra={"cause": cause})
     refuse_outdated_tables(database_path)
-
-
-def replace_database(database_path: Path, write_copy: Callable[[Path], object]) -> None:
-    """Install the file that `write_copy` creates. The old files are kept, with `.replaced` in their names."""
-    create_directory(database_path.parent)
-    staging_path = Path(f"{database_path}.restoring")
-    write_copy(staging_path)
-    for suffix in SQLITE_SIDECAR_SUFFIXES if database_path.exists() else ():
-        Path(f"{database_path}.replaced{suffix}").unlink(missing_ok=True)
-    for suffix in ("", *SQLITE_SIDECAR_SUFFIXES):
-        path, replaced_path = Path(f"{database_path}{suffix}"), Path(f"{database_path}.replaced{suffix}")
-        if path.exists():
-            path.replace(replaced_path)
-    sync_path(database_path.parent)
-    replace_file(staging_path, database_path)
 
 
 def refresh_snapshot(mirror: Mirror | None, database_path: Path | None, mirror_frame_lag: int = 0) -> None:

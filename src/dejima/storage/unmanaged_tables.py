@@ -26,6 +26,16 @@ def mark_outdated_tables(config: PeerConfig, snapshot_path: Path) -> None:
             connection.execute(f"ALTER TABLE {quote_name(key)} RENAME TO {new_name}")
 
 
+def has_unmanaged_tables(database_path: Path) -> bool:
+    """Return whether the file may have rows that were never logged. So may one that cannot be read."""
+    try:
+        with closing(apsw.Connection(str(database_path), apsw.SQLITE_OPEN_READWRITE)) as connection:
+            names = set(map(fold_name, list_table_names(connection, "table", "virtual")))
+            return not names.issubset(list_guarded_tables(connection))
+    except apsw.Error:
+        return database_path.exists()
+
+
 def refuse_outdated_tables(database_path: Path) -> None:
     """Raise `DejimaError` while the database has a table that `mark_outdated_tables` renamed."""
     names = [name for name, _ in read_definitions(database_path) if name.endswith(OUTDATED_SUFFIX)]

@@ -11,6 +11,8 @@ from dejima.database.sqlite.damage import check_structure
 from dejima.database.sqlite.store import SqliteStore
 from dejima.errors import StorageError
 
+_OVERWRITE_TIMEOUT_MS = 2000
+
 
 def copy_database(source: Path, destination: Path) -> None:
     """Durably replace the contents of `destination` with one committed state of `source`, rowids included.
@@ -30,6 +32,28 @@ def copy_database(source: Path, destination: Path) -> None:
                 writer.execute("PRAGMA secure_delete = on; DELETE FROM sqlite_stat4").fetchall()
     except apsw.Error as error:
         raise StorageError(f"copying {source} to {destination} failed: {error}") from error
+
+
+def overwrite_database(source: Path, destination: Path) -> bool:
+    """Durably replace the contents of `destination` in one transaction, without checking either file.
+
+    Return False, and change nothing, if a file is too damaged for that or has another page size.
+    """
+    try:
+        with (
+            closing(open_connection(str(source), apsw.SQLITE_OPEN_READWRITE)) as reader,
+            closing(open_connection(str(destination), apsw.SQLITE_OPEN_READWRITE)) as writer,
+        ):
+            writer.set_busy_timeout(_OVERWRITE_TIMEOUT_MS)
+            if writer.pragma("page_count") and writer.pragma("page_size") != reader.pragma("page_size"):
+                return False
+            with writer.backup("main", reader, "main") as backup:
+                backup.step()
+    except (apsw.CorruptError, apsw.NotADBError):
+        return False
+    except apsw.Error as error:
+        raise StorageError(f"copying {source} to {destination} failed: {error}") from error
+    return True
 
 
 def open_snapshot(path: Path) -> CommitStore:
