@@ -8,7 +8,6 @@ from dejima.database.interface import Step
 from dejima.rules.putbacks.triggers import Volatility
 from tests.database.members import define_share, submit_statements
 
-XFAIL = pytest.mark.xfail(strict=True)
 RIDE_SCHEMA = """CREATE TABLE ride (id int PRIMARY KEY, fare int, note text);
 INSERT INTO ride VALUES (1, 800, 'x'), (2, 900, 'y');"""
 RIDE_VIEW = "SELECT id, fare FROM ride"
@@ -28,7 +27,6 @@ ON_SQLITE = pytest.mark.parametrize("database_url", ["sqlite"], indirect=True)
         ("UPDATE ride SET id = 3 WHERE id = 2; UPDATE ride SET id = 2 WHERE id = 1", None),
     ],
 )
-@XFAIL
 def test_rule_sees_both_rows_of_a_key_update(open_member, timing, rule_group, sql, expected_code):
     rule = RejectRule("new.fare < old.fare", "reduced", timing=timing)
     origin = open_member(RIDE_SCHEMA, define_share("g.t", "id, fare", RIDE_VIEW), url=MEMORY_URL)
@@ -50,7 +48,6 @@ def test_rule_sees_both_rows_of_a_key_update(open_member, timing, rule_group, sq
         ("ride", "h.u", "SELECT id + 100 AS id, fare FROM ride"),
     ],
 )
-@XFAIL
 def test_change_of_another_row_is_a_side_effect(open_member, table, other_name, other_view):
     schema = f"""{RIDE_SCHEMA} CREATE TABLE price (id int PRIMARY KEY, fare int);
         INSERT INTO price VALUES (1, 800), (2, 900);
@@ -79,7 +76,6 @@ def test_change_of_another_row_is_a_side_effect(open_member, table, other_name, 
         "EXISTS (SELECT 1 FROM closure JOIN (SELECT new.pickup_at AS p) ON at IN (p, NULL))",
     ],
 )
-@XFAIL
 def test_timestamps_compare_as_instants(open_member, condition):
     schema = """CREATE TABLE ride (id int PRIMARY KEY, pickup_at text, dropoff_at text);
         CREATE TABLE closure (at text); INSERT INTO closure VALUES ('2027-01-09 10:00:00');"""
@@ -96,7 +92,6 @@ def test_timestamps_compare_as_instants(open_member, condition):
     ("before", "after", "expected_rows"),
     [((1, 800, "x"), (1, 5, "z"), [("update", 5, "z")]), (None, (3, 5, "z"), [("insert", 5, "z")])],
 )
-@XFAIL
 def test_narrow_view_of_a_change_does_not_fire_triggers_again(open_member, before, after, expected_rows):
     schema = RIDE_SCHEMA + "CREATE TABLE audit (event text, fare int, note text);"
     for event in ("insert", "update"):
@@ -121,7 +116,6 @@ def test_narrow_view_of_a_change_does_not_fire_triggers_again(open_member, befor
         ("", "DELETE FROM other WHERE NEW.at = CURRENT_TIMESTAMP"),
     ],
 )
-@XFAIL
 def test_column_that_nothing_sets_to_the_time_is_not_generated(open_member, default, body):
     schema = f"""CREATE TABLE ride (id int PRIMARY KEY, at text {default}); CREATE TABLE other (at text);
         CREATE TRIGGER t AFTER UPDATE ON ride BEGIN {body}; END"""

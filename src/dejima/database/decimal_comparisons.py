@@ -86,7 +86,7 @@ def rewrite_decimal_comparisons(sql: str, parameter_names: Collection[str]) -> s
     return sql
 
 
-def _list_operands(node: exp.Expr) -> list[exp.Expr]:
+def list_operands(node: exp.Expr) -> list[exp.Expr]:
     """Return the expressions that `node` compares with each other, if any."""
     if isinstance(node, exp.Case) and node.this:
         return [node.this, *(branch.this for branch in node.args["ifs"])]
@@ -111,7 +111,7 @@ def _find_direct_comparison(node: exp.Expr, spans: SourceSpans) -> exp.Expr | No
             return _find_direct_comparison(parent, spans)
         case exp.If():
             parent = parent.parent
-    operands = _list_operands(parent) if parent and not parent.args.get("field") else []
+    operands = list_operands(parent) if parent and not parent.args.get("field") else []
     return parent if operands and all(id(each.unnest()) in spans for each in operands) else None
 
 
@@ -121,11 +121,11 @@ def _is_compared(node: exp.Expr) -> bool:
         return False
     if isinstance(parent, exp.Anonymous) and parent.name.lower() in ("min", "max", "nullif"):
         return True
-    return bool(_list_operands(parent)) or _is_compared(parent)
+    return bool(list_operands(parent)) or _is_compared(parent)
 
 
 def _convert_operands(comparison: exp.Expr, spans: SourceSpans) -> Iterator[_Edit]:
-    for operand in _list_operands(comparison):
+    for operand in list_operands(comparison):
         start, end = spans[id(operand.unnest())]
         if operand.arg_key == "query":
             prefix = "WITH dejima_operand(value) AS ("

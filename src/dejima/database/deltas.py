@@ -141,6 +141,14 @@ class ViewMaintainer:
             None if table in self._finders or table in self._joined_tables else self._projections.get(table)
         )
 
+    def list_changes_by_row(self, table: str, operations: Sequence[Operation]) -> list[ViewChanges]:
+        """Return what each row of `table` in `operations` changes in the views of that table alone."""
+        changes_by_row = []
+        for _, old, new in self._merge_operations([each for each in operations if each[0] == table]):
+            self._projections[table].add_changes(old, new, changes := ViewChanges())
+            changes_by_row.append(changes)
+        return changes_by_row
+
     def compute_changes(self, operations: Sequence[Operation]) -> ViewChanges:
         """`operations` must be all those since the backend's innermost savepoint."""
         changes: ViewChanges = {}

@@ -5,6 +5,7 @@ UPDATE. Any other putback deletes and inserts, which is permitted only if the ro
 """
 
 from collections.abc import Iterable, Sequence
+from itertools import filterfalse
 
 from dejima.changes import Row, RowChange, create_key_update_marker, is_key_update_marker
 from dejima.database.amendments.cells import get_key_space
@@ -28,8 +29,7 @@ def combine_key_updates(requests: list[Request], markers: Markers, *, is_own: bo
     """
     combined, written_tables = [], set[str]()
     for view, changes in requests:
-        length = len(view.shared_table.key)
-        new_keys = {keys[:length]: keys[length:] for _, keys, _, _ in markers.get(view, ()) if keys}
+        new_keys = _map_keys(view, markers.get(view, ()))
         # Where one row takes the key of another, a lookup cannot tell whether the rows have moved already.
         may_shift = written_tables.isdisjoint(view.plan.row_tables) and (
             _protects_rows(view) or (is_own and not _has_cycle(new_keys))
@@ -42,6 +42,23 @@ def combine_key_updates(requests: list[Request], markers: Markers, *, is_own: bo
             changes = _combine_changes(view, changes, new_keys)
         combined.append((view, changes))
         written_tables |= view.plan.row_tables
+    return combined
+
+
+def _map_keys(view: SharedView, changes: Iterable[RowChange]) -> dict[Row, Row]:
+    """Return the new key for each old key, according to the markers among `changes`."""
+    length = len(view.shared_table.key)
+    return {each[1][:length]: each[1][length:] for each in changes if is_key_update_marker(each) and each[1]}
+
+
+def list_rule_changes(view: SharedView, changes: list[RowChange], markers: Markers) -> list[RowChange]:
+    """Return `changes` as `reject` rules see them: a key update is a deletion, an insertion and an update."""
+    if not (new_keys := _map_keys(view, [*changes, *markers.get(view, ())])):
+        return changes
+    combined = _combine_changes(view, list(filterfalse(is_key_update_marker, changes)), new_keys)
+    for table, key, before, after in combined.copy():
+        if before and after and (new_key := view.get_key(after)) != key:
+            combined += [(table, key, before, None), (table, new_key, None, after)]
     return combined
 
 

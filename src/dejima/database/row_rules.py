@@ -10,6 +10,7 @@ from msgspec import structs
 from dejima.changes import Row
 from dejima.config.model import ColumnType, SharedTable
 from dejima.database.decimal_comparisons import rewrite_decimal_comparisons
+from dejima.database.timestamp_comparisons import rewrite_timestamp_comparisons
 from dejima.rules.putbacks.form import Parameter, Putback, RuleStatement
 from dejima.rules.rows import RowGetter, build_getter
 from dejima.sql.expressions.conversion import OPAQUE, TermConverter, TypedTerm
@@ -50,7 +51,7 @@ def _prepare_statement(
         decimals = [
             each.name for each in statement.parameters if types[each.column_index] is ColumnType.DECIMAL
         ]
-        sql = rewrite_decimal_comparisons(sql, decimals)
+        sql = rewrite_decimal_comparisons(rewrite_timestamp_comparisons(sql), decimals)
         sql = replace_parameters(sql, dialect, lambda name: f"?{names.index(name) + 1}")
     indexes = (each.column_index + column_count * each.is_new for each in statement.parameters)
     return _PreparedStatement(

@@ -22,12 +22,19 @@ from dejima.database.chunks import MAX_INLINE_BYTES
 from dejima.database.deltas import ViewMaintainer
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import MISPREDICTED, Accepted, Refused, Step, StepResult
-from dejima.database.key_updates import Markers, Request, check_key_updates, combine_key_updates
+from dejima.database.key_updates import (
+    Markers,
+    Request,
+    check_key_updates,
+    combine_key_updates,
+    list_rule_changes,
+)
 from dejima.database.partial_inputs import PartialInputAnalysis
 from dejima.database.prediction import Predictor
 from dejima.database.projections import ViewChanges, add_group_changes
 from dejima.database.putbacks import check_net_changes, run_putbacks, write_shared_table
 from dejima.database.refusals import StepError, build_row_limit_error
+from dejima.database.request_order import postpone_covered_requests
 from dejima.database.row_rules import RejectCheck
 from dejima.database.shares import SharedView
 from dejima.database.side_effects import SideEffectAnalysis, list_authored_changes
@@ -59,7 +66,7 @@ class StepRunner:
         self._backend = executor.backend
         self.maintainer = ViewMaintainer(views.values(), executor, settings.max_transaction_bytes)
         self.partial_inputs = PartialInputAnalysis(views.values(), executor.backend.catalog)
-        self._side_effects = SideEffectAnalysis(peer, executor.backend.catalog)
+        self._side_effects = SideEffectAnalysis(peer, executor.backend.catalog, self.maintainer)
         self.totals = tuple(self.maintainer.totals.values())
         self._max_changed_rows = settings.max_changed_rows
         self._amending_views = {name for name, view in self.views.items() if view.putback.amended_columns}
@@ -171,7 +178,7 @@ class StepRunner:
             checked = []  # Views for different groups often have the same rules and changes.
             for view in changes:
                 if view.reject_checks and (item := (view.reject_checks, changes[view])) not in checked:
-                    self._check_reject_rules(*item)
+                    self._check_reject_rules(view.reject_checks, list_rule_changes(view, item[1], markers))
                     checked.append(item)
         if requests:
             if not is_amended:
@@ -194,11 +201,13 @@ class StepRunner:
         if effects or step.side_effects:
             self._check_side_effects(step, effects, changes, result)
         if rounds and is_amended:
+            if not is_origin:
+                self._check_amended_key_updates(step, changes, result)
             self._amendments.complete_result(step, rounds, result, is_origin=is_origin)
             return result
         if self._has_preconditions and not is_origin:
             self._check_remaining_preconditions(
-                changes, [] if rounds else requests[:1] if step.prediction else requests, operations
+                changes, [] if rounds else requests[:1] if step.prediction else requests, markers, operations
             )
         add_group_changes(changes, result.changes)
         return result
@@ -208,7 +217,9 @@ class StepRunner:
     ) -> None:
         """Set `result.side_effects`, and evaluate the rules that must see them with their author."""
         merge_side_effects(effects, (step.side_effects or {}).items())
-        effects = result.side_effects = self._side_effects.extend_to_views(effects, changes)
+        effects = result.side_effects = self._side_effects.extend_to_views(
+            effects, changes, result.operations
+        )
         is_origin = step.origin == self._peer
         if is_origin or self._uses_origin:
             self._amendments.evaluate_rules(
@@ -222,6 +233,21 @@ class StepRunner:
             )
             if self._uses_origin:
                 self._backend.set_origin(step.origin)
+
+    def _check_amended_key_updates(self, step: Step, changes: ViewChanges, result: Accepted) -> None:
+        """The rounds follow each key by itself, so they see only the deletion and the insertion."""
+        updates = [
+            (view, change)
+            for view in changes
+            for change in list_rule_changes(view, changes[view], {})
+            if change[2] and change[3] and view.get_key(change[3]) != change[1]
+        ]
+        self._amendments.evaluate_rules(
+            lambda get_checks: (
+                (check, step.origin, change) for view, change in updates for check in get_checks(view)
+            ),
+            result,
+        )
 
     def _may_amend(self, step: Step) -> bool:
         names = {(group, change[0]) for group, changes in step.incoming for change in changes}
@@ -245,21 +271,25 @@ class StepRunner:
         requests += (new_requests := self._list_requests(incoming, markers))
         if self._has_preconditions and is_unchanged and not is_origin:
             for view, changes in new_requests:
-                self._check_reject_rules(view.preconditions, changes)
+                self._check_reject_rules(view.preconditions, list_rule_changes(view, changes, markers))
+        if len(new_requests) > 1:
+            new_requests = postpone_covered_requests(new_requests)
         if markers:
             new_requests = combine_key_updates(new_requests, markers)
         run_putbacks(new_requests, self._executor, self._backend.operations[start:])
         self._backend.run_deferred_triggers()
 
     def _check_remaining_preconditions(
-        self, changes: ViewChanges, checked: list[Request], operations: list[Operation]
+        self, changes: ViewChanges, checked: list[Request], markers: Markers, operations: list[Operation]
     ) -> None:
         """Check the changes that a putback has caused in other views, for which the step must be undone."""
-        known = {(view, change) for view, view_changes in checked for change in view_changes}
+        known = {
+            (view, change) for view, found in checked for change in list_rule_changes(view, found, markers)
+        }
         remaining = [
             (view, change)
             for view in changes
-            for change in changes[view]
+            for change in list_rule_changes(view, changes[view], markers)
             if (view, change) not in known
             and not all(each.is_refuted(*change[2:]) for each in view.preconditions)
         ]

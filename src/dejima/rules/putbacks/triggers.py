@@ -14,6 +14,7 @@ _CHANGING_VALUES = split_names(
     "randomblob statement_timestamp transaction_timestamp"
 )
 _LIST_ENDS = split_names("; begin execute from returning then where")
+_STATEMENT_STARTS = [[word] for word in (";", "begin", "then", "else", "loop")]
 
 
 def find_overwritten_columns(plan: ViewPlan, catalog: Catalog) -> Iterator[tuple[str, str]]:
@@ -36,14 +37,20 @@ class Volatility(Flag):
 
 
 def find_volatility(table: Table, column: str, statements: Iterable[str], dialect: str) -> Volatility:
-    """Analyze the default of `column`, and its assignments in `statements` and in the triggers of `table`."""
+    """Analyze the assignments of `column` in `statements` and in the triggers of `table`."""
     name, volatility = column.lower(), Volatility.NONE
-    values = [_list_words(each.default_sql or "", dialect) for each in table.columns if each.name == column]
+    [default] = (
+        _list_words(each.default_sql or "", dialect) for each in table.columns if each.name == column
+    )
+    if not _CHANGING_VALUES.isdisjoint(default):  # The putback of a narrower view may leave the column out.
+        volatility |= Volatility.UNREPEATABLE
+    values: list[list[str]] = []
     for sql in (*(trigger.sql or trigger.source for trigger in table.triggers), *statements):
         words = _list_words(sql, dialect)
         if f"moddatetime ( '{name}' )" in " ".join(words):
             return Volatility.UNREPEATABLE | Volatility.GENERATED
-        values += (value for target, value in _list_assignments(words, table) if target == name)
+        assigned = (value for target, value in _list_assignments(words, table) if target == name)
+        values += (default if value == ["default"] else value for value in assigned)
     for value in values:
         is_changing = not _CHANGING_VALUES.isdisjoint(value)
         reads_input = any(word == name or word.startswith(":new_") for word in value)
@@ -60,15 +67,24 @@ def _list_words(sql: str, dialect: str) -> list[str]:
 
 
 def _list_assignments(words: list[str], table: Table) -> Iterator[tuple[str, list[str]]]:
-    """Yield the name and the expression of each `name =`, `name :=` and value of an insert into `table`."""
+    """Yield the name and the expression of each column that an update, an insert or `NEW.name :=` sets."""
+    table_name, is_own_write = table.name.rpartition(".")[2].lower(), False
+    all_names = [column.name.lower() for column in table.columns]
     for index, word in enumerate(words):
-        if word == "=":
-            yield words[index - 1 - (words[index - 1] == ":")], _split_list(words[index + 1 :])[0]
-        elif word == table.name.rpartition(".")[2].lower() and "into" in words[max(index - 3, 0) : index]:
-            rest, names = words[index + 1 :], [column.name.lower() for column in table.columns]
+        rest, previous = words[index + 1 :], words[max(index - 3, 0) : index]
+        if word == ";" or (word == "update" and previous[-1:] != ["do"]):
+            is_own_write = False
+        elif word == "set" and is_own_write:
+            yield from ((each[0], each[2:]) for each in _split_list(rest) if each[1:2] == ["="])
+        elif word == "new" and previous[-1:] in _STATEMENT_STARTS and "=" in rest[2:4]:
+            yield rest[1], _split_list(rest[rest.index("=") + 1 :])[0]
+        elif word == table_name and ("into" in previous or "update" in previous):
+            is_own_write, names = True, all_names
             if rest[:1] == ["("]:
                 names = ["".join(name) for name in _split_list(rest[1:])]
-            if start := next((n for n, each in enumerate(rest, 1) if each in ("select", "values")), 0):
+                yield from ((name, ["default"]) for name in all_names if name not in names)
+            start = next((n for n, each in enumerate(rest, 1) if each in ("select", "values")), 0)
+            if start and "into" in previous:
                 yield from zip(
                     names, _split_list(rest[start + (rest[start - 1] == "values") :]), strict=False
                 )

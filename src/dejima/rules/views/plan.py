@@ -67,6 +67,8 @@ class ViewPlan(Struct):
     """The (table, column) pairs of which some shared column is a function."""
     identifying_columns: frozenset[tuple[str, str]] = frozenset()
     """The (table, column) pairs whose update is an update of the key."""
+    keyed_tables: frozenset[str] = frozenset()
+    """`row_tables`, and the tables that are joined on the key."""
     has_private_data: bool = False
     """See `dejima.rules.views.private_data`."""
     numeric_columns: frozenset[str] = frozenset()
@@ -137,11 +139,13 @@ def compile_view(
         for lineage in lineages
         for name in _list_identifying_columns(lineage, key_indexes, catalog, _merges_rows(query, tree))
     )
-    plan.has_private_data = any(
-        has_private_data(lineage, query, catalog)
+    keyed = [
+        lineage
         for lineage in lineages
         if lineage.table in plan.row_tables or is_joined_on_key(lineage, query, key_indexes, catalog)
-    )
+    ]
+    plan.keyed_tables = frozenset(lineage.table for lineage in keyed)
+    plan.has_private_data = any(has_private_data(lineage, query, catalog) for lineage in keyed)
     return plan
 
 
