@@ -1,0 +1,100 @@
+"""A standby that is in sync has everything that was written directly to the primary's SQLite file."""
+
+import pytest
+
+from tests.support.clusters import wait_until
+from tests.support.deployments import invoke_command
+from tests.support.replicas import REPLICAS, create_replicated_alliance, wait_until_in_sync
+
+pytestmark = pytest.mark.xfail(reason="standbys miss direct changes")
+
+
+@pytest.fixture(scope="module")
+def alliance():
+    alliance = create_replicated_alliance(managed_tables="shared")
+    alliance.schemas["a"] += "CREATE VIRTUAL TABLE article USING fts5 (body); CREATE TABLE login (name TEXT);"
+    return alliance
+
+
+@pytest.fixture(scope="module")
+def module_cluster(start_module_alliance, alliance):
+    return start_module_alliance(alliance)
+
+
+@pytest.fixture
+def cluster(module_cluster):
+    module_cluster.start_all_nodes()
+    return module_cluster
+
+
+def stop_standby(cluster):
+    """Return the primary and the stopped standby."""
+    primary = wait_until_in_sync(cluster)
+    standby = next(name for name in REPLICAS if name != primary)
+    cluster.stop_node(standby)
+    cluster.commit_when_available(primary, "UPDATE item SET value = value + 1")
+    return primary, standby
+
+
+def switch_primary(cluster):
+    wait_until_in_sync(cluster)
+    invoke_command("peer", "switchover", cluster.directory, "a")
+    return wait_until_in_sync(cluster)
+
+
+@pytest.mark.parametrize(
+    ("preparation_sql", "write_sql", "query"),
+    [
+        ("CREATE TABLE invoice (id)", "INSERT INTO invoice VALUES (1)", "SELECT count(*) FROM invoice"),
+        ("CREATE TABLE bill (id)", "INSERT INTO article VALUES ('x')", "SELECT count(*) FROM article('x')"),
+        ("CREATE TABLE fee (id)", "PRAGMA user_version = 1", "PRAGMA user_version"),
+    ],
+    ids=["new table", "virtual table", "user version"],
+)
+def test_switchover_keeps_a_direct_write(cluster, preparation_sql, write_sql, query):
+    primary, table = wait_until_in_sync(cluster), preparation_sql.split()[2]
+    cluster.query_database(primary, preparation_sql)
+    table_query = f"SELECT 1 FROM sqlite_schema WHERE name = '{table}'"
+    wait_until(lambda: all(cluster.query_database(name, table_query) for name in REPLICAS))
+    cluster.query_database(primary, write_sql)
+
+    assert cluster.query_database(switch_primary(cluster), query) == [(1,)]
+
+
+def test_open_connection_to_a_standby_follows_a_copy_of_the_whole_file(cluster):
+    primary = wait_until_in_sync(cluster)
+    standby, query = next(name for name in REPLICAS if name != primary), "PRAGMA index_info(by_value)"
+    with cluster.connect_database(standby) as connection:
+        assert connection.execute(query).fetchall() == []
+        cluster.query_database(primary, "CREATE INDEX by_value ON item (value)")
+        wait_until(lambda: cluster.query_database(standby, query))
+
+        assert connection.execute("SELECT name FROM sqlite_schema WHERE name = 'by_value'").fetchall()
+
+
+def test_standby_that_missed_a_direct_table_and_a_migration_is_in_sync_only_with_all_rows(cluster):
+    primary, standby = stop_standby(cluster)
+    cluster.query_database(primary, "CREATE TABLE missed (id); INSERT INTO login VALUES ('while down')")
+    (cluster.directory / "peers/a/migration.sql").write_text("ALTER TABLE item ADD COLUMN owner TEXT")
+    invoke_command("reconfigure", cluster.directory)
+    cluster.start_all_nodes()
+
+    wait_until_in_sync(cluster)
+
+    assert cluster.query_database(standby, "SELECT name FROM login") == [("while down",)]
+
+
+def test_standby_that_was_down_gets_the_rows_of_a_newly_managed_table(cluster, alliance):
+    primary, standby = stop_standby(cluster)
+    cluster.query_database(primary, "INSERT INTO note VALUES (1, 'direct')")
+    alliance.peers["a"]["managed_tables"] = ["note"]
+    alliance.write_directory(cluster.directory)
+    invoke_command("reconfigure", cluster.directory)
+    cluster.start_all_nodes()
+    primary = wait_until_in_sync(cluster)
+
+    for sql in ("INSERT INTO note VALUES (2, 'logged')", "UPDATE item SET value = 0"):
+        cluster.commit_transaction(primary, sql)
+
+    wait_until(lambda: cluster.query_database(standby, "SELECT 1 FROM note WHERE id = 2"))
+    assert cluster.query_database(standby, "SELECT body FROM note ORDER BY id") == [("direct",), ("logged",)]
