@@ -158,7 +158,7 @@ def test_copy_of_exempt_tables_keeps_rowids_types_sequences_and_full_text_indexe
     tables = ("plain ONE", "keyed", "post")
 
     assert export_tables(source, tables, export) == export_tables(source, tables, export)
-    import_tables(target, tables, export)
+    import_tables(target, export)
 
     sources = ('"Plain one"', "keyed", "post", "post_search('first OR outdated')", "sqlite_sequence")
     with closing(sqlite3.connect(source)) as expected, closing(sqlite3.connect(target)) as actual:

@@ -6,8 +6,6 @@ from tests.support.clusters import wait_until
 from tests.support.deployments import invoke_command
 from tests.support.replicas import REPLICAS, create_replicated_alliance, wait_until_in_sync
 
-pytestmark = pytest.mark.xfail(reason="standbys miss direct changes")
-
 
 @pytest.fixture(scope="module")
 def alliance():
@@ -84,6 +82,7 @@ def test_standby_that_missed_a_direct_table_and_a_migration_is_in_sync_only_with
     assert cluster.query_database(standby, "SELECT name FROM login") == [("while down",)]
 
 
+@pytest.mark.xfail(reason="no table image is logged")
 def test_standby_that_was_down_gets_the_rows_of_a_newly_managed_table(cluster, alliance):
     primary, standby = stop_standby(cluster)
     cluster.query_database(primary, "INSERT INTO note VALUES (1, 'direct')")

@@ -170,6 +170,8 @@ class Commit(Struct, array_like=True, omit_defaults=True, gc=False):
     """Microseconds since 1970. A shared commit has its timestamp in the global order, or 0 until decided."""
     delegated_origins: dict[int, str] | None = None
     """By step index. The origin of any other step is the coordinator, which `transaction_id` names."""
+    table_image: bytes = b""
+    """An encoded `TableImage` of the tables that become managed, in place of `operations`."""
 
     def format_step_id(self, index: int) -> str:
         """Return the transaction id that clients see for step `index`."""
@@ -227,7 +229,10 @@ class CommitStore(Protocol):
         """
 
     def apply_migration(self, commit: Commit, position: int, now: float) -> None:
-        """Run `commit.migration` and store `position` in one transaction."""
+        """Run `commit.migration` and store `position` in one transaction.
+
+        The stores to which a log is replayed also accept a commit with `table_image`.
+        """
 
     def expire_rows(self, now: float, retention: Retention) -> bool:
         """Delete a bounded number of expired feed entries and results. Return whether more may be due."""
@@ -262,7 +267,7 @@ def apply_in_order(store: CommitStore, commits: Sequence[Commit], position: int,
     """Like `CommitStore.apply_commits`, for commits that may include migrations."""
     first_position, start = position - len(commits) + 1, 0
     for index, commit in enumerate(commits):
-        if commit.migration:
+        if commit.migration or commit.table_image:
             if start < index:
                 store.apply_commits(commits[start:index], first_position + index - 1, now)
             store.apply_migration(commit, first_position + index, now)

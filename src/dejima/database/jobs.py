@@ -108,7 +108,10 @@ class ReserveKeys(Struct, gc=False):
 
 
 class InstallShares(Struct, gc=False):
-    """Compile other rules. Result: None, or the `ConfigurationError` that left no share compiled."""
+    """Compile other rules. Result: the `ConfigurationError` that left no share compiled, or else None.
+
+    If tables have become managed, it is instead the commit with their rows, which must precede any write.
+    """
 
     alliance: Alliance
     config: PeerConfig

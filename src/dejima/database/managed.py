@@ -1,14 +1,15 @@
 """A member's database whose shares and schema can change while the peer runs."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
+from functools import partial
 from typing import Any, Protocol, Self, cast
 
 from msgspec.structs import replace
 
 from dejima.changes import LockSet
 from dejima.config.model import Alliance, PeerConfig, Retention
-from dejima.database import jobs
+from dejima.database import jobs, waiting
 from dejima.database.chunks import iterate_operations
 from dejima.database.interface import (
     Commit,
@@ -22,7 +23,9 @@ from dejima.database.interface import (
 )
 from dejima.database.large_steps import capture_step, run_large_step
 from dejima.database.refusals import StepError
-from dejima.errors import ConfigurationError, StorageError
+from dejima.database.table_images import create_image, install_image, list_image_tables
+from dejima.database.unlogged_tables import read_unlogged_tables, update_unlogged_tables
+from dejima.errors import ConfigurationError, DejimaError, StorageError
 from dejima.sql.catalog import KEPT_REASON, Table
 from dejima.transactions import RefusalError, Statement
 
@@ -55,6 +58,12 @@ class ManagedDatabase:
         """That of the last commit whose apply has finished."""
         self.read_time: Callable[[], float] | None = None
         """If set, commits are stored at this time instead of `Apply.now`. See `RetentionClock`."""
+        self.url = ""
+        """If set, the rows of the tables that become managed are logged."""
+        self.on_tables_logged: Callable[[], None] = lambda: None
+        self.is_migrating = False
+        self.schema_position = 0
+        """No migration or table image follows this position."""
 
     def open_handle(self) -> Self:
         """Shares that do not compile are left out: the log decides which shares are in effect."""
@@ -62,7 +71,7 @@ class ManagedDatabase:
             self._open(self._alliance, replace(self.config, keeps_managed_tables=True))
         except ConfigurationError:
             self._open_without_shares()
-        self.position = self.get_applied_position()
+        self.position = self.schema_position = self.get_applied_position()
         return self
 
     def has_current_schema(self) -> bool:
@@ -102,9 +111,7 @@ class ManagedDatabase:
                     trial.snapshot_position = position
                 return trials
             case jobs.Apply():
-                apply_in_order(
-                    self, job.commits, job.position, self.read_time() if self.read_time else job.now
-                )
+                self._apply_own_commits(job)
                 return self.adapter.needs_sync
             case jobs.Sync():
                 return self.adapter.sync_commits()
@@ -144,6 +151,37 @@ class ManagedDatabase:
                     return self.install_shares(job.alliance, job.config)
                 except ConfigurationError as error:
                     return error
+
+    def _apply_own_commits(self, job: jobs.Apply) -> None:
+        """This database has the rows of its own table images."""
+        commits, images = job.commits, [commit.table_image for commit in job.commits if commit.table_image]
+        if images:
+            commits = [replace(commit, table_image=b"") for commit in commits]
+        apply_in_order(self, commits, job.position, self.read_time() if self.read_time else job.now)
+        for image in images:
+            with suppress(StorageError):  # The next installation then logs the tables again.
+                self.mark_logged(list_image_tables(image))
+
+    def _create_image_commit(self) -> Commit | None:
+        if not (names := self._list_managed_tables() & read_unlogged_tables(self) if self.url else set()):
+            return None
+        try:
+            image = waiting.run_in_thread(partial(create_image, self.url, self.adapter, names))
+        except (DejimaError, OSError) as error:
+            self.close()
+            self._open_without_shares()
+            cause = f"the tables {sorted(names)} become managed, so their rows must be logged, but {error}"
+            fix = "manage fewer tables at a time, or move rows out and insert them through the peer later"
+            raise ConfigurationError(self.config.file, "managed_tables", cause, fix) from None
+        return Commit("", [], [], table_image=image)
+
+    def _list_managed_tables(self) -> set[str]:
+        return set(self.adapter.get_catalog().management_reasons)
+
+    def mark_logged(self, names: Iterable[str]) -> None:
+        """Record that the log has all rows of the tables `names`."""
+        update_unlogged_tables(self, (), names)
+        self.on_tables_logged()
 
     def run_procedure(self, procedure: jobs.Procedure[None]) -> None:
         """Run the jobs of `procedure` on the calling thread, before the peer has a driver."""
@@ -216,11 +254,37 @@ class ManagedDatabase:
             self.adapter.close()
 
     def apply_migration(self, commit: Commit, position: int, now: float) -> None:
+        self.schema_position, self.is_migrating = position, True
+        try:
+            if commit.table_image:
+                self._apply_image(commit, position, now)
+            else:
+                self._apply_script(commit, position, now)
+        finally:
+            self.is_migrating = False
+
+    def _apply_image(self, commit: Commit, position: int, now: float) -> None:
+        self.close()
+        install_image(self.url, commit.table_image)
+        self.open_handle()
+        self.schema_position = position
+        self.apply_commits([commit], position, now)
+        self.mark_logged(list_image_tables(commit.table_image))
+
+    def _apply_script(self, commit: Commit, position: int, now: float) -> None:
+        """The log has the rows of the managed tables that the script creates or rebuilds."""
         self.install_shares(self._alliance, replace(self.config, shares=(), keeps_managed_tables=True))
+        unmanaged_tables = self.adapter.get_catalog().unmanaged_tables
+        old_tables, unlogged_tables = self._list_managed_tables(), read_unlogged_tables(self)
+        unlogged_tables = old_tables.intersection(unlogged_tables).union(unmanaged_tables)
         self.adapter.apply_migration(commit, position, now)
         self.position = position
         self.close()
         self._open_without_shares()
+        tables = self._list_managed_tables()
+        if unlogged_tables - tables - self.adapter.get_catalog().unmanaged_tables:
+            tables &= old_tables  # A new name may be that of a renamed table.
+        self.mark_logged(tables - unlogged_tables)
 
     def _open_without_shares(self) -> None:
         config = replace(self.config, shares=(), keeps_managed_tables=True)

@@ -84,6 +84,8 @@ class RecoveredState:
                 self._fold_record(configuration_record)
         if commit is not None and commit.migration and self.header is not None:
             self.header = replace(self.header, table_versions={})
+        elif commit is not None and commit.table_image and self.header is not None:
+            self.header = replace(self.header)  # A replay then compares the schemas again.
         return commit
 
     def set_database_position(self, position: int) -> None:

@@ -3,19 +3,21 @@
 import asyncio
 import logging
 import time
+from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
 
 from dejima.database.managed import ManagedDatabase
-from dejima.database.sqlite.direct_changes import export_tables, read_schema_version
+from dejima.database.sqlite.direct_changes import export_unmanaged_tables, read_schema_version
 from dejima.errors import StorageError
-from dejima.replication.messages import REQUEST_TIMEOUT_SECONDS, BeginUpload
+from dejima.replication.messages import REQUEST_TIMEOUT_SECONDS, BeginUpload, StandbyClient
 from dejima.replication.primary import Primary
 from dejima.replication.standby_link import StandbyLink
 from dejima.storage.interface import MirrorUnavailableError
 
 CHECK_INTERVAL_SECONDS = 0.2
 MAX_EXPORT_TIME_FRACTION = 0.1
+FINAL_ATTEMPT_COUNT = 5
 
 logger = logging.getLogger(__name__)
 
@@ -31,55 +33,79 @@ class DirectChangeCopier:
         self._lock = asyncio.Lock()
         self._export_seconds = 0.0
         self._checked_stamps: dict[StandbyLink, object] = {}
-        self._copied_versions: dict[StandbyLink, object] = {}
+        self._copied_schemas: dict[StandbyLink, object] = {}
+        self._copied_rows: dict[StandbyLink, tuple[int, object, bytes]] = {}
+
+    def has_copied(self, link: StandbyLink) -> bool:
+        """Return whether the standby has received all direct changes once since it connected."""
+        return link in self._copied_rows and self._copied_rows[link][0] == link.connection_count
 
     async def watch_database(self) -> None:
         while True:
-            await asyncio.sleep(max(CHECK_INTERVAL_SECONDS, self._export_seconds / MAX_EXPORT_TIME_FRACTION))
             if any(self._get_stamp(link) != self._checked_stamps.get(link) for link in self._list_links()):
-                await self.copy_changes()
+                await self._copy_once()
+            await asyncio.sleep(max(CHECK_INTERVAL_SECONDS, self._export_seconds / MAX_EXPORT_TIME_FRACTION))
 
     async def copy_changes(self) -> None:
-        """Return once each streaming standby has the changes that precede this call, or has failed."""
+        """Return once each streaming standby has the changes that precede this call, or keeps failing."""
+        for _ in range(FINAL_ATTEMPT_COUNT):
+            if await self._copy_once():
+                return
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+
+    async def _copy_once(self) -> bool:
         async with self._lock:
+            is_complete = False
             with suppress(StorageError):  # The peer's own connection reports a locked or corrupt database.
-                await self._copy_to_standbys()
+                is_complete = await self._copy_to_standbys()
             self._export_path.unlink(missing_ok=True)
+            return is_complete
 
     def _list_links(self) -> list[StandbyLink]:
         return [link for link in self._primary.links if link.is_streaming]
 
-    def _get_stamp(self, link: StandbyLink) -> object:
+    def _get_stamp(self, link: StandbyLink) -> tuple[int, object, str]:
         """Return a value that changes when the standby may need a copy. It costs no read."""
         adapter = self._database.adapter
         return link.connection_count, adapter, adapter.get_outside_version()
 
-    async def _copy_to_standbys(self) -> None:
-        stamps = {link: self._get_stamp(link) for link in self._list_links()}
-        unmanaged_tables = self._database.adapter.get_catalog().unmanaged_tables
-        tables = (*sorted(unmanaged_tables), *self._database.config.exempt_tables)
-        schema_version = await asyncio.to_thread(read_schema_version, self._path)
+    async def _copy_to_standbys(self) -> bool:
+        """Return whether each has everything."""
+        adapter, stamps = self._database.adapter, {link: self._get_stamp(link) for link in self._list_links()}
+        schema = await asyncio.to_thread(read_schema_version, self._path)
+        links = []
+        for link, (connection_count, *_) in stamps.items():
+            if self._copied_schemas.get(link) == (connection_count, schema) or await self._run_upload(
+                link, lambda client: client.copy_schema(self._path)
+            ):
+                self._copied_schemas[link] = connection_count, schema
+                links.append(link)
         start_time = time.monotonic()
-        digest = b""
-        if tables:
-            digest = await asyncio.to_thread(export_tables, self._path, tables, self._export_path)
+        position, digest = await asyncio.to_thread(export_unmanaged_tables, self._path, self._export_path)
         self._export_seconds = time.monotonic() - start_time
-        for link, stamp in stamps.items():
-            version = link.connection_count, schema_version, digest
-            try:
-                if version == self._copied_versions.get(link) or await self._copy_to_standby(
-                    link.index, tables
-                ):
-                    self._copied_versions[link], self._checked_stamps[link] = version, stamp
-            except (MirrorUnavailableError, StorageError, OSError) as error:
-                logger.warning("direct_changes_not_copied", extra={"cause": str(error)})
+        if self._database.is_migrating or adapter is not self._database.adapter:
+            return False  # A managed table that a migration rebuilds has no guards for a moment.
+        for link in links:
+            version = stamps[link][0], schema, digest
+            if (
+                not digest
+                or version == self._copied_rows.get(link)
+                or await self._run_upload(
+                    link, lambda client: client.store_exempt_tables(self._export_path, position)
+                )
+            ):
+                self._copied_rows[link], self._checked_stamps[link] = version, stamps.pop(link)
+                self._primary.review_standbys()
+        return not stamps
 
-    async def _copy_to_standby(self, index: int, tables: tuple[str, ...]) -> bool:
-        """Return False if the standby has yet to apply a migration."""
-        with closing(self._primary.create_client(index)) as client:
-            request = BeginUpload(self._primary.epoch)
-            await asyncio.to_thread(client.send_request, request, REQUEST_TIMEOUT_SECONDS)
-            has_schema = await asyncio.to_thread(client.refresh_database, self._path)
-            if has_schema and tables:
-                await asyncio.to_thread(client.store_exempt_tables, self._export_path, tables)
-            return has_schema
+    async def _run_upload(self, link: StandbyLink, upload: Callable[[StandbyClient], None]) -> bool:
+        try:
+            with closing(self._primary.create_client(link.index)) as client:
+                request = BeginUpload(self._primary.epoch)
+                await asyncio.to_thread(client.send_request, request, REQUEST_TIMEOUT_SECONDS)
+                await asyncio.to_thread(upload, client)
+        except (MirrorUnavailableError, StorageError, OSError) as error:
+            logger.warning("direct_changes_not_copied", extra={"cause": str(error)})
+            self._copied_schemas.pop(link, None)
+            return False
+        return True

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 
 from msgspec import Struct, msgpack
 
-from dejima.database.sqlite.direct_changes import SchemaVersion, read_schema_version
+from dejima.database.sqlite.direct_changes import SchemaVersion, read_position, read_schema_version
 from dejima.runtime import mirror_protocol
 from dejima.runtime.mirror_client import RemoteMirror
 
@@ -64,15 +64,19 @@ class ProbeDatabase(_Message, tag=26):
 
 
 class DescribeSchema(_Message, tag=27):
+    position: int = 0
+    """A standby that follows the log first applies it up to here."""
+
     def execute(self, store: "StandbyStore") -> SchemaVersion | None:
-        return store.describe_schema()
+        return store.describe_schema(self.position)
 
 
 class InstallStagedTables(_Message, tag=28):
-    exempt_tables: tuple[str, ...]
+    position: int
+    """Of the state that was exported."""
 
     def execute(self, store: "StandbyStore") -> None:
-        store.install_staged_tables(self.exempt_tables)
+        store.install_staged_tables(self.position)
 
 
 StandbyRequest = Follow | KeepAlive | Inspect | MarkVerified | RequestSwitchover | BeginUpload | ProbeDatabase
@@ -106,20 +110,36 @@ class StandbyClient(RemoteMirror):
             self.connect()
         return msgpack.decode(self._execute(request, timeout_seconds), type=StandbyState)
 
-    def refresh_database(self, path: Path) -> bool:
+    def refresh_database(self, path: Path) -> None:
         """Copy the SQLite file `path` if the standby's is unusable or lacks a direct schema change.
 
-        Return False if a migration that only one of them has applied prevents the comparison.
+        A migration that the standby has yet to apply leaves that comparison to `copy_schema`.
         """
-        version = msgpack.decode(self._execute(DescribeSchema()), type=SchemaVersion | None)
-        own_version = read_schema_version(path)
-        if version is not None and version.migration_digest != own_version.migration_digest:
-            return False
-        if version != own_version:
-            self.store_snapshot(path)
-            logger.info("snapshot_stored")
-        return True
+        version, own_version = self._describe_schema(0), read_schema_version(path)
+        if version is None or (
+            version.migration_digest == own_version.migration_digest and version != own_version
+        ):
+            self._store_database(path)
 
-    def store_exempt_tables(self, export_path: Path, exempt_tables: tuple[str, ...]) -> None:
+    def copy_schema(self, path: Path) -> None:
+        """Copy the SQLite file `path` if the standby's has other definitions after the same commits."""
+        while True:
+            own_version = read_schema_version(path)
+            version = self._describe_schema(read_position(path))
+            if version is not None and version.digest == own_version.digest:
+                return
+            if own_version == read_schema_version(path):
+                return self._store_database(path)
+
+    def store_exempt_tables(self, export_path: Path, position: int) -> None:
         self._stage_file(export_path)
-        self._execute(InstallStagedTables(exempt_tables))
+        self._execute(InstallStagedTables(position))
+
+    def _describe_schema(self, position: int) -> SchemaVersion | None:
+        reply = self._execute(DescribeSchema(position))
+        version: SchemaVersion | None = msgpack.decode(reply, type=SchemaVersion | None)
+        return version
+
+    def _store_database(self, path: Path) -> None:
+        self.store_snapshot(path)
+        logger.info("snapshot_stored")

@@ -55,6 +55,7 @@ class Primary(Replicator[StandbyLink]):
         self.read_retention_time: Callable[[], float] = time.time
         self.get_configuration_digest: Callable[[], bytes] = bytes
         self.is_vouched: Callable[[], bool] = lambda: False
+        self.has_direct_changes: Callable[[StandbyLink], bool] = lambda link: True
         self.availability_listeners.append(_log_availability)
         self.switchover_event = asyncio.Event()
         self.create_client = create_client
@@ -133,7 +134,8 @@ class Primary(Replicator[StandbyLink]):
     def describe_replicas(self) -> list[ReplicaStatus]:
         statuses = {self._index: ReplicaStatus("primary", 0)}
         for link in self.links:
-            role = "in_sync" if link.is_streaming and link in self._in_sync else "catching_up"
+            is_in_sync = link.is_streaming and link in self._in_sync and self.has_direct_changes(link)
+            role = "in_sync" if is_in_sync else "catching_up"
             if self._keep_alive_senders[link].state.is_outdated:
                 role = "outdated"
             is_reachable = link.is_following and not (link.is_streaming and self._is_silent(link))
@@ -167,7 +169,8 @@ class Primary(Replicator[StandbyLink]):
 
         def rate_standby(link: StandbyLink) -> tuple[bool, ...]:
             state = self._keep_alive_senders[link].state
-            return link in self._in_sync, not state.is_outdated, state.wants_switchover, state.is_warm
+            is_eligible = link in self._in_sync, not state.is_outdated
+            return *is_eligible, self.has_direct_changes(link), state.wants_switchover, state.is_warm
 
         for rank, link in enumerate(sorted(self.links, key=rate_standby, reverse=True)):
             self._keep_alive_senders[link].request = KeepAlive(
@@ -211,6 +214,9 @@ class Primary(Replicator[StandbyLink]):
                 link for link in self.links if link.is_streaming or link.is_waiting_for_database
             )
             links = {link for link in candidates if not self._is_silent(link)}
+            current_links = {link for link in links if link in self._in_sync or self.has_direct_changes(link)}
+            if 1 + sum(link.is_following for link in current_links) >= self._min_copy_count:
+                links = current_links
             if 1 + sum(link.is_following for link in links) < self._min_copy_count:
                 links |= self._in_sync  # Any of them may be the first to answer again.
             if links != self._in_sync or self._has_unlisted_replica:

@@ -20,6 +20,7 @@ from dejima.database.sqlite.damage import check_marked_database, check_structure
 from dejima.database.sqlite.direct_changes import SchemaVersion, import_tables, read_schema_version
 from dejima.database.sqlite.snapshots import open_snapshot
 from dejima.database.timelines import read_history
+from dejima.database.unlogged_tables import update_unlogged_tables
 from dejima.errors import ConfigurationError, DejimaError, StorageError
 from dejima.storage.directory import LogDirectory
 from dejima.storage.files import sync_path
@@ -74,6 +75,8 @@ class StandbyStore:
         self._follower: LogFollower | None = None
         self._synced_sequence = -1
         """The database durably has the frames before this one."""
+        self._durable_position = 0
+        """The primary has applied the commits up to here, so their frames are durable."""
         self._checkpoint_sequence = 0
         self._checked_frame_count = 0
         self._next_check_time = self._next_compile_time = 0.0
@@ -124,8 +127,10 @@ class StandbyStore:
         is_usable = self.has_database() and (self._follower or is_snapshot_usable(self.log, path))
         return compute_schema_digest(path) if is_usable else None
 
-    def describe_schema(self) -> SchemaVersion | None:
+    def describe_schema(self, position: int) -> SchemaVersion | None:
         """Return None unless the database is intact and the log continues it."""
+        if position:
+            self._wait_for_position(position)
         with suppress(StorageError):
             if self.log.next_sequence and self.describe_snapshot() is not None:
                 return read_schema_version(self.snapshot_path)
@@ -146,10 +151,28 @@ class StandbyStore:
                 raise CompactionError(str(error)) from error
             self._is_damaged, self._is_scanned = False, True
 
-    def install_staged_tables(self, exempt_tables: tuple[str, ...]) -> None:
+    def install_staged_tables(self, position: int) -> None:
+        """Only commits up to `position` may have written those tables, so they must precede the import."""
+        self._wait_for_position(position)
         with self._database_lock:
-            import_tables(self.snapshot_path, exempt_tables, self.staging_path)
-            self.staging_path.unlink()
+            try:
+                if position < self._database.schema_position:
+                    raise StorageError(f"the managed tables may have changed since {position=}")
+                import_tables(self.snapshot_path, self.staging_path)
+            finally:
+                self.staging_path.unlink()
+
+    def _wait_for_position(self, position: int) -> None:
+        """Raise `StorageError` unless the database can reach `position` with the frames that are here."""
+        self._durable_position = position
+        while True:
+            with self._database_lock:
+                follower = self._follower
+                if follower is not None and self._database.position >= position:
+                    return
+                if self._clock is None or self._stop_event.is_set() or (follower and not follower.payloads):
+                    raise StorageError(f"this standby has not reached {position=}")
+            time.sleep(APPLY_INTERVAL_SECONDS)
 
     def stop_following(self) -> LogFollower | None:
         """End the thread, and return its progress. The database stays open."""
@@ -160,7 +183,7 @@ class StandbyStore:
         return self._follower
 
     def _suspend_following(self) -> None:
-        self._clock = None
+        self._clock, self._durable_position = None, 0
         with self._database_lock, self._append_lock:
             self._follower, self.is_warm, self._synced_sequence = None, False, -1
 
@@ -194,10 +217,15 @@ class StandbyStore:
         self._compile_rules()
         follower = self._follower or self._read_log(self._database.position)
         frame_count = follower.count_durable_frames()
+        if not frame_count and self._database.position < self._durable_position:
+            frame_count = min(1, len(follower.payloads))
         if frame_count:
             follower.replay_frames(min(frame_count, MAX_STEP_FRAME_COUNT), self._database, now)
         self.is_warm = frame_count <= MAX_STEP_FRAME_COUNT
         if is_check_due:
+            if (header := follower.state.header) is not None:
+                with suppress(StorageError):  # This replica's own files guard tables before or after the log.
+                    update_unlogged_tables(self._database, (), header.table_versions)
             self._database.sync_commits()
             self._release_frames(follower)
             self._check_database()

@@ -18,8 +18,10 @@ from dejima.database.connect import get_sqlite_path, open_database
 from dejima.database.interface import Database, SupportsPreparedTransactions
 from dejima.database.managed import ManagedDatabase
 from dejima.database.timelines import TimelineHistory, read_history, write_history
+from dejima.database.unlogged_tables import read_unlogged_tables, update_unlogged_tables
 from dejima.errors import DatabaseUnavailableError, LogGapError
 from dejima.protocol.records import LogHeader
+from dejima.protocol.recovery import RecoveredState
 from dejima.protocol.upgrade import upgrade_peer_state
 from dejima.replication.mirror_link import MirrorReplicator
 from dejima.replication.primary import Primary
@@ -34,7 +36,12 @@ from dejima.storage.interface import Expiry, Mirror, MirrorUnavailableError
 from dejima.storage.log import Log
 from dejima.storage.mirror import RETAINED_SEGMENT_COUNT_WITHOUT_SNAPSHOT, DirectoryMirror, read_definitions
 from dejima.storage.recovery import Recovery, recover_database
-from dejima.storage.replay import compute_table_versions, list_altered_tables, list_live_transactions
+from dejima.storage.replay import (
+    compute_table_versions,
+    list_altered_tables,
+    list_live_transactions,
+    read_logged_tables,
+)
 from dejima.storage.unmanaged_tables import mark_outdated_tables
 
 RETRY_SECONDS = 0.2
@@ -59,6 +66,8 @@ class PeerStorage:
         self.open_listeners: list[Callable[[], None]] = []
         """Called before each change of the views. A migration begins by removing all views."""
         self.managed_database = ManagedDatabase(self._open_adapter, launch.alliance, launch.peer)
+        self.managed_database.url = launch.database_url
+        self.managed_database.on_tables_logged = lambda: self._update_header(self.managed_database.adapter)
         # One closed segment is enough to have a segment in common with a mirror that missed a checkpoint.
         retained_count = RETAINED_SEGMENT_COUNT_WITHOUT_SNAPSHOT if launch.mirror == NO_MIRROR else 1
         with ExitStack() as resources:
@@ -103,15 +112,26 @@ class PeerStorage:
             self._open_database,
             follower,
             standbys,
-            partial(mark_outdated_tables, self._launch.peer),
+            lambda path: mark_outdated_tables(self._launch.peer, path, read_logged_tables(self.local)),
         )
         self._ends_other_writers = False
         state = recovery.state
+        self._find_unlogged_tables(state)
         upgrade_peer_state(state, self._launch.alliance)
         self.managed_database.read_time = recovery.clock.read_time
         is_confirmed = recovery.was_mirror_current and isinstance(self.mirror, RemoteMirror)
         state.is_vouched_by_mirror = is_confirmed and state.identity.is_vouched
         return recovery
+
+    def _find_unlogged_tables(self, state: RecoveredState) -> None:
+        """A standby or a restored backup may have guards on a table that was unmanaged at the log's end."""
+        database = self.managed_database
+        if state.is_log_stale or state.identity.fence_reason:
+            database.url = ""  # A commit would give the database another history than the complete log.
+        elif state.header is not None and state.header.table_versions:
+            managed_tables = database.adapter.get_catalog().management_reasons.keys()
+            update_unlogged_tables(database, managed_tables - state.header.table_versions.keys(), ())
+        self._update_header(database.adapter)
 
     def _open_database(self) -> ManagedDatabase:
         """An aborted transaction that the server still holds as prepared could block the replay."""
@@ -196,14 +216,18 @@ class PeerStorage:
         database = open_database(alliance, config, url, is_standby=self._is_standby)
         for warning in database.list_schema_warnings():
             logger.warning("schema_warning", extra={"cause": warning})
-        unmanaged_tables = database.get_catalog().unmanaged_tables
+        self._update_header(database)
+        return database
+
+    def _update_header(self, database: Database) -> None:
+        """The header lists the tables of which the log has all writes."""
+        unlogged_tables = database.get_catalog().unmanaged_tables | read_unlogged_tables(database)
         versions = compute_table_versions(database)
-        versions = {name: version for name, version in versions.items() if name not in unmanaged_tables}
+        versions = {name: version for name, version in versions.items() if name not in unlogged_tables}
         if versions != self._table_versions:
             self._table_versions = versions
             if self._log is not None:
                 self._log.append_header()
-        return database
 
     def is_uninstalled(self) -> bool:
         """An empty SQLite database does not count, because its mirror can replace it without loss."""

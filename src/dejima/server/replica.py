@@ -97,18 +97,21 @@ async def _run_roles(process: NodeProcess, register: ConfigurationRegister, stor
         )
         primary.get_configuration_digest = digests.publish_own_digest
         process.resources.callback(primary.release_standbys)
+        copier = None
+        if primary.database_path is not None:
+            copier = DirectChangeCopier(primary, primary.database_path, storage.managed_database)
+            primary.has_direct_changes = copier.has_copied
         await start_peer(process, _get_launch(process), primary, storage, transport.attach_primary(primary))
-        await _run_primary(process, primary, storage)
+        await _run_primary(process, primary, copier)
     except Exception as error:
         process.report_failure(error)
 
 
-async def _run_primary(process: NodeProcess, primary: Primary, storage: PeerStorage) -> None:
+async def _run_primary(process: NodeProcess, primary: Primary, copier: DirectChangeCopier | None) -> None:
     gc.freeze()
     drain_clients = process.drain
     assert drain_clients is not None
-    if primary.database_path is not None:
-        copier = DirectChangeCopier(primary, primary.database_path, storage.managed_database)
+    if copier is not None:
         primary.start_task(copier.watch_database())
 
         async def drain() -> None:

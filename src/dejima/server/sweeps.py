@@ -36,7 +36,7 @@ def remove_database_copies(launch: PeerLaunch, end_time: float, kept_paths: Coll
     """Delete what a restore or an interrupted upload has left before the system time `end_time`."""
     if (database_path := get_sqlite_path(launch.database_url)) is None:
         return
-    copies = [Path(f"{database_path}.{suffix}") for suffix in ("restoring", "staging", "exempt")]
+    copies = [Path(f"{database_path}.{suffix}") for suffix in ("restoring", "staging", "exempt", "image")]
     copies += [path for path in list_replaced_databases(database_path) if path not in kept_paths]
     paths = [path for copy in copies for path in list_database_files(copy)]
     for path in (*paths, *Path(launch.data_directory).glob("*.upload*")):

@@ -63,6 +63,7 @@ class Log:
     def append_header(self) -> None:
         """Log the header again, after a change. It does not count toward `record_count`."""
         self._batches += self._encode_header()
+        self.needs_flush = True
 
     def needs_checkpoint(self) -> bool:
         return self.needs_sweep or self._local.full_segment > self._closed_sequence

@@ -3,11 +3,14 @@
 import logging
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, closing
+from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from dejima.database.interface import CommitStore
 from dejima.database.sqlite.damage import CorruptDatabaseError
+from dejima.database.sqlite.snapshots import open_snapshot
 from dejima.database.timelines import TimelineHistory
 from dejima.errors import LogGapError
 from dejima.protocol.recovery import RecoveredState, recover_state
@@ -47,7 +50,7 @@ def recover_database(
 
     `database_path` is None unless the database is a SQLite file. Raises `LogGapError` if the log continues
     neither the database nor a snapshot. A promoted standby passes its `follower` of `local`, and the other
-    `standbys`, whose databases serve as snapshots. `prepare_snapshot` edits a snapshot before it is used.
+    `standbys`, whose databases serve as snapshots. `prepare_snapshot` edits a replayed snapshot.
     """
     if database_path is not None and follower is None:
         refuse_outdated_tables(database_path)
@@ -66,7 +69,12 @@ def recover_database(
         if mirror is None:  # A standby has the unmanaged tables too.
             _restore_database(standbys, database_path, lambda path: None, str(error))
         else:
-            _restore_database([mirror], database_path, prepare_snapshot, str(error))
+
+            def replay_snapshot(path: Path) -> None:
+                _open_and_replay(partial(open_snapshot, path), mirror, replace(state)).database.close()
+                prepare_snapshot(path)
+
+            _restore_database([mirror], database_path, replay_snapshot, str(error))
         recovery = _open_and_replay(open_database, mirror or local, state)._replace(is_restored=True)
     try:
         refresh_snapshot(mirror, database_path, mirror_frame_lag)

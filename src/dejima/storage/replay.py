@@ -23,6 +23,12 @@ def read_current_records(copy: LogCopy) -> list[Record]:
     return decode_records(copy.read_segment(segments[-1].first_sequence), Record) if segments else []
 
 
+def read_logged_tables(copy: LogCopy) -> set[str] | None:
+    """Return the tables that were managed at the end of `copy`, or None if it has no header."""
+    headers = [record for record in read_current_records(copy) if isinstance(record, LogHeader)]
+    return set(headers[-1].table_versions) if headers else None
+
+
 def compute_table_versions(database: CommitStore) -> dict[str, bytes]:
     """Return a digest of each table's columns, which give the values of a row image their meaning."""
     return {

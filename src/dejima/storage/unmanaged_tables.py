@@ -1,13 +1,15 @@
 """Keeps the unmanaged tables of a mirror's snapshot, which no log updates, from passing as current."""
 
+from collections.abc import Collection
 from contextlib import closing
 from pathlib import Path
 
 import apsw
 
 from dejima.config.model import PeerConfig
-from dejima.database.sqlite.guards import list_guarded_tables
-from dejima.database.sqlite.schema import list_table_names
+from dejima.database.sqlite.connection import open_connection
+from dejima.database.sqlite.direct_changes import list_unmanaged_tables
+from dejima.database.sqlite.guards import drop_guards, list_guarded_tables
 from dejima.errors import DejimaError
 from dejima.sql.text import quote_name
 from dejima.sql.tokens import fold_name
@@ -16,22 +18,28 @@ from dejima.storage.mirror import read_definitions
 OUTDATED_SUFFIX = "_dejima_outdated"
 
 
-def mark_outdated_tables(config: PeerConfig, snapshot_path: Path) -> None:
-    """Append `OUTDATED_SUFFIX` to the name of each table of the snapshot that the peer does not manage."""
-    with closing(apsw.Connection(str(snapshot_path))) as connection, connection:
-        names = {fold_name(name): name for name in list_table_names(connection, "table")}
-        managed = set(names if config.managed_tables == "all" else list_guarded_tables(connection))
-        for key in sorted(names.keys() - managed.difference(map(fold_name, config.exempt_tables))):
-            new_name = quote_name(names[key] + OUTDATED_SUFFIX)
-            connection.execute(f"ALTER TABLE {quote_name(key)} RENAME TO {new_name}")
+def mark_outdated_tables(
+    config: PeerConfig, snapshot_path: Path, logged_tables: Collection[str] | None
+) -> None:
+    """Append `OUTDATED_SUFFIX` to the name of each table of a replayed snapshot that the log did not update.
+
+    `logged_tables` are those that were managed at the end of the log, or None if it does not say.
+    """
+    with closing(open_connection(str(snapshot_path), apsw.SQLITE_OPEN_READWRITE)) as connection, connection:
+        managed = set(list_guarded_tables(connection) if logged_tables is None else logged_tables)
+        managed.difference_update(map(fold_name, config.exempt_tables))
+        for name in list_unmanaged_tables(connection, managed):
+            drop_guards(connection, fold_name(name))
+            connection.execute(
+                f"ALTER TABLE {quote_name(name)} RENAME TO {quote_name(name + OUTDATED_SUFFIX)}"
+            )
 
 
 def has_unmanaged_tables(database_path: Path) -> bool:
     """Return whether the file may have rows that were never logged. So may one that cannot be read."""
     try:
         with closing(apsw.Connection(str(database_path), apsw.SQLITE_OPEN_READWRITE)) as connection:
-            names = set(map(fold_name, list_table_names(connection, "table", "virtual")))
-            return not names.issubset(list_guarded_tables(connection))
+            return bool(list_unmanaged_tables(connection, list_guarded_tables(connection)))
     except apsw.Error:
         return database_path.exists()
 

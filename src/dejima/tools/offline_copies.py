@@ -5,13 +5,17 @@ from contextlib import ExitStack, closing
 from functools import cache, partial
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from dejima.changes import Row
 from dejima.client import Client, ClientError
-from dejima.config.model import Alliance, Group, SharedTable
+from dejima.config.model import Alliance, Group, PeerConfig, SharedTable
 from dejima.config.peer import MANAGED_POSTGRESQL, SQLITE_PREFIX, load_peer
 from dejima.database.comparison import TableReport, compare_scans
-from dejima.database.connect import get_dialect, open_database
+from dejima.database.connect import MEMORY_URL, get_dialect, open_database
 from dejima.database.interface import Database
+from dejima.database.read_snapshots import ReadSnapshot
+from dejima.database.sqlite.schema import DEFINITIONS_SQL
 from dejima.rules.rows import build_getter
 from dejima.sql.text import quote_names
 from dejima.tools.cluster import get_postgresql_directory, stop_unused_postgresql
@@ -76,7 +80,7 @@ class _RunningPeer:
 
 def _open_source(
     directory: Path, alliance: Alliance, manifest: Manifest, resources: ExitStack, name: str
-) -> _RunningPeer | Database:
+) -> _RunningPeer | Database | ReadSnapshot:
     entry = manifest.peers.get(name)
     if entry is None:
         raise ClusterError(f"{name} has never been started; run `dejima cluster up {directory}`")
@@ -100,7 +104,22 @@ def _open_source(
 
         resources.callback(stop_unused_postgresql, directory)
         url = postgresql.create_database(get_postgresql_directory(entry), name)
-    return resources.enter_context(closing(open_database(alliance, peer, url)))
+    if url.startswith(SQLITE_PREFIX):
+        return resources.enter_context(closing(_open_sqlite_snapshot(alliance, peer, url)))
+    from dejima.database.postgresql.installation import is_installed
+
+    if not is_installed(url):
+        raise ClusterError(f"the database of {name} lacks the peer's tables: it is uninstalled or lost")
+    return resources.enter_context(closing(open_database(alliance, peer, url, is_standby=True)))
+
+
+def _open_sqlite_snapshot(alliance: Alliance, peer: PeerConfig, url: str) -> ReadSnapshot:
+    """Compile the views on an empty copy, because opening the file itself would install the guards."""
+    with closing(ReadSnapshot(url, {})) as snapshot:
+        schema_sql = "\n;".join(str(sql) for (sql,) in snapshot.stream_rows(DEFINITIONS_SQL))
+    with closing(open_database(alliance, replace(peer, schema_sql=schema_sql), MEMORY_URL)) as database:
+        keys = [(share.group, share.table) for share in peer.shares]
+        return ReadSnapshot(url, {key: database.describe_shared_table(*key) for key in keys})
 
 
 def _format_key_filter(table: SharedTable) -> str:

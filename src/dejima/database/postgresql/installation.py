@@ -21,6 +21,7 @@ from dejima.database.postgresql.prepared import (
 from dejima.database.postgresql.queries import CREATE_VIEW_ANCHOR, NOTIFY_SCHEMA, OWN_SCHEMA, VIEW_ANCHOR
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.triggers import install_triggers
+from dejima.database.unlogged_tables import UNLOGGED_TABLES, decode_names, encode_names
 from dejima.errors import ConfigurationError, DatabaseUnavailableError, DejimaError, FormatVersionError
 
 FORMAT_VERSION = 1
@@ -46,6 +47,8 @@ CREATE TABLE {OWN_SCHEMA}.results (
 CREATE INDEX ON {OWN_SCHEMA}.results (stored_at);
 {_METADATA_SQL};
 INSERT INTO {OWN_SCHEMA}.metadata VALUES ('{INSTALLATION_ID}', uuid_send(gen_random_uuid()))"""
+_GUARDED_TABLES_SQL = f"""SELECT tgrelid FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
+WHERE pronamespace = '{OWN_SCHEMA}'::regnamespace"""
 _GRANTS_SQL = f"""SELECT format(CASE WHEN can_read
     THEN 'GRANT USAGE ON SCHEMA %%s TO %%I; GRANT SELECT ON ALL TABLES IN SCHEMA %%1$s TO %%I'
     ELSE 'REVOKE ALL ON SCHEMA %%s FROM %%I; REVOKE ALL ON ALL TABLES IN SCHEMA %%1$s FROM %%I' END,
@@ -88,7 +91,7 @@ def create_schema(session: Session, url: str, config: PeerConfig) -> None:
 def install_objects(session: Session, schema: MemberSchema, peer: str) -> None:
     """Guard exactly the managed tables. No table is locked if they already are."""
     with session.transaction():
-        if not _has_own_schema(session):
+        if is_first_installation := not _has_own_schema(session):
             session.execute(_TABLES_SQL)
         [(version,)] = session.execute(f"SELECT max(version) FROM {OWN_SCHEMA}.format")
         if version not in (FORMAT_VERSION, None):  # A schema-only dump has no rows.
@@ -101,6 +104,8 @@ def install_objects(session: Session, schema: MemberSchema, peer: str) -> None:
         session.execute(
             f"GRANT USAGE ON SCHEMA {OWN_SCHEMA} TO PUBLIC"
         )  # For the backends of clients' roles.
+        if not is_first_installation:
+            _record_unlogged_tables(session, schema)
         with limit_lock_waits(session):
             install_triggers(session, schema, peer)
         define_origin_function(session, peer, schema.origin_key, is_required=bool(schema.origin_readers))
@@ -109,6 +114,16 @@ def install_objects(session: Session, schema: MemberSchema, peer: str) -> None:
         table_oids = [table.oid for table in schema.tables.values()]
         for (sql,) in session.execute(_GRANTS_SQL, (table_oids,)):
             session.execute(sql)
+
+
+def _record_unlogged_tables(session: Session, schema: MemberSchema) -> None:
+    guarded_oids = {oid for (oid,) in session.execute(_GUARDED_TABLES_SQL)}
+    if names := {name for name, table in schema.tables.items() if table.oid not in guarded_oids}:
+        delete_sql = f"DELETE FROM {OWN_SCHEMA}.metadata WHERE name = %s RETURNING value"
+        for (encoded,) in session.execute(delete_sql, (UNLOGGED_TABLES,)):
+            names |= decode_names(encoded)
+        insert_sql = f"INSERT INTO {OWN_SCHEMA}.metadata VALUES (%s, %s)"
+        session.execute(insert_sql, (UNLOGGED_TABLES, encode_names(names)))
 
 
 def is_installed(url: str) -> bool:

@@ -1,25 +1,39 @@
-"""Reads and copies what other connections change in a file: its schema and its exempt tables."""
+"""Reads and copies what other connections change in a file: its schema and its unmanaged tables."""
 
 import hashlib
 from collections.abc import Collection, Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
+from typing import Any, NamedTuple
 
 import apsw
 from msgspec import Struct
 
 from dejima.database.metadata import FEED_SCHEMAS
 from dejima.database.sqlite.connection import open_connection
-from dejima.database.sqlite.schema import DEFINITIONS_SQL, ROWID_NAMES, list_table_names
+from dejima.database.sqlite.guards import list_guarded_tables
+from dejima.database.sqlite.schema import DEFINITIONS_SQL, GUARD_PREFIX, ROWID_NAMES, list_table_names
 from dejima.errors import StorageError
 from dejima.sql.text import quote_name, quote_names, quote_text
-from dejima.sql.tokens import fold_name
+from dejima.sql.tokens import fold_name, split_words
+
+_OBJECTS_SQL = f"""SELECT type, name, sql FROM main.sqlite_schema
+WHERE tbl_name = ? COLLATE NOCASE AND sql NOTNULL AND name NOT GLOB '{GUARD_PREFIX}*' ORDER BY rowid"""
+_CONTENTS_SQL = """CREATE TABLE copy.definitions (table_name, type, name, sql);
+CREATE TABLE copy.copies (copy, source, columns, condition)"""
+_POSITION_SQL = "SELECT coalesce(max(position), 0) FROM dejima_commits"
 
 
 class SchemaVersion(Struct, frozen=True):
     migration_digest: bytes
     """Changes with each migration. Files that agree on it differ in `digest` only by direct changes."""
     digest: bytes
+
+
+class Export(NamedTuple):
+    position: int
+    digest: bytes
+    """Empty if there is no table."""
 
 
 @contextmanager
@@ -39,44 +53,111 @@ def _open_file(path: Path, attached_path: Path | None = None) -> Iterator[apsw.C
 def read_schema_version(path: Path) -> SchemaVersion:
     with _open_file(path) as connection:
         schemas = connection.execute("SELECT value FROM dejima_metadata WHERE name = ?", (FEED_SCHEMAS,)).get
-        definitions = sorted(connection.execute(DEFINITIONS_SQL))
+        definitions: list[Any] = sorted(connection.execute(DEFINITIONS_SQL))
+        definitions += map(connection.pragma, ("application_id", "user_version"))
     return SchemaVersion(*(hashlib.sha256(repr(each).encode()).digest() for each in (schemas, definitions)))
 
 
-def export_tables(path: Path, exempt_tables: Collection[str], destination: Path) -> bytes:
-    """Write one committed state of `exempt_tables` to the file `destination`, and return its digest."""
+def read_position(path: Path) -> int:
+    with _open_file(path) as connection:
+        return int(connection.execute(_POSITION_SQL).get)
+
+
+def list_unmanaged_tables(connection: apsw.Connection, managed_tables: Collection[str]) -> list[str]:
+    """Return the tables that no replay updates, as it does those that managed tables' triggers write."""
+    managed = {*managed_tables, *_list_written_virtual_tables(connection, managed_tables)}
+    names = list_table_names(connection, "table", "virtual")
+    return [name for name in names if fold_name(name) not in managed]
+
+
+def export_unmanaged_tables(path: Path, destination: Path) -> Export:
+    """Like `export_tables`, for the tables that have no guards in the exported state."""
     destination.write_bytes(b"")
     with _open_file(path, destination) as connection:
-        for copy, table, columns, condition in _list_copies(connection, exempt_tables):
-            connection.execute(f"CREATE TABLE {copy} ({columns})")
-            connection.execute(f"INSERT INTO {copy} SELECT {columns} FROM {table} WHERE {condition}")
-    with destination.open("rb") as file:
-        return hashlib.file_digest(file, "sha256").digest()
+        position = connection.execute(_POSITION_SQL).get
+        if not (names := list_unmanaged_tables(connection, list_guarded_tables(connection))):
+            return Export(position, b"")
+        _copy_tables(connection, names)
+    return Export(position, _compute_digest(destination))
 
 
-def import_tables(path: Path, exempt_tables: Collection[str], source: Path) -> None:
-    """Atomically replace the rows of `exempt_tables` with those that `export_tables` wrote to `source`."""
+def export_tables(path: Path, tables: Collection[str], destination: Path) -> bytes:
+    """Write one committed state of `tables` to the file `destination`, and return its digest.
+
+    That includes their definitions, and the virtual tables that their triggers name.
+    """
+    destination.write_bytes(b"")
+    with _open_file(path, destination) as connection:
+        _copy_tables(connection, [*tables, *sorted(_list_written_virtual_tables(connection, tables))])
+    return _compute_digest(destination)
+
+
+def import_tables(path: Path, source: Path, *, replaces_definitions: bool = False) -> None:
+    """Atomically replace the rows of the tables that were exported to `source`.
+
+    A table with other definitions is created again with `replaces_definitions`, and else is an error.
+    """
     with _open_file(path, source) as connection:
-        for copy, table, columns, condition in _list_copies(connection, exempt_tables):
+        definitions: dict[str, list[Any]] = {}
+        for table, *definition in connection.execute("SELECT * FROM copy.definitions ORDER BY rowid"):
+            definitions.setdefault(str(table), []).append(tuple(definition))
+        for table, objects in definitions.items():
+            if set(objects) != set(connection.execute(_OBJECTS_SQL, (table,))):
+                if not replaces_definitions:
+                    raise StorageError(f"table {table} has other definitions in {path}")
+                _recreate_table(connection, table, objects)
+        copies: list[Any] = connection.execute("SELECT * FROM copy.copies ORDER BY rowid").fetchall()
+        for copy, table, columns, condition in copies:
+            if copy == "copy.sequences" and not connection.table_exists("main", "sqlite_sequence"):
+                continue
             connection.execute(f"DELETE FROM {table} WHERE {condition}")
             connection.execute(f"INSERT INTO {table} ({columns}) SELECT * FROM {copy}")
 
 
-def _list_copies(connection: apsw.Connection, exempt_tables: Collection[str]) -> Iterator[tuple[str, ...]]:
+def _recreate_table(connection: apsw.Connection, table: str, objects: list[Any]) -> None:
+    """An index or a trigger of another table may have a name that one of `objects` has taken over."""
+    connection.execute(f"DROP TABLE IF EXISTS main.{quote_name(table)}")
+    for object_type, name, sql in sorted(objects, key=lambda each: each[0] != "table"):
+        connection.execute(f"DROP {object_type} IF EXISTS main.{quote_name(name)}")
+        connection.execute(sql)
+
+
+def _compute_digest(path: Path) -> bytes:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").digest()
+
+
+def _list_written_virtual_tables(connection: apsw.Connection, tables: Collection[str]) -> set[str]:
+    words = {
+        fold_name(word.strip("'"))
+        for table in tables
+        for object_type, _, sql in connection.execute(_OBJECTS_SQL, (table,)).fetchall()
+        if object_type == "trigger"
+        for word in split_words(str(sql), "sqlite")
+    }
+    return words.intersection(map(fold_name, list_table_names(connection, "virtual")))
+
+
+def _copy_tables(connection: apsw.Connection, tables: Collection[str]) -> None:
+    connection.execute(_CONTENTS_SQL)
+    for table in tables:
+        objects = [(table, *each) for each in connection.execute(_OBJECTS_SQL, (table,))]
+        connection.executemany("INSERT INTO copy.definitions VALUES (?, ?, ?, ?)", objects)
+    for copy, table, columns, condition in _list_copies(connection, set(map(fold_name, tables))):
+        connection.execute("INSERT INTO copy.copies VALUES (?, ?, ?, ?)", (copy, table, columns, condition))
+        connection.execute(f"CREATE TABLE {copy} ({columns})")
+        connection.execute(f"INSERT INTO {copy} SELECT {columns} FROM {table} WHERE {condition}")
+
+
+def _list_copies(connection: apsw.Connection, tables: set[str]) -> Iterator[tuple[str, ...]]:
     """Yield the SQL for the name of each copy, and for the table, the columns and the rows that it holds.
 
-    A virtual table that is exempt, or that an exempt table's trigger names, is copied as its shadow tables.
+    A virtual table is copied as its shadow tables.
     """
-    exempt = set(map(fold_name, exempt_tables))
-    triggers = connection.execute(
-        "SELECT lower(tbl_name), lower(sql) FROM main.sqlite_schema WHERE type = 'trigger'"
-    ).fetchall()
-    for name in map(fold_name, list_table_names(connection, "virtual")):
-        if (writers := {table for table, sql in triggers if name in str(sql)}) and writers <= exempt:
-            exempt.add(name)
-    names = [name for name in list_table_names(connection, "table") if fold_name(name) in exempt]
+    names = [name for name in list_table_names(connection, "table") if fold_name(name) in tables]
+    virtual_tables = tables.difference(map(fold_name, names))
     shadows = list_table_names(connection, "shadow")
-    names += [name for name in shadows if fold_name(name).rpartition("_")[0] in exempt]
+    names += [name for name in shadows if fold_name(name).rpartition("_")[0] in virtual_tables]
     for name in names:
         rows = connection.execute("SELECT lower(name), hidden FROM pragma_table_xinfo(?)", (name,))
         hidden_kinds = {str(column): kind for column, kind in rows}

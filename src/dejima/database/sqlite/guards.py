@@ -12,6 +12,7 @@ from collections.abc import Iterable, Iterator
 import apsw
 
 from dejima.database.sqlite.schema import GUARD_PREFIX
+from dejima.database.unlogged_tables import UNLOGGED_TABLES, decode_names, encode_names
 from dejima.sql.text import quote_name, quote_text
 
 _INDEX_PREFIX = f"{GUARD_PREFIX}index_"
@@ -44,11 +45,31 @@ def list_guarded_tables(connection: apsw.Connection) -> list[str]:
     return [name.removeprefix(_INDEX_PREFIX) for kind, name, _ in _read_guards(connection) if kind == "index"]
 
 
+def drop_guards(connection: apsw.Connection, table: str) -> None:
+    for object_type, name, _ in _list_guards(table, ""):
+        connection.execute(f"DROP {object_type} IF EXISTS main.{quote_name(name)}", can_cache=False)
+
+
+def _record_unlogged_tables(connection: apsw.Connection, tables: list[str]) -> None:
+    names = connection.execute("SELECT value FROM dejima_metadata WHERE name = ?", (UNLOGGED_TABLES,)).get
+    value = encode_names(decode_names(names).union(tables))
+    connection.execute("INSERT OR REPLACE INTO dejima_metadata VALUES (?, ?)", (UNLOGGED_TABLES, value))
+
+
 def install_guards(connection: apsw.Connection, tables: Iterable[str], peer: str) -> None:
     """Make exactly `tables` refuse the writes of other connections. Nothing is written if they already do."""
-    expected = {guard for table in tables for guard in _list_guards(table, peer)}
+    guards = {table: list(_list_guards(table, peer)) for table in tables}
+    expected = {guard for table_guards in guards.values() for guard in table_guards}
     installed = _read_guards(connection)
+    installed_names = {name for _, name, _ in installed}
+    new_tables = [
+        table
+        for table, table_guards in guards.items()
+        if any(kind == "trigger" and name not in installed_names for kind, name, _ in table_guards)
+    ]
     with connection:
+        if installed and new_tables:
+            _record_unlogged_tables(connection, new_tables)
         for object_type, name, _ in sorted(installed - expected):
             connection.execute(f"DROP {object_type} main.{quote_name(name)}", can_cache=False)
         for *_, sql in sorted(expected - installed):

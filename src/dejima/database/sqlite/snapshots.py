@@ -5,13 +5,25 @@ from pathlib import Path
 
 import apsw
 
-from dejima.database.interface import CommitStore
+from dejima.database.interface import Commit, CommitStore
+from dejima.database.sqlite import triggers
 from dejima.database.sqlite.connection import open_connection, open_writer
 from dejima.database.sqlite.damage import check_structure
 from dejima.database.sqlite.store import SqliteStore
+from dejima.database.table_images import install_image
 from dejima.errors import StorageError
 
 _OVERWRITE_TIMEOUT_MS = 2000
+
+
+class _SnapshotStore(SqliteStore):
+    def apply_migration(self, commit: Commit, position: int, now: float) -> None:
+        if not commit.table_image:
+            return super().apply_migration(commit, position, now)
+        triggers.drop_copies(self._connection)
+        install_image(f"sqlite:///{self._connection.filename}", commit.table_image)
+        self._load_tables(self._connection)
+        self.apply_commits([commit], position, now)
 
 
 def copy_database(source: Path, destination: Path) -> None:
@@ -59,6 +71,6 @@ def overwrite_database(source: Path, destination: Path) -> bool:
 def open_snapshot(path: Path) -> CommitStore:
     """Open a copy in order to apply commits to it."""
     try:
-        return SqliteStore(open_writer(str(path), durable=True))
+        return _SnapshotStore(open_writer(str(path), durable=True))
     except apsw.Error as error:
         raise StorageError(f"opening the snapshot {path} failed: {error}") from error

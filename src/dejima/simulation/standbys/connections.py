@@ -76,11 +76,10 @@ class SimulatedClient(StandbyClient):
     def start_ping(self) -> asyncio.Future[bytes]:
         return self._start_exchange(Ping())
 
-    def refresh_database(self, path: object) -> bool:
+    def refresh_database(self, path: object) -> None:
         if self._source.replica_set.random.random() < _SNAPSHOT_PROBABILITY:
             image = self._source.database.storage.save_image()
             wait_in_thread(self._start_exchange(Ping(), lambda: self._target.install_snapshot(image)))
-        return True
 
     def _execute(self, request: Struct, timeout_seconds: float = 0.0) -> bytes:
         return wait_in_thread(self._start_exchange(request))
