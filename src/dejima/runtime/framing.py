@@ -7,7 +7,7 @@ from typing import NamedTuple, TypeVar
 
 from dejima.protocol.interface import ProtocolViolationError
 
-WIRE_VERSION = 2
+WIRE_VERSION = 3
 NODE_GREETING = b"dejima-node/%d" % WIRE_VERSION
 MIRROR_GREETING = b"dejima-mirror/%d" % WIRE_VERSION
 MAX_FRAME_BYTES = 256 << 20

@@ -10,6 +10,7 @@ from dejima.config.model import PeerConfig
 from dejima.database.sqlite.connection import open_connection
 from dejima.database.sqlite.direct_changes import list_unmanaged_tables
 from dejima.database.sqlite.guards import drop_guards, list_guarded_tables
+from dejima.database.sqlite.schema import list_table_names
 from dejima.errors import DejimaError
 from dejima.sql.text import quote_name
 from dejima.sql.tokens import fold_name
@@ -26,8 +27,9 @@ def mark_outdated_tables(
     `logged_tables` are those that were managed at the end of the log, or None if it does not say.
     """
     with closing(open_connection(str(snapshot_path), apsw.SQLITE_OPEN_READWRITE)) as connection, connection:
-        managed = set(list_guarded_tables(connection) if logged_tables is None else logged_tables)
-        managed.difference_update(map(fold_name, config.exempt_tables))
+        if logged_tables is None:  # The release that wrote such a log managed all but the exempt tables.
+            logged_tables = list(map(fold_name, list_table_names(connection, "table")))
+        managed = set(logged_tables).difference(map(fold_name, config.exempt_tables))
         for name in list_unmanaged_tables(connection, managed):
             drop_guards(connection, fold_name(name))
             connection.execute(
