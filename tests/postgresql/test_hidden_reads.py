@@ -1,0 +1,125 @@
+"""A trial locks what the server reads for it, also where the statement's text does not show that."""
+
+from contextlib import ExitStack, closing
+from contextvars import Context
+
+import psycopg
+import pytest
+
+from tests.database.members import Member, build_step, have_conflict
+from tests.database.test_postgresql import define_trigger
+
+
+@pytest.fixture
+def open_member(postgresql_url):
+    with ExitStack() as stack:
+        yield lambda schema: stack.enter_context(closing(Member(postgresql_url, schema)))
+
+
+TARIFFS = """CREATE TABLE tariff (id int PRIMARY KEY, zone int NOT NULL, customer int, fare int,
+    UNIQUE NULLS NOT DISTINCT (zone, customer));
+INSERT INTO tariff VALUES (1, 5, NULL, 10); CREATE TABLE cab (id int);"""
+UPSERT = "INSERT INTO tariff VALUES (2, 5, NULL, 0) ON CONFLICT (zone, customer) "
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize(
+    "sql",
+    [
+        UPSERT + "DO NOTHING",
+        UPSERT + "DO UPDATE SET fare = 0 WHERE tariff.fare > 10",
+        "INSERT INTO cab VALUES (1)",
+    ],
+    ids=["do_nothing", "skipped_update", "trigger"],
+)
+def test_skipped_upsert_locks_the_row_with_its_null_key(open_member, sql):
+    member = open_member(TARIFFS + define_trigger("AFTER INSERT", UPSERT + "DO NOTHING"))
+    trial = member.run_statements(sql)
+    assert trial.steps[0].refusal is None and "tariff" not in [each[0] for each in trial.operations]
+    assert have_conflict(trial, member.run_statements("DELETE FROM tariff WHERE id = 1"))
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize(
+    ("constraint", "code", "remedy"),
+    [
+        ("UNIQUE", "unique_violation", "DELETE FROM cab WHERE id = 2"),
+        ("REFERENCES stand", "foreign_key_violation", "INSERT INTO stand VALUES (8)"),
+    ],
+)
+def test_failure_locks_a_column_that_a_trigger_assigns(open_member, constraint, code, remedy):
+    schema = f"""CREATE TABLE stand (id int PRIMARY KEY); INSERT INTO stand VALUES (7);
+        CREATE TABLE cab (id int PRIMARY KEY, fare int, slot int {constraint});
+        INSERT INTO cab VALUES (1, 0, NULL), (2, 0, 7);"""
+    member = open_member(schema + define_trigger("BEFORE UPDATE", "NEW.slot := NEW.fare"))
+    trial = member.run_statements(f"UPDATE cab SET fare = {7 if constraint == 'UNIQUE' else 8} WHERE id = 1")
+    assert trial.steps[0].refusal.code == code
+    assert have_conflict(trial, member.run_statements(remedy))
+
+
+FLEET = """CREATE TABLE driver (id int PRIMARY KEY, is_on_duty bool); INSERT INTO driver VALUES (1, true);
+CREATE TABLE cab (id int PRIMARY KEY, driver_id int); INSERT INTO cab VALUES (7, 1);
+CREATE VIEW active_driver AS SELECT id FROM driver WHERE is_on_duty;
+CREATE FUNCTION is_active(int) RETURNS bool STABLE LANGUAGE sql AS 'SELECT is_on_duty FROM driver WHERE id = $1';
+ALTER TABLE cab ENABLE ROW LEVEL SECURITY;"""
+SELECT_CAB, INSERT_CAB = "SELECT driver_id FROM cab WHERE id = 7", "INSERT INTO cab VALUES (8, 1)"
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize(
+    ("policy", "sql"),
+    [
+        ("USING (driver_id IN (SELECT id FROM driver WHERE is_on_duty))", SELECT_CAB),
+        ("USING (driver_id IN (TABLE active_driver))", SELECT_CAB),
+        ("USING (is_active(driver_id))", SELECT_CAB),
+        ("USING (true) WITH CHECK (driver_id IN (TABLE active_driver))", INSERT_CAB),
+    ],
+    ids=["subquery", "view", "function", "with_check"],
+)
+def test_tables_of_a_new_policy_are_audited(open_member, policy, sql):
+    member = open_member(FLEET)
+    with psycopg.connect(member.url, autocommit=True) as connection:
+        connection.execute("CREATE POLICY own ON cab USING (cab.driver_id = 1)")
+        member.database.check_server()
+        assert member.database.pool.auditor.find_scope(sql) is None
+        connection.execute(f"CREATE POLICY available ON cab {policy}")
+    member.database.check_server()
+    assert member.database.pool.auditor.find_scope(sql).reachable_tables == {"driver"}
+
+
+@pytest.mark.xfail(strict=True)
+def test_immutable_function_of_an_extension_locks_the_table_that_it_reads(open_member):
+    function = "FUNCTION is_active(int)"
+    member = open_member(f"{FLEET} ALTER {function} IMMUTABLE; ALTER EXTENSION plpgsql ADD {function}")
+    trial = member.run_statements("SELECT is_active(driver_id) FROM cab WHERE id = 7")
+    assert have_conflict(trial, member.run_statements("UPDATE driver SET is_on_duty = false WHERE id = 1"))
+
+
+CLAIM_SCHEMA = """CREATE TABLE ride (id int PRIMARY KEY);
+CREATE TABLE cab (id int PRIMARY KEY, ride_id int, fare int); INSERT INTO cab VALUES (1, NULL, 0);
+""" + define_trigger(
+    "AFTER INSERT",
+    """UPDATE cab SET ride_id = NEW.id
+    WHERE id = (SELECT id FROM cab WHERE ride_id IS NULL LIMIT 1 FOR UPDATE SKIP LOCKED)""",
+    "ride",
+)
+
+
+@pytest.mark.xfail(strict=True)
+@pytest.mark.parametrize("other_sql", ["INSERT INTO ride VALUES (2)", "UPDATE cab SET fare = 1"])
+def test_claim_of_a_trigger_skips_no_row_of_another_trial(open_member, other_sql):
+    member = open_member(CLAIM_SCHEMA)
+    database, other_trial = member.database, Context()
+
+    def begin_other_trial():
+        database.executor.locks = {}
+        database.backend.begin_trial(())
+        database.executor.execute_statement(build_step(other_sql).statements[0])
+
+    other_trial.run(begin_other_trial)
+    refusal = member.get_refusal("INSERT INTO ride VALUES (1)")
+    other_trial.run(database.backend.end_trial)
+    assert refusal.code in ("database_busy", "database_contended")  # The protocol repeats such a trial.
+    assert ("cab", (1, None, 0), (1, 1, 0)) in member.commit_statements(
+        "INSERT INTO ride VALUES (1)"
+    ).operations
