@@ -22,7 +22,6 @@ INSERT INTO tariff VALUES (1, 5, NULL, 10); CREATE TABLE cab (id int);"""
 UPSERT = "INSERT INTO tariff VALUES (2, 5, NULL, 0) ON CONFLICT (zone, customer) "
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize(
     "sql",
     [
@@ -39,7 +38,6 @@ def test_skipped_upsert_locks_the_row_with_its_null_key(open_member, sql):
     assert have_conflict(trial, member.run_statements("DELETE FROM tariff WHERE id = 1"))
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize(
     ("constraint", "code", "remedy"),
     [
@@ -60,12 +58,12 @@ def test_failure_locks_a_column_that_a_trigger_assigns(open_member, constraint, 
 FLEET = """CREATE TABLE driver (id int PRIMARY KEY, is_on_duty bool); INSERT INTO driver VALUES (1, true);
 CREATE TABLE cab (id int PRIMARY KEY, driver_id int); INSERT INTO cab VALUES (7, 1);
 CREATE VIEW active_driver AS SELECT id FROM driver WHERE is_on_duty;
-CREATE FUNCTION is_active(int) RETURNS bool STABLE LANGUAGE sql AS 'SELECT is_on_duty FROM driver WHERE id = $1';
+CREATE FUNCTION is_active(int) RETURNS bool STABLE LANGUAGE sql
+    AS 'SELECT is_on_duty FROM driver WHERE id = $1';
 ALTER TABLE cab ENABLE ROW LEVEL SECURITY;"""
 SELECT_CAB, INSERT_CAB = "SELECT driver_id FROM cab WHERE id = 7", "INSERT INTO cab VALUES (8, 1)"
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize(
     ("policy", "sql"),
     [
@@ -87,7 +85,6 @@ def test_tables_of_a_new_policy_are_audited(open_member, policy, sql):
     assert member.database.pool.auditor.find_scope(sql).reachable_tables == {"driver"}
 
 
-@pytest.mark.xfail(strict=True)
 def test_immutable_function_of_an_extension_locks_the_table_that_it_reads(open_member):
     function = "FUNCTION is_active(int)"
     member = open_member(f"{FLEET} ALTER {function} IMMUTABLE; ALTER EXTENSION plpgsql ADD {function}")
@@ -105,7 +102,6 @@ CREATE TABLE cab (id int PRIMARY KEY, ride_id int, fare int); INSERT INTO cab VA
 )
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("other_sql", ["INSERT INTO ride VALUES (2)", "UPDATE cab SET fare = 1"])
 def test_claim_of_a_trigger_skips_no_row_of_another_trial(open_member, other_sql):
     member = open_member(CLAIM_SCHEMA)

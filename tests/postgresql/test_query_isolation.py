@@ -45,7 +45,6 @@ def count_locks(connection, key):
     return connection.execute(LOCK_COUNT_SQL, [key]).fetchone()[0]
 
 
-@pytest.mark.xfail(strict=True)
 def test_volatile_function_sees_no_commit_during_its_query(member, connection):
     connection.execute("SELECT pg_advisory_lock(1)")
     with ThreadPoolExecutor(1) as executor:
@@ -56,14 +55,12 @@ def test_volatile_function_sees_no_commit_during_its_query(member, connection):
         assert rows.result() == [(10,), (10,)]
 
 
-@pytest.mark.xfail(strict=True)
 def test_settings_and_locks_of_a_function_end_with_its_query(member, connection):
     for name in "ab":
         assert member.reader.execute_query(Statement(SWAP_SQL, {"value": name}), 60).rows == [("",)]
     wait_until(lambda: count_locks(connection, 2) == 0)
 
 
-@pytest.mark.xfail(strict=True)
 def test_settings_of_a_function_do_not_reach_the_next_query_of_a_batch(member, monkeypatch):
     monkeypatch.setattr(query_pipeline, "STATEMENT_TIMEOUT_SECONDS", 60)
     monkeypatch.setattr(query_pipeline, "BATCH_TIMEOUT_SECONDS", 60)
@@ -79,14 +76,12 @@ def select_tariff(member):
     return dict(zip(result.columns, result.rows[0], strict=True))
 
 
-@pytest.mark.xfail(strict=True)
 def test_postgresql_query_has_the_columns_after_direct_ddl(member, connection):
     assert select_tariff(member) == {"discount": 5, "price": 900}
     connection.execute(REPLACE_COLUMN)
     assert select_tariff(member) == {"price": 900, "tax": 19}
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("is_cached", [False, True])
 def test_sqlite_query_has_the_columns_after_direct_ddl(tmp_path, is_cached):
     path = tmp_path / "member.db"

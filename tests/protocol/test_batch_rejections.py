@@ -32,7 +32,6 @@ def delay_applies(scenario):
     scenario.nodes["a"].draw_job_delay = lambda job: 0.2 if type(job) is Apply else 0.0
 
 
-@pytest.mark.xfail(strict=True)
 def test_coalesced_duplicate_is_rejected_after_the_apply_of_the_row(scenario):
     delay_applies(scenario)
     _, duplicate = (submit_without_key(scenario, "a", INSERT, id=2) for _ in range(2))
@@ -41,7 +40,6 @@ def test_coalesced_duplicate_is_rejected_after_the_apply_of_the_row(scenario):
     assert scenario.select_rows("a", "SELECT id FROM seat WHERE id = 2") == [(2,)]
 
 
-@pytest.mark.xfail(strict=True)
 def test_step_of_a_turn_is_rejected_after_the_apply_of_its_cause(scenario):
     for _ in range(3):
         for origin in "ab" * 5:

@@ -190,7 +190,7 @@ class PeerAssembly:
             round_grants,
         )
 
-        retries = RetryTable(roster, clock, outbox, detector, locks, transactions)
+        retries = RetryTable(roster, clock, outbox, detector, locks, transactions, delivery)
         coalescer = Coalescer(
             roster, clock, outbox, estimator, locks, hot_keys, transactions, retries, coordinator, delivery
         )

@@ -13,6 +13,7 @@ from msgspec import json
 from dejima.changes import Row
 from dejima.database.backend import Operation
 from dejima.database.postgresql.capture import build_effect_error
+from dejima.database.postgresql.claim_locks import ClaimLock
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.notifications import TRACE_SETTINGS
 from dejima.database.postgresql.queries import NOTIFY_SCHEMA, OWN_SCHEMA
@@ -43,7 +44,8 @@ GROUP BY root"""
 
 CODE_VERSION_SQL = """SELECT count(*), sum(xmin::text::bigint) FROM (
     SELECT xmin FROM pg_proc WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
-    UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_rewrite
+    UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_policy
+    UNION ALL SELECT xmin FROM pg_rewrite
     WHERE oid >= 16384 AND (SELECT relpersistence FROM pg_class WHERE oid = ev_class) <> 't') AS code"""
 _EXTENSIONS_WITHOUT_QUERIES = (
     "btree_gin,btree_gist,citext,cube,earthdistance,fuzzystrmatch,hstore,intarray,isn,ltree,moddatetime,"
@@ -56,7 +58,8 @@ WITH function AS (
     WHERE p.oid >= 16384 AND pronamespace::regnamespace::text NOT IN ('{OWN_SCHEMA}', '{NOTIFY_SCHEMA}')
         AND NOT EXISTS (
             SELECT FROM pg_depend JOIN pg_extension AS extension ON extension.oid = refobjid
-            WHERE classid = p.tableoid AND objid = p.oid AND deptype = 'e' AND (provolatile = 'i'
+            WHERE classid = p.tableoid AND objid = p.oid AND deptype = 'e' AND (
+                provolatile = 'i' AND concat(pg_get_function_sqlbody(p.oid), prosrc) !~* '\\m(from|table)\\M'
                 OR (proargtypes::oid[] || prorettype) && '{{cstring,internal}}'::regtype[]::oid[]
                 OR lanname = 'internal' OR p.oid IN (SELECT typsend FROM pg_type WHERE oid >= 16384)
                 OR lanname = 'c' AND extname = ANY ('{{{_EXTENSIONS_WITHOUT_QUERIES}}}'))))
@@ -74,7 +77,13 @@ UNION ALL SELECT 'view', relname, to_json(ARRAY(
     LEFT JOIN pg_class AS used ON (used.tableoid, used.oid) = (refclassid, refobjid)
     WHERE classid = rule.tableoid AND objid = rule.oid))::text
 FROM pg_rewrite AS rule JOIN pg_class ON pg_class.oid = ev_class
-WHERE rule.oid >= 16384 AND relpersistence <> 't'"""
+WHERE rule.oid >= 16384 AND relpersistence <> 't'
+UNION ALL SELECT 'policy', relname, to_json(ARRAY(
+    SELECT used.relname FROM regexp_matches(concat(polqual, polwithcheck), ':relid (\\d+)', 'g') AS ids (id)
+    JOIN pg_class AS used ON used.oid = id[1]::oid
+    UNION SELECT proname FROM pg_depend JOIN function ON function.oid = refobjid
+    WHERE (classid, objid, refclassid) = (policy.tableoid, policy.oid, 'pg_proc'::regclass)))::text
+FROM pg_policy AS policy JOIN pg_class ON pg_class.oid = polrelid"""
 """The kind, the name and the text of each object. An implicit function runs without being named."""
 
 _WRITE_WORDS = ("insert", "update", "delete", "merge", "copy", "constraints")
@@ -162,6 +171,7 @@ class Auditor:
         if query.audit_version is not self.version:
             self.refresh_code(connection)
             self._check_trace_settings(query.sql)
+            query.claim_lock = self._find_claim_lock(query.sql)
             query.audit_scope, query.audit_version = self.find_scope(query.sql), self.version
         scope: AuditScope | None = query.audit_scope
         return scope
@@ -186,6 +196,8 @@ class Auditor:
             words |= self._table_calls.keys()
         is_write = not words.isdisjoint(_WRITE_WORDS)
         reached = called | (self._find_names(words | named, self._table_calls) if is_write else named)
+        policy_names = self._find_policy_names(reached)
+        called, reached = called | policy_names, reached | policy_names
         function_words = set().union(*(code.functions.get(name, ()) for name in reached))
         if any("session_replication_role" in word for word in function_words):
             raise build_effect_error("a function changes session_replication_role")
@@ -208,6 +220,25 @@ class Auditor:
             return None
         planned_tables = (self._linked_tables[name] for name in self._find_tables(reached))
         return AuditScope(frozenset().union(*planned_tables), reachable_tables)
+
+    def _find_policy_names(self, names: set[str]) -> set[str]:
+        """Return the names that the row security policies of the tables among `names` lead to."""
+        policies = self._code.policies
+        return self._find_names(set().union(*(policies[name] for name in names & policies.keys())), policies)
+
+    def _find_claim_lock(self, sql: str) -> ClaimLock | None:
+        """Return the lock that keeps a function's SKIP LOCKED from meeting the rows of another trial."""
+        if not (claiming_functions := self._code.claiming_functions):
+            return None
+        words = set(split_words(sql))
+        names = self._find_names(words, {})
+        if names.isdisjoint(_WRITE_WORDS):
+            return None
+        names = self._find_names(self._table_calls if "constraints" in words else names, self._table_calls)
+        if not names.isdisjoint(claiming_functions):
+            return ClaimLock.EXCLUSIVE
+        claimed_tables = self._find_tables(self._find_names(claiming_functions, {}))
+        return ClaimLock.SHARED if claimed_tables & self._find_tables(names) else None
 
     def _has_unguarded_target(self, words: Sequence[str], reached: set[str]) -> bool:
         """Return whether a statement writes a stored view, or a trigger anything but a managed table."""
@@ -279,6 +310,8 @@ class _MemberCode:
         self.functions: dict[str, set[str]] = {}
         self.views: dict[str, set[str]] = {}
         """Both map a name to the words that its definition has."""
+        self.policies: dict[str, set[str]] = {}
+        """By table, the relations and functions that its row security policies use."""
         self.targets: dict[str, set[str]] = {}
         """By function, the relations that it writes."""
         self.implicit_functions: set[str] = set()
@@ -286,8 +319,9 @@ class _MemberCode:
         """They can access objects that they do not name."""
         bodies = []
         for kind, name, text in rows:
-            if kind == "view":
-                self.views.setdefault(name, set()).update(filter(None, json.decode(text)))
+            if kind in ("view", "policy"):
+                definitions = self.views if kind == "view" else self.policies
+                definitions.setdefault(name, set()).update(filter(None, json.decode(text)))
             elif kind == "implicit":
                 self.implicit_functions.add(name)
             else:
@@ -297,6 +331,9 @@ class _MemberCode:
                 if kind == "opaque" or "execute" in words or any("_to_xml" in word for word in words):
                     self.opaque_functions.add(name)
         self.handler_functions = {name for name, words in bodies if ("exception", "when") in pairwise(words)}
+        self.claiming_functions = {
+            name for name, words in bodies if "nowait" in words or ("skip", "locked") in pairwise(words)
+        }
         self.complex_functions = self.opaque_functions | {
             name
             for name, words in bodies

@@ -236,6 +236,9 @@ class InterleavedBatch:
                 and all(each.is_request_final for each in tasks)
             )
             self._queue_unsent_operations(tasks)
+            for each in tasks:
+                assert each.request is not None
+                self._runner.queue_claim_lock(each.request[0])
             try:
                 self._runner.connection.start_calls([*calls, ROLLBACK] if rolls_back else calls)
                 for task, task_calls in zip(tasks, call_lists, strict=True):

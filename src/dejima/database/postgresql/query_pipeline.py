@@ -13,10 +13,18 @@ from typing import Any
 from psycopg import pq
 
 from dejima.database.interface import Reader
-from dejima.database.postgresql.connection import Call, Command, Connection, decode_rows, is_reusable
+from dejima.database.postgresql.connection import (
+    Call,
+    Command,
+    Connection,
+    build_call,
+    decode_rows,
+    is_reusable,
+)
 from dejima.database.postgresql.errors import STALE_RESULT_TYPE, ServerError
-from dejima.database.postgresql.reader import CACHE_SIZE, PostgresqlReader
+from dejima.database.postgresql.reader import BEGIN_QUERY, CACHE_SIZE, END_QUERY, PostgresqlReader
 from dejima.database.postgresql.statements import Query, build_result
+from dejima.database.postgresql.transaction import ROLLBACK
 from dejima.database.postgresql.values import encode_parameters
 from dejima.database.refusals import StepError, collect_result_rows
 from dejima.errors import DatabaseUnavailableError
@@ -33,6 +41,7 @@ _MAX_VALUE_COUNT = 1024
 _MAX_ARGUMENT_BYTES = 512
 """A whole batch must fit in the socket's buffer, or sending it would block."""
 _MAX_SQL_COUNT = 1024
+_NEXT_QUERY = build_call("ROLLBACK AND CHAIN")
 
 Reply = Callable[[StatementResult | None], None]
 
@@ -54,6 +63,8 @@ class QueryPipeline:
         self._waiting: list[tuple[Statement, Reply]] = []
         self._running: list[tuple[Statement, Reply, Command]] = []
         self._results: list[pq.abc.PGresult] = []
+        self._first_result_index = 0
+        """Of the first running query. Each later one follows the result of `_NEXT_QUERY`."""
         self._timer: asyncio.TimerHandle | None = None
 
     def submit_query(self, statement: Statement, reply: Reply) -> None:
@@ -95,7 +106,10 @@ class QueryPipeline:
             if unprepared is not None and not (self._is_preparing or self._is_closed):
                 self._start_preparation(unprepared)
         elif calls:
-            connection.queue += calls
+            self._first_result_index = len(connection.queue) + 1
+            for index, call in enumerate(calls):
+                connection.queue += _NEXT_QUERY if index else BEGIN_QUERY, call
+            connection.queue += END_QUERY
             self._timer = self._loop.call_later(BATCH_TIMEOUT_SECONDS, self._handle_timeout)
             try:
                 connection.send_queue()
@@ -152,6 +166,7 @@ class QueryPipeline:
         except ServerError as error:
             if error.sqlstate == STALE_RESULT_TYPE:
                 return self._disconnect()
+            self._connection.queue.append(ROLLBACK)  # The server has skipped that of the batch.
         except DatabaseUnavailableError:
             return self._disconnect()
         self._finish_batch()
@@ -165,7 +180,7 @@ class QueryPipeline:
             self._disconnect()
 
     def _finish_batch(self) -> None:
-        running, results = self._running, iter(self._results)
+        running, results = self._running, iter(self._results[self._first_result_index :: 2])
         self._running, self._results = [], []
         if self._timer is not None:
             self._timer.cancel()

@@ -11,7 +11,7 @@ from dejima.changes import Row
 from dejima.database.feed import decode_batches, list_schemas
 from dejima.database.interface import CommittedChanges
 from dejima.database.metadata import FEED_SCHEMAS
-from dejima.database.postgresql.connection import Connection
+from dejima.database.postgresql.connection import Connection, build_call
 from dejima.database.postgresql.errors import (
     READ_ONLY_TRANSACTION,
     STALE_RESULT_TYPE,
@@ -29,6 +29,7 @@ from dejima.database.postgresql.statements import (
     describe_query,
 )
 from dejima.database.postgresql.store import PostgresqlStore, check_writer_session
+from dejima.database.postgresql.transaction import ROLLBACK
 from dejima.database.postgresql.values import encode_parameters
 from dejima.database.refusals import StepError, collect_result_rows
 from dejima.errors import DatabaseUnavailableError
@@ -42,6 +43,10 @@ SharedViews = dict[str, tuple[list[str], str]]
 
 CACHE_SIZE = 256
 _SETTINGS = {"default_transaction_read_only": "on", "synchronous_commit": "off"}
+BEGIN_QUERY = build_call("BEGIN ISOLATION LEVEL REPEATABLE READ")
+"""At READ COMMITTED, each query of a volatile function would take a new snapshot."""
+END_QUERY = ROLLBACK, build_call("SELECT pg_advisory_unlock_all()")
+"""They undo what a function of the member has done to the session."""
 _BATCHES_SQL = f"SELECT position, commits FROM {OWN_SCHEMA}.commits WHERE position > $1 ORDER BY 1 LIMIT 32"
 
 
@@ -142,15 +147,28 @@ class PostgresqlReader:
 
     def execute_query(self, statement: Statement, timeout_seconds: float) -> StatementResult:
         with self.use_connection(timeout_seconds) as connection:
-            query, literals = self.get_query(connection, statement.sql, True)
             try:
-                type_oids, arguments = encode_parameters(query.keys, statement.parameters | literals)
-            except KeyError as error:
-                raise StatementError(
-                    "missing_parameter", f"parameter :{error.args[0]} has no value"
-                ) from None
-            command = connection.get_command(query.sql, type_oids)
+                return self._execute_query(connection, statement)
+            except ServerError as error:
+                if error.sqlstate != STALE_RESULT_TYPE:
+                    raise
+            self.close()  # Direct DDL has changed the columns of the prepared statement.
+            return self._execute_query(self._connect(), statement)
+
+    def _execute_query(self, connection: Connection, statement: Statement) -> StatementResult:
+        query, literals = self.get_query(connection, statement.sql, True)
+        try:
+            type_oids, arguments = encode_parameters(query.keys, statement.parameters | literals)
+        except KeyError as error:
+            raise StatementError("missing_parameter", f"parameter :{error.args[0]} has no value") from None
+        command = connection.get_command(query.sql, type_oids)
+        connection.queue.append(BEGIN_QUERY)
+        try:
             return build_result(command, *connection.execute_command(command, arguments, collect_result_rows))
+        finally:
+            if not connection.is_closed():
+                connection.queue += END_QUERY
+                connection.send_queue()
 
     def describe_statement(self, sql: str) -> StatementResult:
         with self.use_connection() as connection:

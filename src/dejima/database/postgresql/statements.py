@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from dejima.changes import Row
 from dejima.database.backend import Operation
+from dejima.database.postgresql.claim_locks import ClaimLock
 from dejima.database.postgresql.connection import Command, Connection, build_call
 from dejima.database.postgresql.errors import ServerError
 from dejima.database.postgresql.queries import OWN_SCHEMA, VIEW_ANCHOR
@@ -37,8 +38,9 @@ class Query(Struct):
     """By `TrialState._context`, the consecutive executions after which its step ran no further statement."""
     has_succeeded: bool = False
     audit_scope: Any = None
+    claim_lock: ClaimLock | None = None
     audit_version: object = None
-    """Both belong to `Auditor.get_scope`."""
+    """These three belong to `Auditor.get_scope`."""
     read_tables: frozenset[str] | None = None
     """None unless the statement is known to write nothing."""
 

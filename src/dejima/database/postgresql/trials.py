@@ -202,7 +202,9 @@ class TrialRunner(TrialState):
         transaction, defers_replay = self.transaction, False
         try:
             call = self.prepare_call(query, parameters)
-            if scope := self.auditor.get_scope(query, self.connection):
+            scope = self.auditor.get_scope(query, self.connection)
+            self.queue_claim_lock(query)
+            if scope:
                 result, is_final = self._execute_audited_call(call, collect_rows, scope), False
             else:
                 if (sent_count := transaction.sent_count) < len(self.operations):
@@ -223,6 +225,8 @@ class TrialRunner(TrialState):
                 return None
             calls = [self.prepare_call(*each) for each in queries]
             self.last_query = None
+            for query in {id(query): query for query, _ in queries}.values():
+                self.queue_claim_lock(query)
             try:
                 self._queue_state()
                 self.connection.start_calls(calls)
@@ -245,6 +249,12 @@ class TrialRunner(TrialState):
     def prepare_call(self, query: Query, parameters: Any) -> Call:
         type_oids, arguments = encode_parameters(query.keys, parameters)
         return self.connection.get_command(query.sql, type_oids), arguments
+
+    def queue_claim_lock(self, query: Query) -> None:
+        """Call this after `Auditor.get_scope`."""
+        if query.claim_lock is not None:
+            self.transaction.queue_begin()
+            self.connection.queue.append(build_call(query.claim_lock.build_sql(f"{LOCK_TIMEOUT_SECONDS}s")))
 
     def prepare_origin_call(self, origin_setting: bytes) -> Call:
         return self.connection.get_command(SET_ORIGIN_SQL), [origin_setting]

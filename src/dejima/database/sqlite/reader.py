@@ -55,6 +55,17 @@ class SqliteReader:
         self._get_query = lru_cache(256)(self._resolve_query)
         self._lift_literals = LiteralLifter(catalog).lift_literals
         self._cursor = self._connection.cursor()
+        self._schema_version = self._connection.pragma("schema_version")
+
+    def _refresh_schema(self) -> bool:
+        """Return whether the schema has changed since the last call. The cached statements then expire."""
+        if (version := self._connection.execute("PRAGMA schema_version").get) == self._schema_version:
+            return False
+        self._connection.execute("SELECT 1 FROM sqlite_schema LIMIT 1").fetchall()  # Reloads the schema.
+        self._get_statement.cache_clear()
+        self._get_query.cache_clear()
+        self._schema_version = version
+        return True
 
     def _resolve_query(self, sql: str) -> tuple[InspectedStatement, dict[str, object]]:
         text, literals = self._lift_literals(sql)
@@ -76,6 +87,12 @@ class SqliteReader:
 
     def execute_query(self, statement: Statement, timeout_seconds: float) -> StatementResult:
         self._is_canceled = False
+        while (result := self._try_query(statement, timeout_seconds)) is None:
+            pass
+        return result
+
+    def _try_query(self, statement: Statement, timeout_seconds: float) -> StatementResult | None:
+        """Return None if SQLite may have compiled the query again, for other columns than it had."""
         rows = None
         try:
             inspected, literals = self._get_query(statement.sql)
@@ -88,6 +105,8 @@ class SqliteReader:
             if inspected.max_value_bytes:
                 self._connection.limit(apsw.SQLITE_LIMIT_LENGTH, inspected.max_value_bytes)
             rows = collect_result_rows(self._cursor.execute(inspected.sql, parameters))
+            if self._refresh_schema():
+                return None
         except apsw.InterruptError:
             code, message = "query_timeout", f"the query exceeds timeout_seconds={timeout_seconds:g}"
             if self._is_canceled:
@@ -105,6 +124,7 @@ class SqliteReader:
 
     def describe_statement(self, sql: str) -> StatementResult:
         try:
+            self._refresh_schema()
             inspected = self._get_statement(remove_locking_clauses(sql, "sqlite"))
         except (StepError, *STATEMENT_ERRORS) as error:
             raise self._build_error(error) from None

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from random import Random
 
 from dejima.protocol.apply.ordering import TimestampOrder
@@ -32,6 +32,8 @@ class _Committed:
     retry_tick: int
     on_confirm: Callable[[Collection[str]], None] | None = None
     """Called with `remaining` after each confirmation but the last."""
+    waiters: list[tuple[Collection[str], Callable[[], None]]] = field(default_factory=list)
+    """The arguments of the calls of `wait_for_applies` that are still open."""
 
 
 class Delivery:
@@ -112,6 +114,10 @@ class Delivery:
         participation.commit_record = record
         self._attempts.commit_revision(participation, record.timestamp, record.revisions[name])
 
+    def wait_for_applies(self, number: int, peers: Collection[str], on_applied: Callable[[], None]) -> None:
+        """Call `on_applied` once `peers` have confirmed the attempt that `deliver_commit` has just got."""
+        self.unconfirmed[number].waiters.append((peers, on_applied))
+
     def answer_query(self, sender: str, number: int) -> None:
         """Tell a participant what became of an attempt, unless it is still undecided."""
         committed = self.unconfirmed.get(number)
@@ -129,6 +135,12 @@ class Delivery:
         if confirm.position > self._positions.get(sender, b""):
             self._positions[sender] = confirm.position
         committed.remaining.pop(sender, None)
+        waiters, committed.waiters = committed.waiters, []
+        for peers, on_applied in waiters:
+            if committed.remaining.keys().isdisjoint(peers):
+                on_applied()
+            else:
+                committed.waiters.append((peers, on_applied))
         if not committed.remaining:
             del self.unconfirmed[confirm.number]
             self._confirmed.append(confirm.number)

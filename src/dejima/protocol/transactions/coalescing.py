@@ -97,7 +97,7 @@ class Coalescer(BatchPolicy):
         committed = self._delivery.unconfirmed[attempt.participation.header.number]
         committed.on_confirm = partial(self._acknowledge_complete_steps, attempt)
         for index, refusal in attempt.collect_refusals().items():
-            self._transactions.refuse_transaction(attempt.participation.transactions[index], refusal)
+            self._retries.refuse_committed_step(attempt, index, refusal)
 
     def handle_abort(self, attempt: CoordinatorState, reason: AbortReason) -> None:
         self._transactions.runnable.extendleft(

@@ -12,12 +12,14 @@
 """
 
 from dataclasses import dataclass
+from functools import partial
 
 from dejima.database.amendments.versions import AMENDMENT_PENDING
 from dejima.database.interface import MISPREDICTED, PUTBACK_MISMATCH
 from dejima.protocol.attempts.coordinator_state import (
     AbortReason,
     Conflict,
+    CoordinatorState,
     Diverted,
     Failed,
     Interrupted,
@@ -27,6 +29,7 @@ from dejima.protocol.attempts.coordinator_state import (
 )
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.clock import Clock
+from dejima.protocol.decision.delivery import Delivery
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.locks import LockTable
 from dejima.protocol.membership.roster import Roster
@@ -51,6 +54,7 @@ class RetryTable:
     _detector: FailureDetector
     _locks: LockTable
     _transactions: TransactionTable
+    _delivery: Delivery
 
     def __post_init__(self) -> None:
         self._suspects: dict[Transaction, str] = {}
@@ -78,6 +82,21 @@ class RetryTable:
             self._outbox.counters["mispredictions"] += refusal.code == MISPREDICTED
             self._transactions.schedule_unbatched(transaction)
         else:
+            self._transactions.refuse_transaction(transaction, refusal)
+
+    def refuse_committed_step(self, attempt: CoordinatorState, index: int, refusal: Refusal) -> None:
+        """Like `refuse_step`, once reads here and at the refusing peer show the steps before `index`."""
+        transaction = attempt.participation.transactions[index]
+        if refusal.code in _BATCH_DEPENDENT_CODES:
+            return self.refuse_step(transaction, refusal)
+        self._delivery.wait_for_applies(
+            attempt.participation.header.number,
+            (self._roster.name, refusal.peer),
+            partial(self._refuse_if_open, transaction, refusal),
+        )
+
+    def _refuse_if_open(self, transaction: Transaction, refusal: Refusal) -> None:
+        if transaction.outcome is None:  # Its timeout may have passed.
             self._transactions.refuse_transaction(transaction, refusal)
 
     def _apply_rules(self, participation: ParticipantState, reason: AbortReason) -> list[Transaction]:

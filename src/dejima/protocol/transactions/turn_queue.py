@@ -138,7 +138,7 @@ class TurnQueue(BatchPolicy):
         passed_probes = []
         for index, transaction in attempt.participation.transactions.items():
             if index in refusals:
-                self._retries.refuse_step(transaction, refusals[index])
+                self._retries.refuse_committed_step(attempt, index, refusals[index])
             elif transaction.is_probe:
                 transaction.is_probe = False
                 passed_probes.append(transaction)

@@ -168,7 +168,13 @@ class StatementAnalyzer:
             for key in conflict.args.get("conflict_keys") or ()
         ]
         names = {key.name if isinstance(key, exp.Column | exp.Identifier) else "" for key in keys}
-        indexes = [index for index in table.unique_indexes if set(index.columns) == names]
+        index_names = {index.name for index in table.unique_indexes if set(index.columns) == names}
+        # A constraint under which unequal rows conflict has a second, coarser index of the same name.
+        indexes = [
+            index
+            for index in table.unique_indexes
+            if index.name in index_names and (set(index.columns) == names or None in index.columns)
+        ]
         self._add_unique_checks(table, indexes or table.unique_indexes, write.new)
         if conflict.expressions:
             scope: Scope = {id(conflict): write.new}
@@ -299,15 +305,16 @@ def _list_written_unique_indexes(table: TableSchema, write: _Write) -> list[Inde
 
 
 def _forget_assigned_columns(write: _Write) -> _Write:
-    """Return `write` without the values of its new row that a procedural trigger may replace."""
-    table, columns = write.new.table, write.new.columns
+    """Return `write` with unknown assigned values for the columns that a procedural trigger may replace."""
+    table, columns, all_assigned = write.new.table, write.new.columns, write.assigned_columns
     for trigger in table.definition.triggers if table else ():
         if trigger.tables is not None and write.event in trigger.events:
             assigned = trigger.assigned_columns
             columns = [
                 (name, None if assigned is None or name in assigned else term) for name, term in columns
             ]
-    return write._replace(new=Relation(columns, table))
+            all_assigned = None if assigned is None or all_assigned is None else [*all_assigned, *assigned]
+    return write._replace(new=Relation(columns, table), assigned_columns=all_assigned)
 
 
 def _list_assignments(clause: exp.Expr, table: TableSchema | None) -> dict[str, exp.Expr | None]:
