@@ -6,7 +6,8 @@ from contextvars import Context
 import psycopg
 import pytest
 
-from tests.database.members import Member, build_step, have_conflict
+from dejima.transactions import Statement
+from tests.database.members import Member, have_conflict
 from tests.database.test_postgresql import define_trigger
 
 
@@ -102,15 +103,17 @@ CREATE TABLE cab (id int PRIMARY KEY, ride_id int, fare int); INSERT INTO cab VA
 )
 
 
+@pytest.mark.parametrize("is_replayed", [False, True])
 @pytest.mark.parametrize("other_sql", ["INSERT INTO ride VALUES (2)", "UPDATE cab SET fare = 1"])
-def test_claim_of_a_trigger_skips_no_row_of_another_trial(open_member, other_sql):
+def test_claim_of_a_trigger_skips_no_row_of_another_trial(open_member, other_sql, is_replayed):
     member = open_member(CLAIM_SCHEMA)
     database, other_trial = member.database, Context()
+    base = member.run_statements(other_sql).operations if is_replayed else ()
 
     def begin_other_trial():
         database.executor.locks = {}
-        database.backend.begin_trial(())
-        database.executor.execute_statement(build_step(other_sql).statements[0])
+        database.backend.begin_trial(base)
+        database.executor.execute_statement(Statement("SELECT * FROM cab" if is_replayed else other_sql))
 
     other_trial.run(begin_other_trial)
     refusal = member.get_refusal("INSERT INTO ride VALUES (1)")

@@ -143,12 +143,15 @@ class Auditor:
         self._guarded_names.update(f"public.{name}" for name in schema.tables)
         self.version: object = None
         self._code = _MemberCode((), self._system_functions)
+        self.claimed_tables: frozenset[str] = frozenset()
+        """Those that a function with SKIP LOCKED or NOWAIT names."""
         self.initial_views: dict[str, set[str]] | None = None
 
     def refresh_code(self, connection: Connection) -> None:
         """Read the member's functions and views again if they have changed."""
         if (version := connection.fetch_rows(CODE_VERSION_SQL)) != self.version:
             self._code = _MemberCode(connection.fetch_rows(_CODE_SQL), self._system_functions)
+            self.claimed_tables = self._find_tables(self._find_names(self._code.claiming_functions, {}))
             self.version = version
             if self.initial_views is None:
                 self.initial_views = self._code.views
@@ -237,8 +240,7 @@ class Auditor:
         names = self._find_names(self._table_calls if "constraints" in words else names, self._table_calls)
         if not names.isdisjoint(claiming_functions):
             return ClaimLock.EXCLUSIVE
-        claimed_tables = self._find_tables(self._find_names(claiming_functions, {}))
-        return ClaimLock.SHARED if claimed_tables & self._find_tables(names) else None
+        return ClaimLock.SHARED if self.claimed_tables & self._find_tables(names) else None
 
     def _has_unguarded_target(self, words: Sequence[str], reached: set[str]) -> bool:
         """Return whether a statement writes a stored view, or a trigger anything but a managed table."""

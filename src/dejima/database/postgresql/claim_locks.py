@@ -6,6 +6,7 @@ trial rolls back. Such a function therefore runs only while no other trial can h
 
 from enum import Enum
 
+from dejima.database.postgresql.connection import Call, build_call
 from dejima.database.postgresql.queries import OWN_SCHEMA
 
 _TIMEOUT = "50ms"
@@ -20,10 +21,10 @@ class ClaimLock(Enum):
     EXCLUSIVE = "pg_advisory_xact_lock"
     """For a statement that can run such a function."""
 
-    def build_sql(self, later_timeout: str) -> str:
-        """Return a query that takes the lock, and then sets `lock_timeout` to `later_timeout`."""
-        return (
+    def build_call(self) -> Call:
+        """Return a query that takes the lock, and leaves `lock_timeout` as it was."""
+        return build_call(
             f"SELECT set_config('lock_timeout', '{_TIMEOUT}', true), "
             f"{self.value}('{OWN_SCHEMA}'::regnamespace::int, 0), "
-            f"set_config('lock_timeout', '{later_timeout}', true)"
+            "set_config('lock_timeout', previous, true) FROM current_setting('lock_timeout') AS previous"
         )

@@ -187,7 +187,7 @@ class RunnerPool:
             cleanup.callback(connection.close)
             check_writer_session(connection, self._store.session_key)
             cleanup.pop_all()
-        transaction = TrialTransaction(connection, self._store.replayer, self.monitor)
+        transaction = TrialTransaction(connection, self._store.replayer, self.monitor, self.auditor)
         return TrialRunner(
             connection, transaction, self.create_capture(needs_confirmation=False), self.auditor, self.monitor
         )

@@ -7,6 +7,8 @@ they are queued in front of the next statement.
 from time import monotonic
 
 from dejima.database.backend import Operation
+from dejima.database.postgresql.audit import Auditor
+from dejima.database.postgresql.claim_locks import ClaimLock
 from dejima.database.postgresql.connection import Call, Connection, build_call, build_settings_call
 from dejima.database.postgresql.replay import Replayer
 from dejima.database.postgresql.schema_monitor import SchemaMonitor
@@ -21,7 +23,9 @@ _END_REPLAY = build_call(f"SET LOCAL {REPLAY_FLAG} = off")
 
 
 class TrialTransaction:
-    def __init__(self, connection: Connection, replayer: Replayer, monitor: SchemaMonitor) -> None:
+    def __init__(
+        self, connection: Connection, replayer: Replayer, monitor: SchemaMonitor, auditor: Auditor
+    ) -> None:
         self.operations: list[Operation] = []
         self.savepoints: list[int] = []
         """The length of `operations` at each of the engine's savepoints."""
@@ -38,6 +42,7 @@ class TrialTransaction:
         self._queue = connection.queue
         self._replayer = replayer
         self._monitor = monitor
+        self._auditor = auditor
 
     def queue_begin(self) -> None:
         if not self.is_open:
@@ -68,6 +73,8 @@ class TrialTransaction:
         if operations := self.operations[self.sent_count : operation_count]:
             statements = self._replayer.list_statements(operations)
             calls = [(self._connection.get_command(sql), [rows]) for sql, rows in statements]
+            if (tables := self._auditor.claimed_tables) and any(each[0] in tables for each in operations):
+                self._queue.append(ClaimLock.SHARED.build_call())
             if self._replayer.needs_replica_role(operations):
                 self._queue += [
                     _DISABLE_TRIGGERS,
