@@ -25,7 +25,8 @@ MAX_FEED_ROW_COUNT = 100_000
 """A reader expands a whole commit in memory, so the feed omits the largest tables of a larger one."""
 MAX_PAGE_BYTES = 2**20
 """A page ends with the batch that reaches this size."""
-_MAX_SCHEMA_COUNT = 64
+_MIN_SCHEMA_COUNT = 64
+_MAX_SCHEMAS_BYTES = 4 << 20
 _ROW_OVERHEAD_BYTES = 32
 _EPOCH = datetime.fromtimestamp(0, UTC)
 _ATTEMPT_ID_PATTERN = re.compile(r"(?P<coordinator>.+)-\d+-(local-)?\d+(\.(?P<index>\d+))?")
@@ -48,6 +49,10 @@ def encode_batch(commits: Sequence[Commit]) -> tuple[bytes, int]:
 
 
 def _create_entry(commit: Commit) -> tuple[Any, ...]:
+    if commit.migration:
+        events = [each for each in commit.operations if each[1] or each[2]]
+        omitted_tables = [name for name, old, new in commit.operations if not (old or new)]
+        return split_operations(commit, events), commit.timestamp, None, omitted_tables
     if commit.chunks or len(commit.operations) > MAX_FEED_ROW_COUNT:
         return _create_bounded_entry(commit, MAX_ENTRY_BYTES)
     return split_operations(commit, commit.operations), commit.timestamp, commit.delegated_origins
@@ -83,10 +88,12 @@ def _iterate_encoded_operations(commit: Commit) -> Iterator[tuple[str, list[Raw]
 def add_feed_schema(encoded_schemas: bytes, position: int, tables: Iterable[Table]) -> bytes:
     """Return `encoded_schemas` with the `tables` that the commits before a migration at `position` have."""
     schemas = list_schemas(encoded_schemas, tables, position)
-    if len(schemas) > _MAX_SCHEMA_COUNT:
+    if len(schemas) > 1 and schemas[-2][1] and schemas[-2][1].items() <= schemas[-1][1].items():
+        del schemas[-2]  # The later schema only has more tables, so it describes the same commits.
+    while len(encoded := msgpack.encode(schemas)) > _MAX_SCHEMAS_BYTES and len(schemas) > _MIN_SCHEMA_COUNT:
         del schemas[0]
         schemas[0][1] = None  # Earlier cursors expire.
-    return msgpack.encode(schemas)
+    return encoded
 
 
 def decode_batches(

@@ -8,3 +8,6 @@ TIMELINES = "timelines"
 
 FEED_SCHEMAS = "feed_schemas"
 """The column names before each recent migration, from `dejima.database.feed.add_feed_schema`."""
+
+MIGRATION_RECORDS = "migration_records"
+"""The `configuration` of the last migration's commit, which names all scripts that have run."""

@@ -5,18 +5,17 @@ from contextlib import closing
 from functools import partial
 from itertools import pairwise
 
-from msgspec.structs import replace
-
 from dejima.changes import Row
 from dejima.config.model import Alliance, PeerConfig, SharedTable
 from dejima.database.comparison import compare_scans
-from dejima.database.connect import MEMORY_URL, get_dialect, get_sqlite_path, open_database
+from dejima.database.connect import get_dialect, get_sqlite_path
+from dejima.database.migration_events import list_events
 from dejima.database.ranges import KeyRanges, summarize_rows
 from dejima.database.read_snapshots import ReadSnapshot
 from dejima.database.scans import MigrationVerdict, MigrationView
 from dejima.database.sqlite.migration_check import find_volatile_function
-from dejima.database.sqlite.schema import DEFINITIONS_SQL
-from dejima.errors import DejimaError
+from dejima.database.sqlite.migration_recording import record_migration
+from dejima.errors import ConfigurationError, DejimaError
 from dejima.sql.text import quote_names
 from dejima.sql.tokens import Tokens, split_statements, split_words
 
@@ -33,41 +32,43 @@ _WRITTEN_TABLES_SQL = "SELECT relid FROM pg_stat_xact_user_tables WHERE n_tup_in
 def check_migration(
     database_url: str, alliance: Alliance, config: PeerConfig, views: list[MigrationView]
 ) -> Iterator[MigrationVerdict]:
-    """Yield one verdict. Database error text is part of it, because only this member sees it."""
+    """Yield one verdict. Only the first line of a refusal is logged, so row values must follow that."""
     try:
-        check = _Check(database_url, config.migration_sql or "")
-        yield MigrationVerdict("", check.list_edited_views(alliance, config, views), check.build_preamble())
+        check = _Check(database_url, alliance, config)
+        edited_views = check.list_edited_views(views)
+        events = list_events(database_url, check.logged_script, check.changed_tables)
+        yield MigrationVerdict("", edited_views, check.build_preamble() + check.logged_script, events)
     except Exception as error:
-        yield MigrationVerdict(str(error), [])
+        is_own_text = type(error) in (ConfigurationError, DejimaError)
+        yield MigrationVerdict(str(error) if is_own_text else f"the database refuses it\n  {error}", [])
 
 
 class _Check:
-    def __init__(self, database_url: str, script: str) -> None:
-        self._database_url, self._script = database_url, script
+    def __init__(self, database_url: str, alliance: Alliance, config: PeerConfig) -> None:
+        self._database_url, self._script = database_url, config.migration_sql or ""
         self._dialect = get_dialect(database_url)
-        statements = split_statements(script, self._dialect)
+        statements = split_statements(self._script, self._dialect)
         self._added_names = {_find_added_name(Tokens(sql, self._dialect)) for sql in statements}
+        if (path := get_sqlite_path(database_url)) is None:
+            from dejima.database.postgresql import migration_check
 
-    def list_edited_views(
-        self, alliance: Alliance, config: PeerConfig, views: list[MigrationView]
-    ) -> list[tuple[str, str]]:
-        with closing(ReadSnapshot(self._database_url, {}, self._script)) as snapshot:
-            if self._dialect == "sqlite":
-                _check_sqlite_schema(snapshot, alliance, config)
+            recorded = migration_check.record_migration(database_url, alliance, config)
+        else:
+            recorded = record_migration(path, alliance, config)
+        self.logged_script, self.changed_tables = recorded
+
+    def list_edited_views(self, views: list[MigrationView]) -> list[tuple[str, str]]:
+        with closing(ReadSnapshot(self._database_url, {}, self.logged_script)) as snapshot:
             views = self._list_affected_views(snapshot, views)
-        if self._dialect == "postgres":
-            from dejima.database.postgresql.migration_check import check_migrated_rules
-
-            check_migrated_rules(self._database_url, alliance, config)
         self._check_repeatability()
         queries = [self._select_query(view) for view in views]
         before = self._summarize_views("", views, [view.sql for view in views])
-        after = self._summarize_views(self._script, views, queries)
+        after = self._summarize_views(self.logged_script, views, queries)
         for view, sql, old_digests, new_digests in zip(views, queries, before, after, strict=True):
             if old_digests != new_digests:
                 scans = {
                     "the old schema": partial(self._read_rows, "", view.sql, view.definition),
-                    "the new schema": partial(self._read_rows, self._script, sql, view.definition),
+                    "the new schema": partial(self._read_rows, self.logged_script, sql, view.definition),
                 }
                 report = compare_scans(f"{view.group}_{view.table}", view.definition, scans)
                 raise DejimaError("\n  ".join(["it would change shared rows", *report.differences]))
@@ -111,7 +112,7 @@ class _Check:
         if edited_sql in view.sql:
             return view.sql
         try:
-            list(self._read_rows(self._script, f"{view.sql} LIMIT 0", view.definition))
+            list(self._read_rows(self.logged_script, f"{view.sql} LIMIT 0", view.definition))
         except Exception:
             return f"SELECT {quote_names(view.definition.columns)} FROM ({edited_sql}\n) AS edited"
         return view.sql
@@ -155,10 +156,3 @@ def _find_clock_call(script: str) -> str | None:
         if not (is_deferred or "view" in words[:4]) and (calls := _CLOCK_FUNCTIONS.intersection(words)):
             return min(calls)
     return None
-
-
-def _check_sqlite_schema(snapshot: ReadSnapshot, alliance: Alliance, config: PeerConfig) -> None:
-    for table, *_ in snapshot.stream_rows("PRAGMA foreign_key_check"):
-        raise DejimaError(f"it would violate a foreign key of table {table}")
-    schema_sql = "\n;".join(sql for (sql,) in snapshot.stream_rows(DEFINITIONS_SQL))
-    open_database(alliance, replace(config, schema_sql=schema_sql), MEMORY_URL, durable=False).close()

@@ -17,10 +17,10 @@ def check_rules(database_url: str, alliance: Alliance, config: PeerConfig) -> No
     A database that is absent or unreachable has no schema to check against.
     """
     if (path := get_sqlite_path(database_url)) is None:
-        from dejima.database.postgresql.migration_check import check_migrated_rules
+        from dejima.database.postgresql.migration_check import check_current_rules
 
         with suppress(DatabaseUnavailableError):
-            check_migrated_rules(database_url, alliance, replace(config, migration_sql=None))
+            check_current_rules(database_url, alliance, config)
         return
     if not path.exists():
         return

@@ -1,12 +1,13 @@
 """Scans of shared tables, as jobs that another process can run on a snapshot."""
 
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from itertools import islice
 from typing import Generic, NamedTuple, Protocol, TypeVar, runtime_checkable
 
 from dejima.changes import Row
 from dejima.config.model import Alliance, PeerConfig, SharedTable
+from dejima.database.backend import Operation
 from dejima.database.ranges import KeyRanges, RangeSummary, select_keys, summarize_rows
 from dejima.errors import DejimaError
 
@@ -60,8 +61,10 @@ class MigrationVerdict(NamedTuple):
     refusal: str
     edited_views: list[tuple[str, str]]
     """The (group, table) of each view that needs its `edited_sql`."""
-    preamble_sql: str = ""
-    """It must precede the script in the log, so that a replay on a backup has the same effect."""
+    logged_sql: str = ""
+    """The script that has the migration's effect on every copy of the database."""
+    events: Sequence[Operation] = ()
+    """For the change feed."""
 
 
 class ScanRunner(Protocol):

@@ -12,15 +12,19 @@ from msgspec import msgpack
 
 from dejima.config.launch import PeerLaunch
 from dejima.database.connect import get_sqlite_path
-from dejima.database.interface import CommitStore
+from dejima.database.interface import Commit, CommitStore
+from dejima.database.metadata import MIGRATION_RECORDS
 from dejima.database.origin import ORIGIN_FUNCTION
 from dejima.database.sqlite.connection import open_writer
 from dejima.database.sqlite.guards import install_guards
 from dejima.database.sqlite.schema import PROTOCOL_TABLES
 from dejima.database.timelines import read_history, write_history
 from dejima.errors import ConfigurationError, DejimaError, LogGapError
+from dejima.protocol.membership.installation import check_no_new_migration
+from dejima.protocol.membership.plan import Files
 from dejima.protocol.membership.resynchronization import create_resynchronization_log
 from dejima.protocol.messages import Stage
+from dejima.protocol.records import Installed, decode_configuration
 from dejima.protocol.recovery import RecoveredState
 from dejima.runtime.mirror_client import RemoteMirror
 from dejima.runtime.tls import TlsIdentity
@@ -78,7 +82,9 @@ def prepare_resynchronization(
     """Replace the log of a stopped peer that has lost data, so that its next start repairs its copies."""
     with ExitStack() as resources:
         storage = resources.enter_context(closing(PeerStorage(launch, TlsIdentity(launch))))
-        database, is_complete = _open_surviving_database(launch, storage, resources, discards_log)
+        database, is_complete, installed = _open_surviving_database(launch, storage, resources, discards_log)
+        migration_digests = _list_applied_migrations(database, installed)
+        check_no_new_migration(Files(launch.alliance, launch.peer), migration_digests)
         position, applied_time = database.get_applied_position(), database.get_applied_time()
         storage.history = read_history(database).begin_timeline(position)
         write_history(database, storage.history)
@@ -92,6 +98,7 @@ def prepare_resynchronization(
         records = [
             storage.create_header(lambda: applied_time),
             *create_resynchronization_log(next_position, may_lose_keys=may_lose_keys),
+            Installed({}, {}, migration_digests),
         ]
         for copy in copies:
             copy.retain_segments([])
@@ -103,16 +110,20 @@ def prepare_resynchronization(
 
 def _open_surviving_database(
     launch: PeerLaunch, storage: PeerStorage, resources: ExitStack, discards_log: bool
-) -> tuple[CommitStore, bool]:
-    """Return the recovered database, and whether it has all commits. Refuse a peer that needs no repair."""
+) -> tuple[CommitStore, bool, Installed | None]:
+    """Return the recovered database, whether it has all commits, and the record of a log that describes it.
+
+    Refuse a peer that needs no repair.
+    """
     resources.callback(storage.managed_database.close)
-    cause, is_complete = _OTHER_HISTORY_CAUSE, False
+    cause, is_complete, installed = _OTHER_HISTORY_CAUSE, False, None
     try:
         state = storage.recover_database().state
     except (LogGapError, CorruptLogError) as error:
         cause = str(error)
     else:
         is_complete = not (state.identity.fence_reason or state.is_log_stale)
+        installed = state.installed if is_complete else None
         if is_complete and all(each.stage is not Stage.SUSPENDED for each in state.groups.values()):
             raise DejimaError(
                 f"{launch.name} is not fenced, and resynchronizing would discard its log; "
@@ -125,7 +136,14 @@ def _open_surviving_database(
     if coverage > Coverage.TOO_OLD and not discards_log:
         raise _create_unapplied_error(launch, cause)
     database = storage.managed_database
-    return database if database.is_open else database.open_handle(), is_complete
+    return database if database.is_open else database.open_handle(), is_complete, installed
+
+
+def _list_applied_migrations(database: CommitStore, installed: Installed | None) -> tuple[bytes, ...]:
+    if installed is None and (encoded := database.get_metadata(MIGRATION_RECORDS)):
+        records = decode_configuration(Commit("", [], [], encoded))
+        installed = next(record for record in records if isinstance(record, Installed))
+    return installed.migration_digests if installed else ()
 
 
 def uninstall_peer(

@@ -16,6 +16,7 @@ from dejima.database.comparison import TableReport
 from dejima.database.engine import Engine
 from dejima.database.interface import Reader
 from dejima.database.managed import ManagedDatabase
+from dejima.database.migration_steps import CONFLICT_CAUSE
 from dejima.database.timelines import TimelineHistory
 from dejima.protocol.interface import Captured, PeerStatus, ReplyCallback
 from dejima.protocol.membership.installation import STALE_READ_CAUSE, InstallationRequest
@@ -92,7 +93,7 @@ class RunningPeer:
     def run_migration(self, script: str, reply: ReplyCallback, read_locks: LockSet, position: int) -> None:
         def send_outcome(cause: str) -> None:
             refusal = Refusal(Status.INVALID, "migration_refused", cause, self.name)
-            if cause == STALE_READ_CAUSE:
+            if cause == STALE_READ_CAUSE or CONFLICT_CAUSE in cause:
                 refusal = replace(refusal, status=Status.OVERLOADED, code="conflict")
             reply(Outcome(refusal.status, error=refusal) if cause else Outcome(Status.COMMITTED))
 

@@ -7,19 +7,45 @@ from typing import Any, cast
 from dejima.changes import Row
 from dejima.config.model import Alliance, PeerConfig
 from dejima.database.backend import Backend
-from dejima.database.postgresql.connection import Connection, build_call
+from dejima.database.migration_steps import RecordedMigration
+from dejima.database.postgresql.connection import Connection, Session, build_call
 from dejima.database.postgresql.errors import ServerError, translate_error
-from dejima.database.postgresql.scans import build_script_command, open_scan_transaction
+from dejima.database.postgresql.migration_recording import Recorder
+from dejima.database.postgresql.scans import open_scan_transaction, prepare_trial_run
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.statements import Query, build_query, build_shared_view_sql, describe_query
 from dejima.database.postgresql.values import check_shared_type
 from dejima.database.shares import compile_shares
+from dejima.errors import DejimaError
 
 _CHANGED_TABLES_SQL = """
 SELECT oid::regclass::text, pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) > 0
 FROM pg_class WHERE relkind = 'r' AND oid >= 16384 AND (
     pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) > 0 OR age(xmin) <= 0)
 """
+_FOREIGN_KEY_QUERIES_SQL = """WITH written AS (
+    SELECT oid FROM unnest(%(oids)s::oid[]) AS oid
+    UNION SELECT relid FROM unnest(%(oids)s::oid[]) AS oid, pg_partition_ancestors(oid))
+SELECT conrelid::regclass::text,
+    format('SELECT FROM %%s %%s AS child WHERE num_nonnulls(%%s) >= %%s
+        AND NOT EXISTS (SELECT FROM %%s %%s AS parent WHERE %%s) LIMIT 1',
+    CASE child.relkind WHEN 'r' THEN 'ONLY' END, conrelid::regclass, columns,
+    CASE confmatchtype WHEN 'f' THEN 1 ELSE cardinality(conkey) END,
+    CASE parent.relkind WHEN 'r' THEN 'ONLY' END, confrelid::regclass, condition)
+FROM pg_constraint JOIN pg_class AS child ON child.oid = conrelid
+JOIN pg_class AS parent ON parent.oid = confrelid, LATERAL (
+    SELECT string_agg(format('child.%%I', c.attname), ', ') AS columns,
+        string_agg(format('parent.%%I OPERATOR(%%s.%%s) child.%%I %%s', p.attname, oprnamespace::regnamespace,
+            oprname, c.attname, 'COLLATE ' || nullif(p.attcollation, 0)::regcollation), ' AND ') AS condition
+    FROM unnest(conkey, confkey, conpfeqop) AS key (child_number, parent_number, operator)
+    JOIN pg_attribute AS c ON (c.attrelid, c.attnum) = (conrelid, child_number)
+    JOIN pg_attribute AS p ON (p.attrelid, p.attnum) = (confrelid, parent_number)
+    JOIN pg_operator ON pg_operator.oid = operator) AS comparison
+WHERE contype = 'f' AND convalidated AND conparentid = 0
+    AND (conrelid IN (TABLE written) OR confrelid IN (TABLE written))"""
+_REINDEX_COMMANDS_SQL = """SELECT 'REINDEX INDEX ' || conindid::regclass FROM pg_constraint
+WHERE contype IN ('p', 'u', 'x') AND condeferrable AND conrelid = ANY (%(oids)s::oid[])"""
+"""A rebuilt index tests its deferrable constraint."""
 
 
 def find_volatile_table(url: str, script: str) -> str | None:
@@ -39,14 +65,42 @@ def _summarize_changes(url: str, script: str) -> dict[str, list[Row]]:
         return summaries
 
 
-def check_migrated_rules(url: str, alliance: Alliance, config: PeerConfig) -> None:
-    """Raise `ConfigurationError` if the peer could not open its database after `config.migration_sql`."""
+def check_current_rules(url: str, alliance: Alliance, config: PeerConfig) -> None:
+    """Raise `ConfigurationError` if the peer could not open its database with `config`."""
     with closing(Connection(url)) as connection:
         with connection.open_session() as session:
             session.execute("BEGIN")
-            session.execute(build_script_command(config.migration_sql or ""))
             schema = MemberSchema(session, config)
         compile_shares(cast(Backend, _CompilingBackend(connection, schema)), alliance, config)
+
+
+def record_migration(url: str, alliance: Alliance, config: PeerConfig) -> RecordedMigration:
+    """Raise an error if the result violates a constraint or breaks a rule."""
+    script = config.migration_sql or ""
+    with closing(Connection(url)) as connection:
+        with connection.open_session() as session:
+            session.execute("BEGIN")
+            prepare_trial_run(session, script)
+            recorder = Recorder(session)
+            recorder.run_script(script)
+            _check_constraints(session, list(recorder.written_oids))
+            schema = MemberSchema(session, config)
+        compile_shares(cast(Backend, _CompilingBackend(connection, schema)), alliance, config)
+    roots = {relation.oid: relation.root for relation in schema.guarded_relations}
+    logged_sql = recorder.build_script(roots.keys())
+    changed_oids = set(map(roots.get, recorder.list_changed_oids()))
+    return RecordedMigration(
+        logged_sql, [table.definition for table in schema.tables.values() if table.oid in changed_oids]
+    )
+
+
+def _check_constraints(session: Session, written_oids: list[int]) -> None:
+    """Test the constraints that triggers enforce, because a migration fires none."""
+    for table, query in session.execute(_FOREIGN_KEY_QUERIES_SQL, {"oids": written_oids}):
+        if session.execute(query).rowcount:
+            raise DejimaError(f"it would violate a foreign key of table {table}")
+    for (command,) in session.execute(_REINDEX_COMMANDS_SQL, {"oids": written_oids}):
+        session.execute(command)
 
 
 class _CompilingBackend:

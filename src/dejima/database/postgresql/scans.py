@@ -1,26 +1,64 @@
 """Reads query results of any size from one snapshot."""
 
+import re
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from itertools import count
 
 from dejima.changes import Row
-from dejima.database.postgresql.connection import Connection, build_call
-from dejima.database.postgresql.queries import CREATE_VIEW_ANCHOR, VIEW_ANCHOR
+from dejima.database.postgresql.connection import Connection, Session, build_call
+from dejima.database.postgresql.queries import CREATE_VIEW_ANCHOR, OWN_SCHEMA, VIEW_ANCHOR
 from dejima.database.postgresql.triggers import REPLAY_SETTINGS
 from dejima.sql.text import quote_text
-from dejima.sql.tokens import split_words
+
+FIRST_APPLY_FLAG = "dejima.is_first_apply"
+"""If it is on, a migration skips no statement that fails."""
 
 _CHUNK_ROW_COUNT = 10_000
+_VIEW_CONFLICT_PATTERN = re.compile(r"\b(alter|drop)\b", re.IGNORECASE)
+_COMPUTED_SETVAL_PATTERN = re.compile(r"setval(?!\s*\(\s*')", re.IGNORECASE)
+_SETVAL_CALLERS_SQL = f"""SELECT FROM pg_catalog.pg_proc WHERE oid >= 16384 AND proname <> '{OWN_SCHEMA}'
+AND coalesce(pg_get_function_sqlbody(oid), prosrc) ~* 'setval' LIMIT 1"""
+_OWNED_SEQUENCES_SQL = """
+SELECT relname, format('ALTER SEQUENCE %s INCREMENT %s', oid::regclass, seqincrement)
+FROM pg_sequence JOIN pg_class ON oid = seqrelid
+WHERE relpersistence <> 't' AND pg_has_role(relowner, 'USAGE')"""
 
 
-def build_script_command(script: str) -> str:
-    """Return one command that runs `script` without triggers, and fails if that ends the transaction."""
-    settings = "".join(f"SET LOCAL {name} = {value}; " for name, value in REPLAY_SETTINGS.items())
-    if not {"alter", "drop"}.isdisjoint(split_words(script)):  # A view would block a change of its columns.
-        settings += f"DROP TYPE IF EXISTS {VIEW_ANCHOR} CASCADE; {CREATE_VIEW_ANCHOR}; "
-    body = f"BEGIN {settings}EXECUTE {quote_text(script)}; END"
-    return f"DO {quote_text(body)}"
+def build_execution(script: str) -> str:
+    """Return one command that runs `script`, and fails if that ends the transaction."""
+    return f"DO {quote_text(f'BEGIN EXECUTE {quote_text(script)}; END')}"
+
+
+def _build_prelude(script: str, *, is_first_apply: bool) -> str:
+    settings = REPLAY_SETTINGS | {FIRST_APPLY_FLAG: "on" if is_first_apply else "off"}
+    prelude = "".join(f"SET LOCAL {name} = {value}; " for name, value in settings.items())
+    if _VIEW_CONFLICT_PATTERN.search(script):  # A view would block a change of its columns.
+        prelude += f"DROP TYPE IF EXISTS {VIEW_ANCHOR} CASCADE; {CREATE_VIEW_ANCHOR}; "
+    return prelude
+
+
+def build_script_command(script: str, *, is_first_apply: bool) -> str:
+    """Like `build_execution`, but without triggers."""
+    return build_execution(_build_prelude(script, is_first_apply=is_first_apply) + script)
+
+
+def may_set_sequences(session: Session, script: str) -> bool:
+    return "setval" in script.lower() or bool(session.execute(_SETVAL_CALLERS_SQL).rowcount)
+
+
+def prepare_trial_run(session: Session, script: str) -> None:
+    """Prepare the open transaction to run `script` without triggers, and to roll it back.
+
+    A rollback undoes `setval` only for a sequence that the transaction has altered.
+    """
+    session.execute(_build_prelude(script, is_first_apply=True))
+    if may_set_sequences(session, script):
+        is_any = bool(_COMPUTED_SETVAL_PATTERN.search(script)) or may_set_sequences(session, "")
+        text = script.lower()
+        for name, sql in session.execute(_OWNED_SEQUENCES_SQL):
+            if is_any or name.lower() in text:
+                session.execute(sql)
 
 
 @contextmanager
@@ -41,5 +79,7 @@ def open_scan_transaction(url: str, script: str = "") -> Iterator[Callable[[str]
     with closing(Connection(url)) as connection:
         with connection.open_session() as session:
             session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SET cursor_tuple_fraction = 1")
-            session.execute(build_script_command(script) if script else "SET TRANSACTION READ ONLY")
+            if script:
+                prepare_trial_run(session, script)
+            session.execute(build_execution(script) if script else "SET TRANSACTION READ ONLY")
         yield stream_rows

@@ -15,7 +15,8 @@ from dejima.database import waiting
 from dejima.database.chunks import iterate_operations
 from dejima.database.feed import add_feed_schema, encode_batch
 from dejima.database.interface import Commit, Operations
-from dejima.database.metadata import FEED_SCHEMAS
+from dejima.database.metadata import FEED_SCHEMAS, MIGRATION_RECORDS
+from dejima.database.migration_steps import NewMigration
 from dejima.database.postgresql.attachment import Attachment
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.errors import DEADLOCK_DETECTED, QUERY_CANCELED, ServerError, describe_cause
@@ -199,12 +200,15 @@ class PostgresqlStore:
 
     def apply_migration(self, commit: Commit, position: int, now: float) -> None:
         batch_statement, state = self._encode_batch([commit], position, now)
-        script_sql = build_script_command(commit.migration)
+        script_sql = build_script_command(commit.migration, is_first_apply=isinstance(commit, NewMigration))
         schemas = add_feed_schema(self.get_metadata(FEED_SCHEMAS), position, self.list_tables())
-        schema_statement = _bind_values(_SET_METADATA_SQL, FEED_SCHEMAS, schemas)
-        self._store_state(
-            partial(self._try_statements, [(script_sql, ()), schema_statement, batch_statement]), state
-        )
+        statements = [
+            (script_sql, ()),
+            _bind_values(_SET_METADATA_SQL, FEED_SCHEMAS, schemas),
+            _bind_values(_SET_METADATA_SQL, MIGRATION_RECORDS, commit.configuration),
+            batch_statement,
+        ]
+        self._store_state(partial(self._try_statements, statements), state)
 
     def _encode_batch(
         self, commits: Sequence[Commit], position: int, now: float

@@ -1,9 +1,12 @@
-"""Runs a migration on a copy that may lack the direct changes of non-unique indexes, which no log has."""
+"""Runs a migration on a copy that may lack direct changes of non-unique indexes and unmanaged tables."""
 
+import logging
 import re
+from itertools import pairwise
 
 import apsw
 
+from dejima.database.migration_steps import Requirement
 from dejima.database.sqlite.connection import run_script
 from dejima.sql.text import quote_name
 from dejima.sql.tokens import fold_name, split_statements, split_words
@@ -15,12 +18,34 @@ _CONFLICT_PATTERN = re.compile(
     r"index (.+) already exists|there is already an index named (.+)|error in index (.+?)(?: after |: )"
 )
 
+logger = logging.getLogger(__name__)
 
-def run_migration(connection: apsw.Connection, script: str) -> None:
-    """Run `script`, which has passed its check on a database that may have had other indexes."""
-    for sql in split_statements(script, "sqlite"):
-        while name := _try_statement(connection, sql):
-            connection.execute(f"DROP INDEX main.{quote_name(name)}", can_cache=False)
+
+def mark_statement(sql: str, requirement: Requirement) -> str:
+    """Return `sql` in the form from which `run_migration` reads its `requirement`."""
+    return sql if requirement is Requirement.REQUIRED else f"{_build_marker(requirement)}; {sql}"
+
+
+def _build_marker(requirement: Requirement) -> str:
+    return f"SELECT 'dejima: the next statement is {requirement.value}'"
+
+
+def run_migration(connection: apsw.Connection, script: str, *, is_first_apply: bool) -> None:
+    """Run `script`, which has passed its check on a database that may have had other indexes and tables."""
+    markers = {_build_marker(each): each for each in Requirement}
+    has_skipped = False
+    for previous, sql in pairwise(["", *split_statements(script, "sqlite")]):
+        requirement = markers.get(previous, Requirement.REQUIRED)
+        if has_skipped and requirement is Requirement.UNMANAGED:
+            continue
+        try:
+            while name := _try_statement(connection, sql):
+                connection.execute(f"DROP INDEX main.{quote_name(name)}", can_cache=False)
+        except (apsw.ConstraintError, apsw.MismatchError, apsw.SQLError) as error:
+            if is_first_apply or requirement is Requirement.REQUIRED or not connection.in_transaction:
+                raise
+            has_skipped |= requirement is Requirement.UNMANAGED
+            logger.warning("migration_statement_skipped", extra={"cause": type(error).__name__})
 
 
 def _try_statement(connection: apsw.Connection, sql: str) -> str | None:

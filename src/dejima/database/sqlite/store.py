@@ -12,7 +12,8 @@ from dejima.config.model import Retention
 from dejima.database.chunks import unpack_operations
 from dejima.database.feed import add_feed_schema, encode_batch
 from dejima.database.interface import Commit, Operations
-from dejima.database.metadata import FEED_SCHEMAS, INSTALLATION_ID
+from dejima.database.metadata import FEED_SCHEMAS, INSTALLATION_ID, MIGRATION_RECORDS
+from dejima.database.migration_steps import NewMigration
 from dejima.database.refusals import MAX_RESULT_BYTES
 from dejima.database.sqlite import triggers
 from dejima.database.sqlite.checkpoints import Checkpointer
@@ -127,9 +128,10 @@ class SqliteStore:
             with self._open_transaction():
                 self._index_results()
                 triggers.drop_copies(connection)
-                run_migration(connection, commit.migration)
+                run_migration(connection, commit.migration, is_first_apply=isinstance(commit, NewMigration))
                 schemas = add_feed_schema(self.get_metadata(FEED_SCHEMAS), position, self.list_tables())
                 connection.execute(_SET_METADATA_SQL, (FEED_SCHEMAS, schemas))
+                connection.execute(_SET_METADATA_SQL, (MIGRATION_RECORDS, commit.configuration))
                 feed, byte_count = encode_batch([commit])
                 connection.execute(
                     _INSERT_BATCH_SQL, (position, now, self._end_offset + byte_count, position, None, feed)

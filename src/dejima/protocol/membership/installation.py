@@ -1,6 +1,6 @@
 """Installs a member's files: compiles their rules and runs their migration, under the peer lock."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from functools import partial
 from hashlib import blake2b
@@ -11,8 +11,8 @@ from msgspec.structs import replace
 from dejima.changes import LockSet
 from dejima.config.alliance import ALLIANCE_FILE_NAME
 from dejima.config.model import Alliance
-from dejima.database.interface import Commit
 from dejima.database.jobs import InstallShares, Procedure
+from dejima.database.migration_steps import NewMigration
 from dejima.database.scans import MigrationVerdict, MigrationView, Scan, ScanError
 from dejima.errors import ConfigurationError
 from dejima.protocol.apply.history import CommitHistory
@@ -40,6 +40,15 @@ _LOCK_RETRY_TICKS = 100
 def _list_migration_digests(files: Files) -> tuple[bytes, ...]:
     script = " ".join((files.config.migration_sql or "").split())
     return (blake2b(script.encode(), digest_size=16).digest(),) if script else ()
+
+
+def check_no_new_migration(files: Files, applied_digests: Collection[bytes]) -> None:
+    """Raise `ConfigurationError` unless the migration.sql of `files`, if any, is known to have run."""
+    if not set(_list_migration_digests(files)).issubset(applied_digests):
+        file = files.config.file.removesuffix("peer.toml") + "migration.sql"
+        cause = "the peer begins a new log, and has no record of whether its database includes this script"
+        fix = "move the file away; to run it, put it back once the peer is ready, and reconfigure"
+        raise ConfigurationError(file, "SQL", cause, fix)
 
 
 def _take_verdict(check: Scan[MigrationVerdict]) -> MigrationVerdict | None:
@@ -93,15 +102,18 @@ class Installer:
         """Why the latest files are not in use."""
 
     def install_at_start(self, files: Files, installed: Installed | None) -> Procedure[None]:
-        """At the first start, schema.sql or the existing database already includes the migration."""
-        self.record = installed or Installed({}, {}, _list_migration_digests(files))
+        """A database with commits that has no `installed` record leaves the peer fenced, and runs nothing."""
+        is_unknown = installed is None and self._history.position > 0
+        self.record = installed or Installed({}, {}, _list_migration_digests(files) if is_unknown else ())
+        if is_new_log := not self.record.home_sets:
+            check_no_new_migration(files, self.record.migration_digests)
         self._record_nodes(files.alliance)
         if self._needs_migration(files):
             self.pending, files = (
                 InstallationRequest(files),
                 plan.describe_records(self._groups.records, files),
             )
-        yield from self.install_files(files, Stage.JOINING if installed else Stage.INITIAL)
+        yield from self.install_files(files, Stage.INITIAL if is_new_log else Stage.JOINING)
         self._outbox.log(self.record)
 
     def request_installation(self, request: InstallationRequest) -> None:
@@ -251,8 +263,7 @@ class Installer:
                 records[share.group] = replace(record, shares=shares)
         digests = self.record.migration_digests + _list_migration_digests(files)
         configuration = msgpack.encode([replace(self.record, migration_digests=digests), *records.values()])
-        script = verdict.preamble_sql + (files.config.migration_sql or "")
-        commit = Commit("migration", [], [], configuration, script)
+        commit = NewMigration("migration", list(verdict.events), [], configuration, verdict.logged_sql)
         self.record = replace(self.record, migration_digests=digests)
         on_applied = partial(self._jobs.run_procedure, self._finish_installation(request))
         self._apply_queue.enqueue_local(QueuedCommit(commit, {}, on_applied))

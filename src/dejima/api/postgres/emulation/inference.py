@@ -1,7 +1,8 @@
 """Infers the types of parameters and of computed result columns, which drivers need before execution."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from functools import lru_cache
 
 from msgspec import Struct
 
@@ -15,6 +16,8 @@ from dejima.sql.tree import exp, get_target
 from dejima.sql.types import infer_type_name, translate_calls
 from dejima.transactions import RefusalError
 
+CACHED_STATEMENT_COUNT = 512
+MAX_CACHED_SQL_LENGTH = 8192
 DATA_TYPE_NAMES = {
     "bigint": ("BIGINT", "INT", "SMALLINT", "TINYINT"),
     "float": ("DOUBLE", "FLOAT"),
@@ -44,14 +47,48 @@ class Description(Struct, frozen=True):
     column_types: list[str]
 
 
+_Columns = tuple[tuple[str, str | None], ...]
+"""The name and the declared type of each."""
+
+
 def describe_statement(reader: Reader, sql: str) -> Description:
+    """The inference is cached by all that it uses of the schema, so no change of that outdates it."""
+    is_cached = len(sql) <= MAX_CACHED_SQL_LENGTH
+    columns, tables = _read_columns(reader, sql), []
+    for name, query in (_list_table_queries if is_cached else _list_table_queries.__wrapped__)(sql):
+        with suppress(RefusalError):  # A common table expression or a table-valued function.
+            tables.append((name, _read_columns(reader, query)))
+    return (_infer_types if is_cached else _infer_types.__wrapped__)(sql, columns, tuple(tables))
+
+
+def _read_columns(reader: Reader, sql: str) -> _Columns:
     result = reader.describe_statement(sql)
-    column_types = result.column_types
+    return tuple(zip(result.columns, result.column_types, strict=True))
+
+
+@lru_cache(CACHED_STATEMENT_COUNT)
+def _list_table_queries(sql: str) -> list[tuple[str, str]]:
+    """Return the name of each table that `sql` uses, with a query for its columns."""
+    with suppress(StatementError, RecursionError):
+        catalog = Catalog("sqlite", {})
+        return [
+            (
+                get_table_name(table, catalog),
+                f"SELECT * FROM {'.'.join(part.sql('sqlite') for part in table.parts)}",
+            )
+            for table in parse_sql(sql, "sqlite").find_all(exp.Table)
+        ]
+    return []
+
+
+@lru_cache(CACHED_STATEMENT_COUNT)
+def _infer_types(sql: str, columns: _Columns, tables: tuple[tuple[str, _Columns], ...]) -> Description:
+    column_types = [declared_type for _, declared_type in columns]
     parameter_types: dict[str, str] = {}
     with suppress(StatementError, RecursionError):  # A driver can exchange any value as text.
         statement = parse_sql(sql, "sqlite")
         translate_calls(statement, "sqlite")
-        resolver = TypeResolver(reader, statement)
+        resolver = TypeResolver(tables)
         for placeholder in statement.find_all(exp.Placeholder):
             if parameter_type := resolver.get_expected_type(placeholder):
                 parameter_types.setdefault(placeholder.name, parameter_type)
@@ -63,7 +100,7 @@ def describe_statement(reader: Reader, sql: str) -> Description:
             ]
     # INTEGER is also SQLite's own name for 64 bits, and no value is known yet.
     type_names = ["bigint" if name == "integer" else name or "text" for name in column_types]
-    return Description(parameter_types, result.columns, type_names)
+    return Description(parameter_types, [name for name, _ in columns], type_names)
 
 
 def _get_outputs(statement: exp.Expr) -> list[exp.Expr]:
@@ -74,17 +111,11 @@ def _get_outputs(statement: exp.Expr) -> list[exp.Expr]:
 
 
 class TypeResolver:
-    def __init__(self, reader: Reader, statement: exp.Expr) -> None:
+    def __init__(self, tables: Iterable[tuple[str, _Columns]]) -> None:
         catalog = Catalog("sqlite", {})
-        for table in statement.find_all(exp.Table):
-            with suppress(RefusalError):  # A common table expression or a table-valued function.
-                result = reader.describe_statement(
-                    f"SELECT * FROM {'.'.join(part.sql('sqlite') for part in table.parts)}"
-                )
-                names = map(fold_name, result.columns)
-                columns = map(Column, names, (each or "" for each in result.column_types))
-                name = get_table_name(table, catalog)
-                catalog.tables[name] = Table(name, tuple(columns), ())
+        for table, columns in tables:
+            definitions = (Column(fold_name(name), declared_type or "") for name, declared_type in columns)
+            catalog.tables[table] = Table(table, tuple(definitions), ())
         self._tables = catalog.tables
         """A column's declared type is a key of `RESULT_TYPES`."""
         self._names = NameResolver(catalog)

@@ -1,6 +1,7 @@
 """Prepared statements and portals."""
 
 from collections.abc import Iterator, Sequence
+from copy import copy
 from functools import lru_cache, partial
 from itertools import zip_longest
 from typing import Any
@@ -10,7 +11,12 @@ from pygwire import messages
 from dejima.api.postgres import errors
 from dejima.api.postgres.emulation import syntax, values
 from dejima.api.postgres.emulation.commands import parse_command
-from dejima.api.postgres.emulation.inference import Description, describe_statement
+from dejima.api.postgres.emulation.inference import (
+    CACHED_STATEMENT_COUNT,
+    MAX_CACHED_SQL_LENGTH,
+    Description,
+    describe_statement,
+)
 from dejima.api.postgres.emulation.transaction import Execution, TransactionManager
 from dejima.api.postgres.errors import SqlError
 from dejima.transactions import Statement, StatementResult
@@ -23,12 +29,10 @@ WRITE_TAGS = {
     "COPY": "COPY",
 }
 NO_DATA = messages.NoData().to_wire()
-CACHED_STATEMENT_COUNT = 512
-MAX_CACHED_SQL_LENGTH = 8192
 
 
 class PreparedStatement:
-    """Holds no state of a connection, so connections share it."""
+    """Its description and its inferred parameter types are those of the schema at its first use."""
 
     def __init__(self, sql: str, declared_oids: Sequence[int]) -> None:
         self.source = sql
@@ -83,7 +87,11 @@ class StatementCache:
 
     def prepare_statement(self, sql: str, declared_oids: tuple[int, ...]) -> PreparedStatement:
         is_small = len(sql) + len(declared_oids) <= MAX_CACHED_SQL_LENGTH
-        return (self._get_cached_statement if is_small else PreparedStatement)(sql, declared_oids)
+        if not is_small:
+            return PreparedStatement(sql, declared_oids)
+        prepared = copy(self._get_cached_statement(sql, declared_oids))  # The cached one is never described.
+        prepared.parameter_oids = prepared.parameter_oids.copy()
+        return prepared
 
 
 class Portal:
@@ -143,7 +151,7 @@ class Portal:
                 values.select_result_type(declared_type, (row[index] for row in result.rows), bool(is_binary))
                 for index, (declared_type, is_binary) in enumerate(columns)
             ]
-        if len(description.columns) != len(result.columns):
+        if description.columns != result.columns:
             raise SqlError(errors.FEATURE_NOT_SUPPORTED, "the result columns changed after Describe")
         return description.column_types
 

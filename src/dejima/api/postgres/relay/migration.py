@@ -11,6 +11,7 @@ from dejima.api.postgres.relay.prepared import Execution, PreparedStatements
 from dejima.api.postgres.relay.state import Modes
 from dejima.changes import EXCLUSIVE, LockSet
 from dejima.database.backend import Operation
+from dejima.database.migration_steps import MAX_REPEATABLE_ROWS_LENGTH
 from dejima.database.postgresql.sessions import recording
 from dejima.database.postgresql.sessions.calls import COMMIT, RUN_DEFERRED_WORK
 from dejima.database.postgresql.sessions.database import SessionDatabase
@@ -20,9 +21,14 @@ from dejima.database.postgresql.sessions.statements import SessionStatement
 from dejima.database.postgresql.triggers import CONFIRMATION_SQL
 from dejima.protocol.locks import PEER_LOCK
 from dejima.sql import wire
+from dejima.sql.repeatability import is_repeatable
 from dejima.sql.text import quote_name
+from dejima.sql.tokens import Tokens
 
 _CODE_WORDS = ("function", "procedure", "references", "rename", "view")
+_STORAGE_CALL, _TAKE_CALL = (
+    wire.build_call(sql.encode()) for sql in (recording.STORAGE_SQL, recording.TAKE_SQL)
+)
 
 
 class Migration:
@@ -48,6 +54,10 @@ class Migration:
         self._has_writes = False
         self._has_new_code = False
         """New functions, triggers or foreign keys may take any statement to any table."""
+        self._may_set_sequences = False
+        self._new_oids: set[int] = set()
+        self._has_unrecorded_rows = False
+        """DDL has computed rows of an unmanaged table, which only the backend can commit."""
 
     async def execute_ddl(self, execution: Execution, modes: Modes, setting_names: Iterable[str]) -> None:
         """`setting_names` are those that the client has set."""
@@ -61,12 +71,13 @@ class Migration:
         self._has_new_code |= not execution.statement.names.isdisjoint(_CODE_WORDS)
         execution.calls += [
             *recording.PREPARATION_CALLS,
-            *self._backend.wrap_in_peer_role(recording.FLUSH_CALL),
+            *self._list_flush_calls(),
+            _STORAGE_CALL,
             recording.CATALOG_WRITES_CALL,
         ]
         has_rows = await self._send_command(execution)
-        earlier_rows = self._backend.rows
-        if await self._channel.run_calls(recording.CATALOG_WRITES_CALL) != earlier_rows:
+        *old_storage, catalog_writes = self._backend.rows
+        if await self._channel.run_calls(recording.CATALOG_WRITES_CALL) != [catalog_writes]:
             sql = await self._remove_clock(execution.prepared.sql, execution.statement)
             if role := self._backend.role:  # It owns what it creates.
                 sql = f"SET LOCAL ROLE {quote_name(role)}; {sql}\n;SET LOCAL ROLE NONE"
@@ -74,9 +85,35 @@ class Migration:
             has_rows |= await self._channel.run_calls(
                 self._backend.build_call(recording.APPEND_SQL, sql, names)
             ) == [[b"t"]]
+            await self._record_computed_rows(execution.prepared.sql, recording.decode_storage(old_storage))
         if has_rows:  # The script would repeat the writes without their triggers and foreign-key actions.
             raise build_unsupported_error(
                 "a DDL statement cannot also write tables; send the writes separately"
+            )
+
+    def _list_flush_calls(self) -> list[bytes]:
+        command = recording.build_flush_command(sets_sequences=self._may_set_sequences)
+        return self._backend.wrap_in_peer_role(wire.build_call(command.encode()))
+
+    async def _record_computed_rows(self, sql: str, before: dict[int, recording.TableStorage]) -> None:
+        """Record the values that the DDL `sql` has computed, because another run may compute others."""
+        after = recording.decode_storage(await self._channel.run_calls(_STORAGE_CALL))
+        self._new_oids |= after.keys() - before.keys()
+        repeats = is_repeatable(Tokens(replace_clock_defaults(sql, "NULL"), "postgres"))
+        rewritten_oids, commands = recording.list_rewritten_tables(before, after), []
+        for oid in rewritten_oids:
+            table = after[oid]
+            if not (table.is_guarded or oid in self._new_oids) or self.is_unmanaged:
+                self._has_unrecorded_rows |= not repeats and table.byte_count > 0
+            elif not repeats or table.byte_count <= MAX_REPEATABLE_ROWS_LENGTH:
+                check_limit("migration_length", table.byte_count, limits.MAX_REQUEST_BYTES)
+                commands.append(recording.build_copy_command(oid))
+        for oid in () if repeats else recording.list_extended_tables(before, after) - rewritten_oids:
+            query = recording.build_fill_query(oid, before[oid].column_count)
+            commands.append(f"INSERT INTO {recording.NAME} (text) {query}")
+        if commands:
+            await self._channel.run_calls(
+                *self._backend.wrap_in_peer_role(*map(self._backend.build_call, commands))
             )
 
     async def _remove_clock(self, sql: str, statement: SessionStatement) -> str:
@@ -98,6 +135,7 @@ class Migration:
         statement, planner = execution.statement, self._database.planner
         if not statement.targets.isdisjoint(statement.shared_tables | modes.temporary_names):
             raise build_unsupported_error("a transaction with DDL cannot write shared or temporary tables")
+        self._may_set_sequences |= "setval" in statement.names or statement.calls_writer or self._has_new_code
         if self.is_unmanaged and await self._record_unmanaged_writes(execution):
             await self._send_command(execution)
             return
@@ -109,13 +147,29 @@ class Migration:
         await self._locks.acquire_locks(
             locks, self._locks.snapshot_position if modes.has_one_snapshot else None
         )
-        if statement.may_write or self._has_new_code:
-            execution.calls += [
-                *recording.PREPARATION_CALLS,
-                *self._backend.wrap_in_peer_role(recording.TRIGGERS_CALL),
-            ]
-            self._has_writes = True
+        if not (statement.may_write or self._has_new_code):
+            await self._send_command(execution)
+            return
+        execution.calls += [
+            *recording.PREPARATION_CALLS,
+            *self._backend.wrap_in_peer_role(recording.TRIGGERS_CALL),
+            recording.CATALOG_WRITES_CALL,
+        ]
+        self._has_writes = True
         await self._send_command(execution)
+        await self._check_unrecorded_effects(self._backend.rows, statement.names)
+
+    async def _check_unrecorded_effects(
+        self, catalog_writes: list[wire.RawRow], names: Iterable[str]
+    ) -> None:
+        """Refuse what the statement with `names` has done apart from changing rows."""
+        if await self._channel.run_calls(recording.CATALOG_WRITES_CALL) != catalog_writes:
+            raise build_unsupported_error(
+                "a transaction with DDL cannot create temporary objects or run DDL in a function"
+            )
+        call = self._backend.build_call(recording.FIND_NOTIFICATION_SQL, json.dumps(sorted(names)))
+        if await self._channel.run_calls(*self._backend.wrap_in_peer_role(call)):
+            raise build_unsupported_error("a transaction with DDL cannot run a function that notifies")
 
     async def _record_unmanaged_writes(self, execution: Execution) -> bool:
         """Return False unless the statement uses only unmanaged tables, and changes only those that it names.
@@ -146,11 +200,17 @@ class Migration:
 
     async def fetch_script(self) -> str:
         """Run the deferred work, and return SQL that has the transaction's effect, or "" if it has none."""
+        if self._has_unrecorded_rows:
+            raise build_unsupported_error(
+                "DDL that computes the rows of an unmanaged table needs a transaction without managed tables"
+            )
         await self._clear_capture_events()
+        catalog_writes = await self._channel.run_calls(
+            *recording.PREPARATION_CALLS, recording.CATALOG_WRITES_CALL, RUN_DEFERRED_WORK
+        )
+        await self._check_unrecorded_effects(catalog_writes, ())
         rows = await self._channel.run_calls(
-            *recording.PREPARATION_CALLS,
-            RUN_DEFERRED_WORK,
-            *self._backend.wrap_in_peer_role(*recording.FINAL_CALLS),
+            *self._list_flush_calls(), *self._backend.wrap_in_peer_role(_TAKE_CALL)
         )
         statements = [(row[0] or b"").decode(self._backend.codec) for row in rows]
         script = self._database.build_script([*self._first_statements, *statements])

@@ -5,53 +5,88 @@ count of each image becomes a DELETE or an INSERT before the next DDL statement 
 without a relation is a statement of the script. Clients cannot name these objects.
 """
 
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, NamedTuple
+
+from dejima.database.migration_steps import CONFLICT_CAUSE
 from dejima.database.postgresql.queries import OWN_SCHEMA
 from dejima.sql import wire
 
-SCRIPT_SETTINGS = ("check_function_bodies", "DateStyle", "IntervalStyle", "search_path", "TimeZone")
+SCRIPT_SETTINGS = (
+    *("array_nulls", "bytea_output", "check_function_bodies", "DateStyle", "default_text_search_config"),
+    *("extra_float_digits", "IntervalStyle", "lc_monetary", "lc_numeric", "lc_time", "search_path"),
+    *("TimeZone", "timezone_abbreviations", "xmlbinary", "xmloption"),
+)
 """The settings on which the meaning of DDL depends."""
 
-_NAME = f"pg_temp.{OWN_SCHEMA}"
+NAME = f"pg_temp.{OWN_SCHEMA}"
+IS_GUARD = f"tgname ~ '^dejima_' AND tgname <> '{OWN_SCHEMA}'"
 _TABLE_SQL = f"""CREATE TEMP TABLE IF NOT EXISTS {OWN_SCHEMA}
-(relation regclass, text text, delta int, id bigint GENERATED ALWAYS AS IDENTITY)"""
-_TRIGGER_FUNCTION_SQL = f"""CREATE OR REPLACE FUNCTION {_NAME}() RETURNS trigger LANGUAGE plpgsql
-SECURITY DEFINER SET DateStyle = ISO SET IntervalStyle = iso_8601
-SET extra_float_digits = 1 SET search_path = pg_catalog AS $$
+(relation regclass, text text, delta int, id bigint GENERATED ALWAYS AS IDENTITY,
+    target oid, sequence_state text)"""
+_IMAGE_SETTINGS = """SET bytea_output = hex SET DateStyle = ISO SET IntervalStyle = iso_8601
+SET extra_float_digits = 1 SET search_path = pg_catalog SET TimeZone = UTC"""
+_TRIGGER_FUNCTION_SQL = f"""CREATE OR REPLACE FUNCTION {NAME}() RETURNS trigger LANGUAGE plpgsql
+SECURITY DEFINER {_IMAGE_SETTINGS} AS $$
 BEGIN
-    IF TG_OP <> 'INSERT' THEN INSERT INTO {_NAME} VALUES (TG_RELID, OLD::text, -1); END IF;
-    IF TG_OP <> 'DELETE' THEN INSERT INTO {_NAME} VALUES (TG_RELID, NEW::text, 1); END IF;
+    IF TG_OP <> 'INSERT' THEN INSERT INTO {NAME} VALUES (TG_RELID, OLD::text, -1); END IF;
+    IF TG_OP <> 'DELETE' THEN INSERT INTO {NAME} VALUES (TG_RELID, NEW::text, 1); END IF;
     RETURN NULL;
 END $$"""
-_FLUSH_PROCEDURE_SQL = f"""CREATE OR REPLACE PROCEDURE {_NAME}(boolean) LANGUAGE plpgsql
-SET search_path = pg_catalog AS $$
+_COPY_PROCEDURE_SQL = f"""CREATE OR REPLACE PROCEDURE {NAME}(regclass) LANGUAGE plpgsql
+{_IMAGE_SETTINGS} SET row_security = off AS $$
 BEGIN
-    WITH images AS (DELETE FROM {_NAME} WHERE relation IS NOT NULL RETURNING *),
-    totals AS (SELECT relation, text, sum(delta) AS total FROM images GROUP BY 1, 2),
+    INSERT INTO {NAME} (text, target) VALUES (format('DELETE FROM ONLY %s', $1), $1);
+    EXECUTE format('INSERT INTO {NAME} SELECT $1, (t.*)::text, 1 FROM ONLY %s AS t', $1) USING $1;
+END $$"""
+_FLUSH_PROCEDURE_SQL = f"""CREATE OR REPLACE PROCEDURE {NAME}(sets_sequences boolean) LANGUAGE plpgsql
+SET search_path = pg_catalog AS $$
+DECLARE used record; state record; call text;
+BEGIN
+    WITH images AS (DELETE FROM {NAME} WHERE relation IS NOT NULL RETURNING *),
+    totals AS (SELECT relation, text, sum(delta) AS total, min(id) AS first_id FROM images GROUP BY 1, 2),
     changes AS (
-        SELECT relation, total > 0 AS is_insert, format('unnest(%L::%s[])', array_agg(text), relation) AS rows
+        SELECT relation, total > 0 AS is_insert, count(*) AS row_count,
+            format('unnest(%L::%s[])', array_agg(text ORDER BY first_id), relation) AS rows
         FROM totals, generate_series(1, abs(total)) GROUP BY 1, 2)
-    INSERT INTO {_NAME} (text) SELECT format(CASE
-        WHEN is_insert THEN 'INSERT INTO %1$s (%3$s) OVERRIDING SYSTEM VALUE SELECT %3$s FROM %2$s'
-        WHEN key IS NOT NULL THEN 'DELETE FROM %1$s WHERE (%4$s) IN (SELECT %4$s FROM %2$s)'
-        ELSE 'DELETE FROM %1$s WHERE ctid IN (SELECT stored.ctid FROM (
-            SELECT ctid, (t.*)::text AS image, row_number() OVER (PARTITION BY (t.*)::text) FROM %1$s AS t
-        ) AS stored JOIN (
-            SELECT (r.*)::text AS image, count(*) FROM %2$s AS r GROUP BY 1
-        ) AS deleted USING (image) WHERE row_number <= count)' END, relation, rows, columns, key)
+    INSERT INTO {NAME} (text, target) SELECT CASE WHEN is_insert OR is_guarded THEN command ELSE format(
+        'DO %L', format('DECLARE row_count bigint; BEGIN %s; GET DIAGNOSTICS row_count = ROW_COUNT;
+        IF row_count <> %s THEN RAISE %L; END IF; END', command, row_count, '{CONFLICT_CAUSE}'))
+        END, relation
     FROM changes, LATERAL (
         SELECT string_agg(quote_ident(attname), ', ') FILTER (WHERE attgenerated = '') AS columns,
-            string_agg(quote_ident(attname), ', ') FILTER (WHERE attnum = ANY (indkey)) AS key
+            string_agg(quote_ident(attname), ', ') FILTER (WHERE attnum = ANY (indkey)) AS key,
+            EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND {IS_GUARD}) AS is_guarded
         FROM pg_attribute LEFT JOIN pg_index ON indrelid = attrelid
             AND indisprimary AND indnatts = indnkeyatts
-        WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped) AS names
+        WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped) AS names, format(CASE
+        WHEN is_insert THEN 'INSERT INTO %1$s (%3$s) OVERRIDING SYSTEM VALUE SELECT %3$s FROM %2$s'
+        WHEN key IS NOT NULL AND is_guarded THEN 'DELETE FROM ONLY %1$s
+            WHERE (%4$s) IN (SELECT %4$s FROM %2$s)'
+        WHEN key IS NOT NULL THEN 'DELETE FROM ONLY %1$s AS t
+            WHERE (%4$s, (t.*)::text) IN (SELECT %4$s, (r.*)::text FROM %2$s AS r)'
+        ELSE 'DELETE FROM ONLY %1$s WHERE ctid IN (SELECT stored.ctid FROM (
+            SELECT ctid, (t.*)::text AS image, row_number() OVER (PARTITION BY (t.*)::text)
+            FROM ONLY %1$s AS t
+        ) AS stored JOIN (
+            SELECT (r.*)::text AS image, count(*) FROM %2$s AS r GROUP BY 1
+        ) AS deleted USING (image) WHERE row_number <= count)' END, relation, rows, columns, key) AS command
     ORDER BY is_insert;
-    INSERT INTO {_NAME} (text) SELECT format('SELECT setval(%1$L, %2$s(%3$s, pg_sequence_last_value(%1$L)))',
-        seqrelid::regclass, CASE WHEN seqincrement > 0 THEN 'greatest' ELSE 'least' END, value)
-    FROM (SELECT pg_sequence.* FROM pg_sequence JOIN pg_class ON oid = seqrelid
-        JOIN pg_locks ON relation = oid
-        WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND relpersistence <> 't' OFFSET 0
-    ) AS used, pg_sequence_last_value(seqrelid) AS value WHERE value IS NOT NULL;
+    FOR used IN SELECT seqrelid::regclass AS name, seqincrement, age(pg_class.xmin) <= 0 AS is_private
+        FROM pg_sequence JOIN pg_class ON oid = seqrelid JOIN pg_locks ON relation = oid
+        WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND relpersistence <> 't'
+            AND has_sequence_privilege(seqrelid, 'SELECT') AND has_sequence_privilege(seqrelid, 'UPDATE')
+    LOOP
+        EXECUTE format('SELECT last_value, is_called FROM %s', used.name) INTO state;
+        call := format('SELECT setval(%L, %L, %L)', used.name, state.last_value, state.is_called);
+        IF NOT (sets_sequences AND used.is_private) THEN -- Others may have advanced it since.
+            call := format('%s FROM %s WHERE (last_value * %s.0, is_called) < (%s * %3$s.0, %5$L::boolean)',
+                call, used.name, used.seqincrement, state.last_value, state.is_called);
+        END IF;
+        INSERT INTO {NAME} (text, sequence_state) VALUES (call, concat(used.name::oid, state));
+    END LOOP;
 END $$"""
+"""Another connection may change an unguarded table, so a DELETE there must find each image unchanged."""
 _TRIGGERS_SQL = f"""DO $$ DECLARE name regclass; BEGIN
     FOR name IN SELECT oid FROM pg_catalog.pg_class AS c
         WHERE oid >= 16384 AND relkind = 'r' AND relpersistence <> 't' AND has_table_privilege(oid, 'TRIGGER')
@@ -60,14 +95,14 @@ _TRIGGERS_SQL = f"""DO $$ DECLARE name regclass; BEGIN
         AND {{condition}}
     LOOP
         EXECUTE format('CREATE TRIGGER {OWN_SCHEMA} AFTER INSERT OR UPDATE OR DELETE ON %s
-            FOR EACH ROW EXECUTE FUNCTION {_NAME}()', name);
+            FOR EACH ROW EXECUTE FUNCTION {NAME}()', name);
     END LOOP;
 END $$"""
 
-APPEND_SQL = f"""INSERT INTO {_NAME} (text)
+APPEND_SQL = f"""INSERT INTO {NAME} (text)
 SELECT 'SELECT ' || string_agg(format('set_config(%L, %L, true)', name, value), ', ') || '; ' || $1
 FROM json_array_elements_text($2) AS names (name), current_setting(name, true) AS value
-WHERE value IS NOT NULL RETURNING EXISTS (SELECT FROM {_NAME} WHERE relation IS NOT NULL)"""
+WHERE value IS NOT NULL RETURNING EXISTS (SELECT FROM {NAME} WHERE relation IS NOT NULL)"""
 """Appends DDL with the settings that a JSON array names. Returns whether it changed recorded rows."""
 CLOCK_DEFAULTS_SQL = """SELECT format('%L::timestamptz', to_json(now()) #>> '{}'),
     string_agg(format('ALTER TABLE %s ALTER %I SET DEFAULT %s', $1::text, attname, expression), ';')
@@ -75,9 +110,8 @@ FROM pg_catalog.pg_attrdef JOIN pg_catalog.pg_attribute ON (attrelid, attnum) = 
     pg_get_expr(adbin, adrelid) AS expression
 WHERE adrelid = to_regclass($1) AND expression ~* 'now|current_timestamp' AND attgenerated = ''"""
 """Returns the transaction's time as a literal, and DDL that restores the defaults that use the clock."""
-PREPARATION_CALLS = [
-    wire.build_call(sql.encode()) for sql in (_TABLE_SQL, _TRIGGER_FUNCTION_SQL, _FLUSH_PROCEDURE_SQL)
-]
+PREPARATION_STATEMENTS = (_TABLE_SQL, _TRIGGER_FUNCTION_SQL, _COPY_PROCEDURE_SQL, _FLUSH_PROCEDURE_SQL)
+PREPARATION_CALLS = [wire.build_call(sql.encode()) for sql in PREPARATION_STATEMENTS]
 """They must precede the other calls each time, because a rollback to a savepoint may have undone them."""
 TRIGGERS_CALL = wire.build_call(_TRIGGERS_SQL.format(condition="true").encode())
 _IS_LISTED = "to_jsonb(relname) <@ current_setting('dejima.recorded_tables')::jsonb"
@@ -91,21 +125,88 @@ AND (relkind <> 'r' OR relhassubclass
 """.encode()
 )
 """Returns a row if a write to a listed table can change another table."""
-REMOVAL_CALLS = [
-    wire.build_call(f"DROP {objects} CASCADE".encode())
-    for objects in (f"ROUTINE {_NAME}(), {_NAME}(boolean)", f"TABLE {_NAME}")
-]
-FLUSH_CALL = wire.build_call(f"CALL {_NAME}(true)".encode())
-FINAL_CALLS = [
-    FLUSH_CALL,
-    wire.build_call(f"SELECT text FROM {_NAME} ORDER BY id".encode()),
-]
-"""They return the statements of the script."""
-CATALOG_WRITES_CALL = wire.build_call(
-    b"SELECT sum(n_tup_ins + n_tup_upd + n_tup_del) FROM pg_catalog.pg_stat_xact_sys_tables"
+REMOVAL_STATEMENTS = (
+    f"DROP ROUTINE {NAME}(), {NAME}(boolean), {NAME}(regclass) CASCADE",
+    f"DROP TABLE {NAME} CASCADE",
 )
+REMOVAL_CALLS = [wire.build_call(sql.encode()) for sql in REMOVAL_STATEMENTS]
+TAKE_SQL = f"""WITH statements AS (DELETE FROM {NAME} RETURNING *)
+SELECT text, target, sequence_state FROM statements ORDER BY id"""
+"""After a flush, it returns the statements of the script."""
+CATALOG_WRITES_SQL = """SELECT sum(n_tup_ins + n_tup_upd + n_tup_del) FROM pg_catalog.pg_stat_xact_sys_tables
+WHERE relname !~ '^pg_(statistic$|statistic_ext_data|toast_)'"""
 """DDL that leaves this count unchanged, as IF NOT EXISTS may, needs no migration."""
+CATALOG_WRITES_CALL = wire.build_call(CATALOG_WRITES_SQL.encode())
+STORAGE_SQL = f"""SELECT oid, relfilenode, relnatts,
+    CASE WHEN age(xmin) <= 0 OR pg_stat_get_xact_numscans(oid) + pg_stat_get_xact_tuples_inserted(oid)
+        + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid) > 0 THEN
+        CASE WHEN oid IN (SELECT relation FROM pg_catalog.pg_locks WHERE pid = pg_backend_pid())
+        THEN pg_relation_size(oid) + coalesce(pg_relation_size(nullif(reltoastrelid, 0)), 0) END END,
+    EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = c.oid AND {IS_GUARD})::int
+FROM pg_catalog.pg_class AS c WHERE oid >= 16384 AND relkind = 'r' AND relname <> '{OWN_SCHEMA}'
+    AND relnamespace <> '{OWN_SCHEMA}'::regnamespace AND NOT pg_is_other_temp_schema(relnamespace)"""
+"""It measures only the tables that the transaction has locked, so it never waits."""
+FIND_NOTIFICATION_SQL = f"""WITH RECURSIVE functions AS MATERIALIZED (
+    SELECT oid, proname, lower(coalesce(pg_get_function_sqlbody(oid), prosrc)) AS body FROM pg_catalog.pg_proc
+    WHERE oid >= 16384 AND pronamespace::regnamespace::text !~ '^{OWN_SCHEMA}' AND proname <> '{OWN_SCHEMA}'),
+notifying AS (
+    SELECT oid, proname FROM functions WHERE body ~ '[[:<:]](listen|notify|pg_notify)[[:>:]]'
+    UNION SELECT caller.oid, caller.proname FROM functions AS caller, notifying
+    WHERE strpos(body, lower(notifying.proname)) > 0)
+SELECT FROM notifying WHERE to_jsonb(proname) <@ $1::jsonb
+    OR oid IN (SELECT tgfoid FROM pg_catalog.pg_trigger WHERE tgrelid IN (SELECT relation FROM {NAME}))"""
+"""Returns a row if a function that a JSON array names, or a trigger of a written table, may notify."""
 CAPTURE_TRIGGERS_CALL = wire.build_call(
     b"""SELECT string_agg(DISTINCT format('%s.%I', connamespace::regnamespace, conname), ', ')
 FROM pg_catalog.pg_constraint WHERE contype = 't' AND conname ~ '^dejima_'"""
 )
+
+
+class TableStorage(NamedTuple):
+    file_number: int
+    column_count: int
+    byte_count: int
+    is_guarded: int
+
+
+def decode_storage(rows: Iterable[Sequence[Any]]) -> dict[int, TableStorage]:
+    """Return the result of `STORAGE_SQL` by oid."""
+    return {int(oid): TableStorage(*(int(value or 0) for value in values)) for oid, *values in rows}
+
+
+def list_rewritten_tables(before: Mapping[int, TableStorage], after: Mapping[int, TableStorage]) -> set[int]:
+    """Return the tables whose rows DDL has computed."""
+    return {
+        oid
+        for oid, table in after.items()
+        if (before[oid].file_number != table.file_number if oid in before else table.byte_count)
+    }
+
+
+def list_extended_tables(before: Mapping[int, TableStorage], after: Mapping[int, TableStorage]) -> set[int]:
+    """Return the tables with rows that have received columns."""
+    return {
+        oid
+        for oid in before.keys() & after.keys()
+        if after[oid].column_count > before[oid].column_count and after[oid].byte_count
+    }
+
+
+def build_fill_query(oid: int, old_column_count: int) -> str:
+    """Return a query for statements that give each added column the value that its default has had here."""
+    return f"""SELECT format(
+    'UPDATE ONLY %s.%I SET %I = %L WHERE %3$I::text IS DISTINCT FROM %4$L::%5$s::text',
+    relnamespace::regnamespace, relname, attname,
+    (attmissingval::text::text[])[1], format_type(atttypid, atttypmod))
+FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_class ON oid = attrelid
+WHERE oid = {oid} AND attnum > {old_column_count} AND atthasmissing"""
+
+
+def build_copy_command(oid: int) -> str:
+    """Return a command that records the replacement of all rows of a table with its current ones."""
+    return f"CALL {NAME}({oid}::regclass)"
+
+
+def build_flush_command(*, sets_sequences: bool) -> str:
+    """Return a command that turns the images into statements. Only `sets_sequences` may move one back."""
+    return f"CALL {NAME}({sets_sequences})"

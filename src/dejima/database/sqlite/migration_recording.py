@@ -1,0 +1,259 @@
+"""Runs a migration statement by statement without committing it, and records the rows that each changes."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from contextlib import closing, suppress
+from itertools import islice
+from pathlib import Path
+from typing import Any
+
+import apsw
+from msgspec.structs import replace
+
+from dejima.changes import Row
+from dejima.config.model import Alliance, PeerConfig
+from dejima.database.connect import MEMORY_URL, open_database
+from dejima.database.migration_steps import (
+    MAX_ROW_COUNT,
+    MAX_ROWS_LENGTH,
+    RecordedMigration,
+    RecordedStep,
+    Recording,
+)
+from dejima.database.sqlite.connection import open_connection, run_script
+from dejima.database.sqlite.guards import list_guarded_tables
+from dejima.database.sqlite.indexes import mark_statement
+from dejima.database.sqlite.schema import DEFINITIONS_SQL, ROWID_NAMES
+from dejima.errors import DejimaError
+from dejima.sql.repeatability import is_repeatable
+from dejima.sql.text import quote_name, quote_names, quote_text
+from dejima.sql.tokens import Tokens, fold_name, split_statements
+
+_TableName = tuple[str, str]
+"""The schema and the folded name."""
+
+_DEFINITIONS_SQL = """SELECT schema, lower(list.name), group_concat(sql, ';')
+FROM pragma_table_list AS list JOIN (
+    SELECT 'main' AS schema, * FROM main.sqlite_schema UNION ALL SELECT 'temp', * FROM temp.sqlite_schema
+) AS objects USING (schema) WHERE list.type = 'table' AND list.name NOT GLOB 'sqlite_*'
+    AND tbl_name = list.name COLLATE NOCASE GROUP BY 1, 2"""
+_INDIRECT_SOURCES_SQL = (
+    "SELECT lower(name) FROM pragma_table_list WHERE type <> 'table' OR schema NOT IN (?, ?)"
+)
+_WRITE_ACTIONS = (apsw.SQLITE_DELETE, apsw.SQLITE_INSERT, apsw.SQLITE_UPDATE)
+_QUERY_KEYWORDS = ("delete", "insert", "replace", "update", "with")
+_ROWS_PER_STATEMENT = 200
+
+
+def record_migration(path: Path, alliance: Alliance, config: PeerConfig) -> RecordedMigration:
+    """Raise an error if the result violates a foreign key or breaks a rule."""
+    with closing(open_connection(str(path), apsw.SQLITE_OPEN_READWRITE)) as connection:
+        connection.execute("BEGIN IMMEDIATE")
+        managed_names = set(list_guarded_tables(connection))
+        recorder = _Recorder(connection, managed_names)
+        for sql in split_statements(config.migration_sql or "", "sqlite"):
+            recorder.run_statement(sql)
+        for table, *_ in connection.execute("PRAGMA foreign_key_check"):
+            raise DejimaError(f"it would violate a foreign key of table {table}")
+        schema_sql = "\n;".join(str(sql) for (sql,) in connection.execute(DEFINITIONS_SQL))
+    migrated_config = replace(config, schema_sql=schema_sql)
+    with closing(open_database(alliance, migrated_config, MEMORY_URL, durable=False)) as database:
+        catalog = database.get_catalog()
+    recording = recorder.finish_recording(managed_names.union(catalog.management_reasons))
+    names = {recording.names[table_id] for table_id in recording.list_changed_ids() & recording.final_ids}
+    return RecordedMigration(
+        "".join(f"{mark_statement(*each)}\n;" for each in recording.list_statements()) or ";",
+        [table for name, table in catalog.tables.items() if name in names],
+    )
+
+
+class _Recorder:
+    def __init__(self, connection: apsw.Connection, managed_names: set[str]) -> None:
+        self._connection = connection
+        self._recording = Recording()
+        self._definitions: dict[_TableName, str] = {}
+        self._ids: dict[_TableName, int] = {}
+        self._savepoint_ids: dict[str, dict[_TableName, int]] = {}
+        self._update_tables()
+        self._recording.old_names = dict(self._recording.names)
+        self._recording.old_managed_ids = self._find_main_ids(managed_names)
+
+    def finish_recording(self, managed_names: set[str]) -> Recording:
+        self._recording.final_ids = self._find_main_ids(name for _, name in self._ids)
+        self._recording.final_managed_ids = self._find_main_ids(managed_names)
+        return self._recording
+
+    def _find_main_ids(self, names: Iterable[str]) -> set[int]:
+        return {self._ids["main", name] for name in names if ("main", name) in self._ids}
+
+    def run_statement(self, sql: str) -> None:
+        tokens = Tokens(sql)
+        if tokens[0] in ("savepoint", "rollback"):
+            return self._run_savepoint_command(tokens)
+        repeatable_sql = self._build_repeatable_sql(tokens)
+        is_query, old_ids = tokens[0] in _QUERY_KEYWORDS, self._ids
+        accesses = self._list_accesses(sql) if is_query or tokens[0] == "create" else set()
+        keys = self._execute_statement(repeatable_sql or sql)
+        read_ids, written_ids = set[int](), set[int]()
+        for is_write, schema, name in accesses:
+            table = (schema or ("temp" if ("temp", name) in old_ids else "main"), name)
+            if table in old_ids:
+                (written_ids if is_write and is_query else read_ids).add(old_ids[table])
+        changes_schema = not is_query or (True, "main", "sqlite_master") in accesses
+        altered_ids = self._update_tables() if changes_schema else set()
+        rows = {}
+        for table, table_id in self._ids.items() if written_ids or tokens[0] == "create" else ():
+            if table_id in written_ids:
+                rows[table_id] = self._list_row_statements(table, keys.get(table, set()))
+            elif table not in old_ids and tokens[tokens.find_token(0, "as")] == "as":
+                rows[table_id] = self._list_row_statements(table, None)
+        self._recording.steps.append(
+            RecordedStep(
+                repeatable_sql or sql, bool(repeatable_sql), changes_schema, altered_ids, read_ids, rows
+            )
+        )
+
+    def _run_savepoint_command(self, tokens: Tokens) -> None:
+        name = tokens.get_name(len(tokens.items) - 2)
+        if tokens[0] == "rollback" and tokens[tokens.find_token(0, "to")] != "to":
+            raise DejimaError("a migration is one transaction, so it cannot contain ROLLBACK")
+        self._connection.execute(tokens.sql)
+        if tokens[0] == "savepoint":
+            self._savepoint_ids[name] = self._ids
+        else:
+            self._ids, self._definitions = self._savepoint_ids[name], self._read_definitions()
+        self._recording.steps.append(RecordedStep(tokens.sql, True, False, set(), set(), {}))
+
+    def _build_repeatable_sql(self, tokens: Tokens) -> str | None:
+        """Return the statement in a form that gives each copy the same rows and rowids, if there is one."""
+        if not is_repeatable(tokens):
+            return None
+        words = {tokens.get_name(index) for index in range(len(tokens.items) - 1)}
+        if any(
+            name in words for (name,) in self._connection.execute(_INDIRECT_SOURCES_SQL, ("main", "temp"))
+        ):
+            return None
+        index = tokens.find_token(0, "from")
+        if tokens[0] not in ("create", "insert") or tokens[index] != "from":
+            return tokens.sql
+        # New rowids follow the order of the scan, which an index of only this copy would change.
+        index += 3 if tokens[index + 2] == "." else 1
+        if tokens[index + 1] not in ("order", "where", ";") or not words.isdisjoint(("distinct", "group")):
+            return None
+        end = tokens.items[index].end
+        return f"{tokens.sql[:end]} NOT INDEXED{tokens.sql[end:]}"
+
+    def _list_accesses(self, sql: str) -> set[tuple[bool, str | None, str]]:
+        """Return (is a write, schema, name) for each table that `sql` would use."""
+        accesses = set()
+
+        def add_access(action: int, *arguments: str | None) -> int:
+            name, _, schema, _ = arguments
+            if name is not None and (action == apsw.SQLITE_READ or action in _WRITE_ACTIONS):
+                accesses.add((action != apsw.SQLITE_READ, schema, fold_name(name)))
+            return apsw.SQLITE_OK
+
+        self._connection.authorizer = add_access
+        self._connection.execute(f"EXPLAIN {sql}", can_cache=False).fetchall()
+        self._connection.authorizer = None
+        return accesses
+
+    def _execute_statement(self, sql: str) -> dict[_TableName, set[Row] | None]:
+        """Return the keys of the changed rows by table, or None where they are unknown."""
+        keys: dict[_TableName, set[Row] | None] = defaultdict(set)
+        key_indexes: dict[_TableName, list[int]] = {}
+
+        def add_keys(update: Any) -> None:
+            table = update.database_name, fold_name(update.table_name)
+            if table not in self._ids or (table_keys := keys[table]) is None:
+                return
+            if table not in key_indexes:
+                key_indexes[table] = self._list_key_indexes(table)
+            if indexes := key_indexes[table]:
+                keys[table] = None
+                with suppress(apsw.RangeError):  # The hook cannot return a row with a virtual column.
+                    images = filter(None, (update.old, update.new))
+                    table_keys.update(tuple(image[index] for index in indexes) for image in images)
+                    keys[table] = table_keys
+            else:
+                table_keys.update(((update.rowid,), (update.rowid_new,)))
+            if len(table_keys) > MAX_ROW_COUNT:
+                keys[table] = None
+
+        self._connection.preupdate_hook(add_keys)
+        run_script(self._connection, sql)
+        self._connection.preupdate_hook(None)
+        return keys
+
+    def _read_definitions(self) -> dict[_TableName, str]:
+        rows: list[Any] = self._connection.execute(_DEFINITIONS_SQL).fetchall()
+        return {(schema, name): sql for schema, name, sql in rows}
+
+    def _update_tables(self) -> set[int]:
+        """Give each table an id, and return those of the tables whose definition has changed."""
+        old_definitions, self._definitions = self._definitions, self._read_definitions()
+        old_ids, self._ids = self._ids, {}
+        removed_ids = [old_ids[table] for table in old_ids.keys() - self._definitions.keys()]
+        altered_ids, names = set(removed_ids), self._recording.names
+        for table, definition in self._definitions.items():
+            # Only a rename both removes and adds a name.
+            table_id = self._ids[table] = old_ids.get(table, removed_ids[0] if removed_ids else len(names))
+            names[table_id] = table[1]
+            if definition != old_definitions.get(table):
+                altered_ids.add(table_id)
+        return altered_ids
+
+    def _list_columns(self, table: _TableName) -> list[Any]:
+        """Return the name of each column, its kind of generation and whether it is in the primary key."""
+        sql = "SELECT lower(name), hidden, pk FROM pragma_table_xinfo(?2, ?1)"
+        return self._connection.execute(sql, table).fetchall()
+
+    def _list_key_indexes(self, table: _TableName) -> list[int]:
+        """Return the indexes of the primary key's columns if `table` has no rowid, and otherwise none."""
+        sql = "SELECT wr FROM pragma_table_list(?2) WHERE schema = ?1"
+        if not self._connection.execute(sql, table).get:
+            return []
+        return [index for index, (*_, is_key) in enumerate(self._list_columns(table)) if is_key]
+
+    def _list_row_statements(self, table: _TableName, keys: set[Row] | None) -> list[str] | None:
+        """Return statements that replace the rows with `keys`, or else all, with their current images."""
+        rows = self._list_columns(table)
+        names = [name for name, *_ in rows]
+        columns = [name for name, generation, _ in rows if not generation]
+        if not (key_columns := [names[index] for index in self._list_key_indexes(table)]):
+            key_columns = [alias for alias in ROWID_NAMES if alias not in names][:1]
+            columns += key_columns
+        target, key_sql = ".".join(map(quote_name, table)), quote_names(key_columns)
+        conditions = (
+            ["true"] if keys is None else [f"({key_sql}) IN ({values})" for values in _format_rows(keys)]
+        )
+        statements = [f"DELETE FROM {target} WHERE {condition}" for condition in conditions]
+        length = 0
+        for condition in conditions:
+            query = f"SELECT {quote_names(columns)} FROM {target} WHERE {condition}"
+            for values in _format_rows(self._connection.execute(query, can_cache=False)):
+                statements.append(f"INSERT INTO {target} ({quote_names(columns)}) {values}")
+                if (length := length + len(values)) > MAX_ROWS_LENGTH:
+                    return None
+        return statements
+
+
+def _format_rows(rows: Iterable[Row]) -> Iterator[str]:
+    """Yield VALUES clauses."""
+    texts = (f"({','.join(map(_format_value, row))})" for row in rows)
+    while batch := list(islice(texts, _ROWS_PER_STATEMENT)):
+        yield f"VALUES {','.join(batch)}"
+
+
+def _format_value(value: object) -> str:
+    if isinstance(value, str):
+        return "||char(0)||".join(map(quote_text, value.split("\0")))
+    if isinstance(value, bytes):
+        return f"x'{value.hex()}'"
+    if isinstance(value, float) and value:  # SQLite may round a decimal literal differently.
+        if math.isinf(value):
+            return "9e999" if value > 0 else "-9e999"
+        fraction, exponent = math.frexp(value)
+        return f"{int(fraction * 2**53)}*pow(2,-52)*pow(2,{exponent - 1})"
+    return "NULL" if value is None else repr(value)

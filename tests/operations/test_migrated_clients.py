@@ -1,0 +1,91 @@
+"""What clients and operators see of a migration.sql."""
+
+from itertools import islice
+
+import psycopg
+import pytest
+
+from dejima.client import Client
+from dejima.errors import DejimaError
+from tests.support.alliances import create_note_alliance
+from tests.support.clusters import run_command
+from tests.support.storage import list_storage_parts
+
+both_databases = pytest.mark.parametrize(
+    "postgresql_peers", [(), ("a",)], indirect=True, ids=["sqlite", "postgresql"]
+)
+
+
+def run_migration(cluster, script):
+    (cluster.directory / "peers/a/migration.sql").write_text(script)
+    return run_command("reconfigure", cluster.directory)
+
+
+@both_databases
+def test_feed_has_the_rows_that_a_migration_changes(start_alliance, postgresql_peers):
+    cluster = start_alliance(create_note_alliance("ab"))
+    cluster.commit_transaction("a", "INSERT INTO note VALUES (1, 'a'), (2, 'b'), (3, 'c')")
+    entry, position = cluster.manifest.peers["a"], cluster.get_status("a")["position"]
+    script = "ALTER TABLE note ADD title TEXT; UPDATE note SET title = body WHERE id = 1;"
+    assert run_migration(cluster, f"{script} DELETE FROM note WHERE id = 2").returncode == 0
+    cluster.commit_transaction("a", "DELETE FROM note WHERE id = 1", "DELETE FROM note WHERE id = 3")
+    cluster.commit_transaction("a", "INSERT INTO note (id) VALUES (4)")
+
+    with Client(entry.http_url, entry.token) as client:
+        migration, deletion = islice(client.stream_changes(position, tables=["note"]), 2)
+    assert [(change.old, change.new) for change in migration.changes] == [
+        ({"id": 2, "body": "b", "title": None}, None),
+        ({"id": 1, "body": "a", "title": None}, {"id": 1, "body": "a", "title": "a"}),
+    ]
+    assert deletion.changes[0].old == migration.changes[1].new
+
+
+def test_sql_port_describes_statements_by_the_migrated_schema(start_alliance):
+    alliance = create_note_alliance("ab")
+    alliance.schemas["a"] += "CREATE TABLE zone (id INTEGER PRIMARY KEY, code INTEGER);"
+    cluster = start_alliance(alliance)
+
+    def insert_zone(zone_id, code):
+        with psycopg.connect(cluster.manifest.peers["a"].sql_url, autocommit=True) as connection:
+            connection.execute("INSERT INTO zone (id, code) VALUES (%s, %s)", (zone_id, code))
+
+    insert_zone(1, "7")
+    script = "ALTER TABLE zone DROP code; ALTER TABLE zone ADD code TEXT"
+    assert run_migration(cluster, script).returncode == 0
+    insert_zone(2, "007")
+    assert cluster.query_rows("a", "SELECT code FROM zone WHERE id = 2") == [("007",)]
+
+
+@pytest.mark.parametrize("postgresql_peers", [("a",)], indirect=True)
+def test_log_has_no_value_of_a_refused_migration(start_alliance, postgresql_peers):
+    cluster = start_alliance(create_note_alliance("ab"), debug=False)
+    cluster.commit_transaction("a", "INSERT INTO note VALUES (1, 'secret')")
+    result = run_migration(cluster, "ALTER TABLE note ALTER body TYPE int USING body::int")
+    assert result.returncode == 1
+    assert "secret" in result.stdout + result.stderr
+    assert "secret" not in cluster.read_log("a")
+
+
+def test_first_start_refuses_a_script_that_it_would_not_run(start_alliance, tmp_path):
+    directory = create_note_alliance("ab").write_directory(tmp_path)
+    (directory / "peers/a/migration.sql").write_text("INSERT INTO note VALUES (1, 'new')")
+    with pytest.raises(DejimaError, match="no record of whether its database includes this script"):
+        start_alliance(directory)
+
+
+def test_resynchronization_refuses_only_a_script_that_has_not_run(start_alliance):
+    cluster = start_alliance(create_note_alliance("ab", mirror="none"))
+    script, file = "INSERT INTO note (body) VALUES ('once')", cluster.directory / "peers/a/migration.sql"
+    assert run_migration(cluster, script).returncode == 0
+    cluster.commit_transaction("a", "UPDATE item SET value = 1")
+    cluster.stop_node("a")
+    list_storage_parts(cluster, "a")["log"].restore_copy(None)
+
+    file.write_text("DELETE FROM note")
+    result = run_command("peer", "resynchronize", cluster.directory, "a")
+    assert (result.returncode, "migration.sql" in result.stderr) == (1, True)
+    file.write_text(script)
+    assert run_command("peer", "resynchronize", cluster.directory, "a").returncode == 0
+    cluster.start_node("a")
+    assert run_migration(cluster, script).returncode == 0
+    assert cluster.query_rows("a", "SELECT body FROM note") == [("once",)]
