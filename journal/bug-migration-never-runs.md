@@ -6,7 +6,8 @@
 
 **Cause.** A log without an `Installed` record took any script as included in the database.
 
-**Fix.** The database stores the digests of its scripts, and a resynchronization carries them into the new log. A new log refuses any other script.
+**Fix.** The database stores the digests of its scripts, and a resynchronization carries them into the new log. A first start refuses any script, and
+a resynchronization without a log refuses one of the last start that the database has no digest of.
 
 **Option not taken.** Running the script would apply it twice where `schema.sql` or the database includes it.
 

@@ -8,7 +8,7 @@ import pytest
 from dejima.client import Client
 from dejima.errors import DejimaError
 from tests.support.alliances import create_note_alliance
-from tests.support.clusters import run_command
+from tests.support.clusters import run_command, wait_until
 from tests.support.storage import list_storage_parts
 
 both_databases = pytest.mark.parametrize(
@@ -73,19 +73,30 @@ def test_first_start_refuses_a_script_that_it_would_not_run(start_alliance, tmp_
         start_alliance(directory)
 
 
-def test_resynchronization_refuses_only_a_script_that_has_not_run(start_alliance):
+def test_resynchronization_runs_each_script_once_or_refuses(start_alliance, tmp_path):
     cluster = start_alliance(create_note_alliance("ab", mirror="none"))
-    script, file = "INSERT INTO note (body) VALUES ('once')", cluster.directory / "peers/a/migration.sql"
-    assert run_migration(cluster, script).returncode == 0
+    parts, file = list_storage_parts(cluster, "a"), cluster.directory / "peers/a/migration.sql"
     cluster.commit_transaction("a", "UPDATE item SET value = 1")
     cluster.stop_node("a")
-    list_storage_parts(cluster, "a")["log"].restore_copy(None)
-
-    file.write_text("DELETE FROM note")
-    result = run_command("peer", "resynchronize", cluster.directory, "a")
-    assert (result.returncode, "migration.sql" in result.stderr) == (1, True)
-    file.write_text(script)
-    assert run_command("peer", "resynchronize", cluster.directory, "a").returncode == 0
+    old_database = parts["database"].save_copy(tmp_path / "old")
     cluster.start_node("a")
-    assert run_migration(cluster, script).returncode == 0
-    assert cluster.query_rows("a", "SELECT body FROM note") == [("once",)]
+    first_script, second_script = (f"INSERT INTO note (body) VALUES ('{body}')" for body in "12")
+    assert run_migration(cluster, first_script).returncode == 0
+
+    def resynchronize_without_log():
+        cluster.stop_node("a")
+        parts["log"].restore_copy(None)
+        return run_command("peer", "resynchronize", cluster.directory, "a")
+
+    assert resynchronize_without_log().returncode == 0
+    file.write_text(second_script)
+    cluster.start_node("a")
+    wait_until(lambda: len(cluster.query_rows("a", "SELECT body FROM note")) == 2)
+    assert [run_migration(cluster, each).returncode for each in (first_script, second_script)] == [0, 0]
+    assert cluster.query_rows("a", "SELECT body FROM note") == [("1",), ("2",)]
+
+    cluster.stop_node("a")
+    parts["database"].restore_copy(old_database)
+    assert "migration.sql" in resynchronize_without_log().stderr
+    file.unlink()
+    assert resynchronize_without_log().returncode == 0

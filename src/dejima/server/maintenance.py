@@ -20,7 +20,7 @@ from dejima.database.sqlite.guards import install_guards
 from dejima.database.sqlite.schema import PROTOCOL_TABLES
 from dejima.database.timelines import read_history, write_history
 from dejima.errors import ConfigurationError, DejimaError, LogGapError
-from dejima.protocol.membership.installation import check_no_new_migration
+from dejima.protocol.membership.installation import check_no_new_migration, get_migration_file
 from dejima.protocol.membership.plan import Files
 from dejima.protocol.membership.resynchronization import create_resynchronization_log
 from dejima.protocol.messages import Stage
@@ -84,7 +84,9 @@ def prepare_resynchronization(
         storage = resources.enter_context(closing(PeerStorage(launch, TlsIdentity(launch))))
         database, is_complete, installed = _open_surviving_database(launch, storage, resources, discards_log)
         migration_digests = _list_applied_migrations(database, installed)
-        check_no_new_migration(Files(launch.alliance, launch.peer), migration_digests)
+        # The launch is that of the last start, and keeps a script whose file was removed since.
+        if installed is None and Path(get_migration_file(launch.peer)).exists():
+            check_no_new_migration(Files(launch.alliance, launch.peer), migration_digests)
         position, applied_time = database.get_applied_position(), database.get_applied_time()
         storage.history = read_history(database).begin_timeline(position)
         write_history(database, storage.history)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from dejima.changes import LockSet
 from dejima.config.alliance import ALLIANCE_FILE_NAME
-from dejima.config.model import Alliance
+from dejima.config.model import Alliance, PeerConfig
 from dejima.database.jobs import InstallShares, Procedure
 from dejima.database.migration_steps import NewMigration
 from dejima.database.scans import MigrationVerdict, MigrationView, Scan, ScanError
@@ -42,13 +42,16 @@ def _list_migration_digests(files: Files) -> tuple[bytes, ...]:
     return (blake2b(script.encode(), digest_size=16).digest(),) if script else ()
 
 
+def get_migration_file(config: PeerConfig) -> str:
+    return config.file.removesuffix("peer.toml") + "migration.sql"
+
+
 def check_no_new_migration(files: Files, applied_digests: Collection[bytes]) -> None:
     """Raise `ConfigurationError` unless the migration.sql of `files`, if any, is known to have run."""
     if not set(_list_migration_digests(files)).issubset(applied_digests):
-        file = files.config.file.removesuffix("peer.toml") + "migration.sql"
         cause = "the peer begins a new log, and has no record of whether its database includes this script"
         fix = "move the file away; to run it, put it back once the peer is ready, and reconfigure"
-        raise ConfigurationError(file, "SQL", cause, fix)
+        raise ConfigurationError(get_migration_file(files.config), "SQL", cause, fix)
 
 
 def _take_verdict(check: Scan[MigrationVerdict]) -> MigrationVerdict | None:
@@ -105,14 +108,14 @@ class Installer:
         """A database with commits that has no `installed` record leaves the peer fenced, and runs nothing."""
         is_unknown = installed is None and self._history.position > 0
         self.record = installed or Installed({}, {}, _list_migration_digests(files) if is_unknown else ())
-        if is_new_log := not self.record.home_sets:
+        if installed is None:
             check_no_new_migration(files, self.record.migration_digests)
+        is_new_log = not self.record.home_sets
         self._record_nodes(files.alliance)
         if self._needs_migration(files):
-            self.pending, files = (
-                InstallationRequest(files),
-                plan.describe_records(self._groups.records, files),
-            )
+            self.pending = InstallationRequest(files)
+            if not is_new_log:  # A resynchronization has no records, and needs its shares before the script.
+                files = plan.describe_records(self._groups.records, files)
         yield from self.install_files(files, Stage.INITIAL if is_new_log else Stage.JOINING)
         self._outbox.log(self.record)
 
