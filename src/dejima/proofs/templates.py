@@ -37,7 +37,11 @@ def _split_literals(sql: str, dialect: str) -> tuple[list[str], list[str]]:
 
 def _map_sql(obligation: SqlObligation, function: Callable[[str], str]) -> SqlObligation:
     tables = {
-        name: structs.replace(table, checks=tuple(map(function, table.checks)))
+        name: structs.replace(
+            table,
+            checks=tuple(map(function, table.checks)),
+            unvalidated_checks=tuple(map(function, table.unvalidated_checks)),
+        )
         for name, table in obligation.catalog.tables.items()
     }
     return structs.replace(

@@ -21,6 +21,14 @@ class Column(Struct, frozen=True):
     is_enum: bool = False
 
 
+def format_parameter(parameter: str, declared_type: str, dialect: str) -> str:
+    """Return SQL for `parameter` that equals the stored value of `declared_type` from which it was read.
+
+    PostgreSQL would compare a `real` with it in double precision.
+    """
+    return f"CAST({parameter} AS real)" if (dialect, declared_type) == ("postgres", "real") else parameter
+
+
 class Index(Struct, frozen=True):
     name: str
     columns: tuple[str | None, ...]
@@ -38,6 +46,8 @@ class ForeignKey(Struct, frozen=True):
     parent_columns: tuple[str, ...]
     on_update: str = "NO ACTION"
     on_delete: str = "NO ACTION"
+    is_validated: bool = True
+    """False if rows that are older than the key may violate it."""
 
 
 class Trigger(Struct, frozen=True):
@@ -72,6 +82,8 @@ class Table(Struct, frozen=True):
     """Until the end of a transaction, a unique index may hold duplicates."""
     has_rowid: bool = True
     """False for a SQLite table that is declared WITHOUT ROWID."""
+    unvalidated_checks: tuple[str, ...] = ()
+    """Those of `checks` that older rows may violate."""
 
 
 class Catalog(Struct, frozen=True):

@@ -48,7 +48,9 @@ FROM relation r ORDER BY nspname, relname"""
 
 COLUMNS = f"""{_WITH_RELATION}
 SELECT root, attname, attnotnull, attidentity, attgenerated <> '' AS is_generated,
-    pg_get_expr(adbin, adrelid) AS default_sql, base.oid AS type_oid, base.typtype = 'e' AS is_enum,
+    coalesce(pg_get_expr(adbin, adrelid),
+        (SELECT pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE oid = atttypid)) AS default_sql,
+    base.oid AS type_oid, base.typtype = 'e' AS is_enum,
     base.oid = atttypid AND (attlen > 0 OR attstorage <> 'p' AND getdatabaseencoding() = 'UTF8') AS is_plain,
     format_type(base.oid, base.modifier) AS declared_type, format_type(base.oid, -1) AS cast_type,
     (SELECT collname FROM pg_collation WHERE oid = attcollation AND collname <> 'default') AS collation_name,

@@ -49,6 +49,11 @@ class StoredTable:
             tuple(triggers),
             tuple(_restore_in_list(row.check_sql) for row in constraints if row.contype == "c"),
             has_deferrable_index=self.has_deferrable_index,
+            unvalidated_checks=tuple(
+                _restore_in_list(row.check_sql)
+                for row in constraints
+                if row.contype == "c" and not row.convalidated
+            ),
         )
         keys = (
             tuple(index.columns)
@@ -94,7 +99,11 @@ def _describe_index(row: Any, required: set[str]) -> list[Index]:
 def _describe_foreign_key(row: Any, names_by_oid: Mapping[int, str]) -> ForeignKey:
     actions = _ACTIONS[row.confupdtype], _ACTIONS[row.confdeltype]
     return ForeignKey(
-        tuple(row.columns), names_by_oid.get(row.parent, ""), tuple(row.parent_columns), *actions
+        tuple(row.columns),
+        names_by_oid.get(row.parent, ""),
+        tuple(row.parent_columns),
+        *actions,
+        row.convalidated,
     )
 
 

@@ -7,6 +7,8 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
 
+from msgspec import structs
+
 from dejima.proofs.symbolic.expressions import translate_condition
 from dejima.proofs.symbolic.logic import NotModelledError, Term, conjoin, disjoin, negate
 from dejima.proofs.symbolic.relations import Branch, Relation, Values, declare_relation
@@ -103,7 +105,10 @@ def iterate_constraints(scope: Scope, earlier: State | None = None) -> Iterator[
     for name, table in state.catalog.tables.items():
         if isinstance(relation := state.tables[name], str):
             continue
-        for is_violation in list_row_violations(table, scope) if has_changed(name) else ():
+        checks = tuple(sql for sql in table.checks if sql not in table.unvalidated_checks)
+        for is_violation in (
+            list_row_violations(structs.replace(table, checks=checks), scope) if has_changed(name) else ()
+        ):
             with suppress(NotModelledError):
                 yield negate(relation.has_row(is_violation))
         for index in table.indexes:
@@ -111,6 +116,6 @@ def iterate_constraints(scope: Scope, earlier: State | None = None) -> Iterator[
                 with suppress(NotModelledError):
                     yield negate(relation.has_row_pair(partial(have_same_index_key, table, index, scope)))
         for key in table.foreign_keys:
-            if has_changed(name) or has_changed(key.parent_table):
+            if key.is_validated and (has_changed(name) or has_changed(key.parent_table)):
                 with suppress(NotModelledError):
                     yield relation.holds_for_all(partial(has_parent, key, relation, state))
