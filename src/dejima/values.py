@@ -55,7 +55,7 @@ def _convert_float(value: Any) -> float:
         raise InvalidValueError("NaN is not supported")
     if number != value and Decimal(repr(number)) != value:
         raise InvalidValueError("the value has no exact 64-bit floating-point form")
-    return number
+    return number or 0.0  # The negative zero equals 0.0, but has another encoding.
 
 
 def _format_decimal(number: Decimal) -> str:

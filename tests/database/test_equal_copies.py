@@ -17,7 +17,6 @@ from tests.database.test_amendments import (
 )
 from tests.database.test_key_updates import READ_ONLY
 
-XFAIL = pytest.mark.xfail(strict=True)
 ON_POSTGRESQL = pytest.mark.parametrize("database_url", ["postgresql"], indirect=True)
 
 
@@ -25,7 +24,6 @@ def commit_and_list_changes(member, sql):
     return [change[2:] for change in member.commit_statements(sql).changes.get("g", [])]
 
 
-@XFAIL
 @ON_POSTGRESQL
 @pytest.mark.parametrize("key", ["", "PRIMARY KEY"])
 def test_row_with_a_real_value_is_found_in_a_join(open_member, key):
@@ -37,7 +35,6 @@ def test_row_with_a_real_value_is_found_in_a_join(open_member, key):
     assert commit_and_list_changes(member, "DELETE FROM reading") == [((7, 20.1), None)]
 
 
-@XFAIL
 @ON_POSTGRESQL
 def test_real_key_is_found(open_member):
     schema = "CREATE TABLE item (size real PRIMARY KEY, total int)"
@@ -52,7 +49,6 @@ def test_real_key_is_found(open_member):
     assert member.select_rows("SELECT * FROM item") == [(0.1, 6)]
 
 
-@XFAIL
 @ON_POSTGRESQL
 def test_deferred_constraints_find_a_real_value(open_member):
     member = open_member(
@@ -65,7 +61,6 @@ def test_deferred_constraints_find_a_real_value(open_member):
     assert member.get_refusal("INSERT INTO part VALUES (1, 0.1)").code == "foreign_key_violation"
 
 
-@XFAIL
 @ON_POSTGRESQL
 @pytest.mark.parametrize("condition", ["", "WHERE id > (SELECT 0)"])
 def test_both_zeros_are_one_float_but_two_texts(open_member, condition):
@@ -86,10 +81,10 @@ def test_both_zeros_are_one_float_but_two_texts(open_member, condition):
 @pytest.mark.parametrize(
     ("condition", "is_refused"),
     [
-        pytest.param("at > 'now'", True, marks=XFAIL),
-        pytest.param("CAST(at AS date) IN ('2000-01-01', ' Tomorrow ')", True, marks=XFAIL),
-        pytest.param("at < timestamptz 'yesterday 10:00'", True, marks=XFAIL),
-        pytest.param("at < CAST(CAST('today' AS text) AS date)", True, marks=XFAIL),
+        ("at > 'now'", True),
+        ("CAST(at AS date) IN ('2000-01-01', ' Tomorrow ')", True),
+        ("at < timestamptz 'yesterday 10:00'", True),
+        ("at < CAST(CAST('today' AS text) AS date)", True),
         ("note = 'now' OR urgency = 'today'", False),
     ],
 )
@@ -107,11 +102,10 @@ def test_view_with_a_clock_literal_is_refused(open_member, condition, is_refused
         ]
 
 
-@XFAIL
 @pytest.mark.parametrize("source", ["item", "(SELECT id, trim(at) AS at, note FROM item) AS trimmed"])
 def test_stored_text_that_a_view_would_read_as_the_current_time_is_refused(open_member, database_url, source):
     template = "CAST({} AS timestamptz)" if database_url.startswith("postgresql") else "datetime({})"
-    conversion = template.format("CASE WHEN note = 'now' THEN at END")
+    conversion = template.format("CASE WHEN note <> 'x' THEN at END")
     member = open_member(
         "CREATE TABLE item (id int PRIMARY KEY, at text, note text)",
         define_share("g.t", "id, at:timestamp", f"SELECT id, {conversion} AS at FROM {source}", **READ_ONLY),
@@ -122,7 +116,6 @@ def test_stored_text_that_a_view_would_read_as_the_current_time_is_refused(open_
         assert refusal and refusal.code == "invalid_value"
 
 
-@XFAIL
 def test_generated_column_follows_an_agreed_value(open_member, database_url):
     trigger = SQLITE_TRIGGER if database_url.startswith("sqlite") else POSTGRESQL_TRIGGER
     column = "is_recent BOOLEAN GENERATED ALWAYS AS (changed > '2022-01-01 00:00:00+00') STORED"
@@ -139,3 +132,25 @@ def test_generated_column_follows_an_agreed_value(open_member, database_url):
     member.apply_trial(trial)
     assert not trial.steps[0].get_net_changes().get("g")
     assert sorted(member.database.scan_shared_table("g", "t")) == [(1, False), (2, False)]
+
+
+@ON_POSTGRESQL
+@pytest.mark.parametrize(
+    ("sql_type", "shared_type", "first", "second"),
+    [
+        ("text[]", "text", "{a,b}", "{c}"),
+        ("inet", "text", "192.0.2.0/24", "192.0.2.0/25"),
+        ("interval", "text", "1 day", "02:00:00"),
+        ("smallint", "boolean", True, False),
+    ],
+)
+def test_derived_putback_converts_to_the_type_of_the_column(
+    open_member, sql_type, shared_type, first, second
+):
+    member = open_member(
+        f"CREATE TABLE item (id int PRIMARY KEY, value {sql_type})",
+        define_share("g.t", f"id, value:{shared_type}", "SELECT * FROM item"),
+    )
+    for before, after in [(None, (1, first)), ((1, first), (1, second))]:
+        member.apply_trial(member.run_incoming(("g", [("t", (1,), before, after)])))
+        assert list(member.database.scan_shared_table("g", "t")) == [after]

@@ -19,13 +19,16 @@ from dejima.database.projections import (
     ViewChanges,
     merge_changes,
 )
+from dejima.database.refusals import StepError
 from dejima.database.routing import Router
 from dejima.database.shares import SharedView
 from dejima.database.totals import GroupTotals
 from dejima.database.waiting import yield_if_due
 from dejima.rules.rows import are_identical, build_getter
+from dejima.rules.views.clock import is_clock_text
 from dejima.rules.views.images import Branch, JoinedTable
 from dejima.rules.views.plan import Dependency
+from dejima.sql.catalog import format_parameter
 from dejima.sql.text import quote_name
 
 _MAX_UNINTERRUPTED_COUNT = 1000
@@ -57,8 +60,12 @@ class KeyFinder:
         identity = layout.identity or dependency.used_columns
         operator = "=" if layout.identity else "IS NOT DISTINCT FROM"
         self._parameter_indexes = {f"r{n}": layout.columns.index(name) for n, name in enumerate(identity)}
+        catalog = executor.backend.catalog
+        types = {column.name: column.declared_type for column in catalog.tables[dependency.table].columns}
         self.key_query = dependency.key_query + "".join(
-            f" AND {dependency.alias}.{quote_name(name)} {operator} :r{n}" for n, name in enumerate(identity)
+            f" AND {dependency.alias}.{quote_name(name)} {operator} "
+            + format_parameter(f":r{n}", types.get(name, ""), catalog.dialect)
+            for n, name in enumerate(identity)
         )
 
     def is_affected(self, old: Row, new: Row) -> bool:
@@ -109,7 +116,10 @@ class ViewMaintainer:
         branches: dict[tuple[JoinedTable, ...], list[tuple[SharedView, Branch]]] = {}
         finders: dict[str, list[KeyFinder]] = {}
         self.totals: dict[SharedView, GroupTotals] = {}
+        self._time_inputs: dict[str, dict[int, SharedView]] = {}
         for view in views:
+            for table, name in view.plan.time_inputs:
+                self._time_inputs.setdefault(table, {})[layouts[table].columns.index(name)] = view
             if view.plan.aggregation:
                 self.totals[view] = GroupTotals(view, executor, compiler)
             for branch in view.plan.branches:
@@ -136,10 +146,11 @@ class ViewMaintainer:
         """Of each table that a view reads."""
 
     def get_complete_projections(self, table: str) -> TableProjections | None:
-        """Return the projections of `table`, unless the change of some view needs a query."""
-        return (
-            None if table in self._finders or table in self._joined_tables else self._projections.get(table)
+        """Return the projections of `table`, unless the change of some view needs a query or a check."""
+        is_complete = not (
+            table in self._finders or table in self._joined_tables or table in self._time_inputs
         )
+        return self._projections.get(table) if is_complete else None
 
     def list_changes_by_row(self, table: str, operations: Sequence[Operation]) -> list[ViewChanges]:
         """Return what each row of `table` in `operations` changes in the views of that table alone."""
@@ -160,6 +171,8 @@ class ViewMaintainer:
         are_distinct_rows = count < 2 or (count == 2 and visible[0][0] != visible[1][0])
         for operation in visible if are_distinct_rows else self._merge_operations(visible):
             table, old, new = operation
+            if new and table in self._time_inputs:
+                self._check_time_inputs(self._time_inputs[table], new)
             if table in self._projections and self._projections[table].add_changes(old, new, changes):
                 needs_merge = True
             if table in self._joined_tables:
@@ -179,6 +192,12 @@ class ViewMaintainer:
         if pending:
             self._add_queried_changes(pending, operations, changes)
         return changes
+
+    def _check_time_inputs(self, views_by_index: dict[int, SharedView], image: Row) -> None:
+        for index, view in views_by_index.items():
+            if is_clock_text(image[index], self._backend.catalog.dialect):
+                message = f"{view.label}: the view would convert a stored text to the current time"
+                raise StepError("invalid_value", message, f"write a date or a time for {image[index]!r:.200}")
 
     def _merge_operations(self, operations: Sequence[Operation]) -> Sequence[Operation]:
         """Return the first and the last image of each row, so that no view sees an intermediate state."""

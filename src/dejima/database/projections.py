@@ -91,12 +91,14 @@ def _compile_expression(expression: RowExpression, backend: Backend) -> Callable
     prepare_statement = cache(partial(backend.prepare_rule, expression.sql))
     indexes = {f"p{index}": index for index in range(len(expression.inputs))}
 
-    @lru_cache(_EXPRESSION_CACHE_SIZE, typed=True)  # Most inputs, such as codes, repeat.
-    def query_value(*arguments: Any) -> Any:
-        for argument in arguments:
-            if isinstance(argument, (str, bytes)) and len(argument) > _MAX_CACHED_VALUE_LENGTH:
-                query_value.cache_clear()
+    def fetch_value(*arguments: Any) -> Any:
         return backend.fetch_rows(prepare_statement(), dict(zip(indexes, arguments, strict=True)))[0][0]
+
+    fetch_cached_value = lru_cache(_EXPRESSION_CACHE_SIZE, typed=True)(fetch_value)
+
+    def query_value(*arguments: Any) -> Any:
+        """Most inputs, such as codes, repeat."""
+        return (fetch_cached_value if all(map(_is_cacheable, arguments)) else fetch_value)(*arguments)
 
     try:
         evaluate = compile_term(expression.term, indexes)
@@ -110,6 +112,13 @@ def _compile_expression(expression: RowExpression, backend: Backend) -> Callable
             return query_value(*arguments)
 
     return compute_value
+
+
+def _is_cacheable(value: Any) -> bool:
+    """A cache would not distinguish 0.0 from -0.0."""
+    if isinstance(value, str | bytes):
+        return len(value) <= _MAX_CACHED_VALUE_LENGTH
+    return type(value) is not float or value != 0
 
 
 class Projection:

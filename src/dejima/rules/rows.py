@@ -1,5 +1,6 @@
 """Access to the columns of row tuples."""
 
+import math
 from collections.abc import Callable, Iterable, Sequence
 from operator import itemgetter
 
@@ -20,5 +21,11 @@ def build_index_getter(indexes: Sequence[int]) -> RowGetter:
 
 
 def are_identical(left: Row | None, right: Row | None) -> bool:
-    """Unlike `==`, this distinguishes 1 from 1.0."""
-    return left == right and list(map(type, left or ())) == list(map(type, right or ()))
+    """Unlike `==`, this distinguishes 1 from 1.0, and 0.0 from -0.0."""
+    if left != right or (types := list(map(type, left or ()))) != list(map(type, right or ())):
+        return False
+    return float not in types or _list_float_signs(left or ()) == _list_float_signs(right or ())
+
+
+def _list_float_signs(row: Row) -> list[float]:
+    return [math.copysign(1, value) for value in row if type(value) is float]

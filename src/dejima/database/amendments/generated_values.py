@@ -1,6 +1,7 @@
 """Replaces a value that a trigger generates on every write, such as `updated_at`, with the agreed one."""
 
 from collections.abc import Iterable
+from typing import Any
 
 from dejima.changes import Row
 from dejima.database.execution import SqlExecutor
@@ -17,7 +18,6 @@ def overwrite_cells(cells: Iterable[tuple[SharedView, Row, int]], executor: SqlE
     """
     backend = executor.backend
     images_by_table: dict[str, dict[Row, Row]] = {}
-    operations = []
     for view, expected_row, column_index in cells:
         stored_row = view.format_change((None, expected_row))[1] or ()
         key, value = view.get_key(expected_row), stored_row[column_index]
@@ -37,9 +37,38 @@ def overwrite_cells(cells: Iterable[tuple[SharedView, Row, int]], executor: SqlE
             sql = f"SELECT {stored_sql}, {quote_names(layout.identity)} {clauses}"
             for row in executor.execute_rule(sql, parameters):
                 if old := images.get(row[1:]):
-                    images[row[1:]] = new = (*old[:index], row[0], *old[index + 1 :])
-                    operations.append((table, old, new))
-    backend.replay_operations(operations)
+                    new = (*old[:index], row[0], *old[index + 1 :])
+                    new = _recompute_columns((table, old, new), clauses, parameters, executor)
+                    images[row[1:]] = new
+                    backend.replay_operations([(table, old, new)])
+
+
+def _recompute_columns(
+    update: tuple[str, Row, Row], clauses: str, parameters: dict[str, Any], executor: SqlExecutor
+) -> Row:
+    """Return the new image of `update` with the generated columns that the database computes from it."""
+    backend, (table, _, image) = executor.backend, update
+    layout = backend.layouts[table]
+    names = [column.name for column in backend.catalog.tables[table].columns if column.is_generated]
+    if not names:
+        return image
+    backend.push_savepoint()
+    try:
+        backend.replay_operations([update])
+        rows = executor.execute_rule(
+            f"SELECT {quote_names([*layout.identity, *names])} {clauses}", parameters
+        )
+    finally:
+        backend.rollback_to_savepoint()
+        backend.pop_savepoint()
+    identity = build_getter(layout.columns, layout.identity)(image)
+    values = {
+        name: value
+        for row in rows
+        if row[: len(identity)] == identity
+        for name, value in zip(names, row[len(identity) :], strict=True)
+    }
+    return tuple(values.get(name, value) for name, value in zip(layout.columns, image, strict=True))
 
 
 def _collect_images(executor: SqlExecutor, table: str, start: int) -> dict[Row, Row]:

@@ -9,6 +9,7 @@ from dejima.database.postgresql.statements import Query
 from dejima.database.postgresql.tables import StoredTable
 from dejima.database.refusals import FOREIGN_KEY_VIOLATION, UNIQUE_VIOLATION
 from dejima.rules.rows import RowGetter, build_getter
+from dejima.sql.catalog import format_parameter
 from dejima.sql.text import quote_name
 
 
@@ -43,7 +44,11 @@ class DeferredConstraints:
 
     def _add_key_checks(self, constraint: Any, table: StoredTable, parent: StoredTable | None) -> None:
         columns = list(map(quote_name, constraint.columns))
-        selection = " AND ".join(f"c.{name} = ${number}" for number, name in enumerate(columns, 1))
+        selection = " AND ".join(
+            f"c.{quote_name(name)} = "
+            + format_parameter(f"${number}", table.columns[name].declared_type, "postgres")
+            for number, name in enumerate(constraint.columns, 1)
+        )
         sql = f"SELECT 1 FROM {table.sql_name} AS c WHERE {selection}"
         sides = [(table, constraint.columns, True)]
         if parent is None:

@@ -110,11 +110,23 @@ class Inverter:
         )
         self._is_integral = is_integer_column(self._column) and not has_fractions
         sql = self._invert_node(output, f"{row_name}.{self._name}")
-        if sql is None or (isinstance(output.unnest(), exp.Column) and not self._column.is_enum):
+        if sql is None or (isinstance(output.unnest(), exp.Column) and not self._needs_cast()):
             return sql
+        if isinstance(output.unnest(), exp.Column) and self._shared_type is ColumnType.BOOLEAN:
+            return f"CAST({sql} AS integer)"
         if is_integer_column(self._column) and has_fractions:
             return f"CAST(round({sql}) AS bigint)"
         return f"CAST({sql} AS {self._column.declared_type})" if self._dialect == "postgres" else sql
+
+    def _needs_cast(self) -> bool:
+        """Return whether PostgreSQL would refuse to assign the shared type, or compare with it inexactly."""
+        declared_type = self._column.declared_type
+        if self._dialect != "postgres":
+            return False
+        if self._shared_type is ColumnType.TEXT:
+            return not re.fullmatch(r"text|bpchar|character( varying)?(\(\d+\))?", declared_type)
+        is_flag = self._shared_type is ColumnType.BOOLEAN and is_integer_column(self._column)
+        return is_flag or declared_type == "real"
 
     def _render_node(self, node: exp.Expr) -> str:
         return render_sql(node, self._dialect)

@@ -13,6 +13,7 @@ from msgspec import Struct
 from dejima.config.model import ColumnType, SharedTable
 from dejima.errors import ConfigurationError
 from dejima.rules.views.aggregates import Aggregation, plan_aggregation
+from dejima.rules.views.clock import check_clock_literals, find_time_inputs
 from dejima.rules.views.coercions import coerce_outputs
 from dejima.rules.views.comparisons import Comparisons
 from dejima.rules.views.determinism import RunQuery, check_determinism, is_summation
@@ -23,7 +24,7 @@ from dejima.rules.views.memberships import rewrite_memberships
 from dejima.rules.views.private_data import find_determined_columns, has_private_data, is_joined_on_key
 from dejima.rules.views.query import Block, Query, resolve_query
 from dejima.rules.views.syntax import UnsupportedViewError, parse_select
-from dejima.sql.catalog import Catalog
+from dejima.sql.catalog import Catalog, format_parameter
 from dejima.sql.expressions.source_text import render_sql
 from dejima.sql.text import quote_name, quote_names
 from dejima.sql.tree import exp
@@ -81,6 +82,10 @@ class ViewPlan(Struct):
     """Returns a form of `sql` that is cheaper to evaluate under the given test of each column."""
     distinct_key: tuple[str, ...] | None = None
     """The key, if DISTINCT leaves one row for each. A lookup then stops at the first of its base rows."""
+    time_inputs: frozenset[tuple[str, str]] = frozenset()
+    """The (table, column) pairs whose text the view converts to a date or a time."""
+    key_types: dict[str, str] = {}
+    """On PostgreSQL, the type of each key column that can have a fraction."""
 
     def list_tables(self) -> list[str]:
         joined_tables = (joined for branch in self.branches for joined in branch.join)
@@ -91,7 +96,10 @@ class ViewPlan(Struct):
         if not columns:
             return self.scan_sql
         tests = {
-            name: "IS NULL" if index in null_indexes else f"= :k{index}" for index, name in enumerate(columns)
+            name: "IS NULL"
+            if index in null_indexes
+            else f"= {format_parameter(f':k{index}', self.key_types.get(name, ''), 'postgres')}"
+            for index, name in enumerate(columns)
         }
         source = (
             _select_columns(self.rewrite_view(tests), self.columns) if self.rewrite_view else self.scan_sql
@@ -109,6 +117,8 @@ def compile_view(
         query = resolve_query(tree, catalog)
         _check_columns(query, shared_table)
         check_determinism(tree, query, catalog, run_query)
+        if catalog.dialect == "postgres":
+            check_clock_literals(text, query, catalog, run_query)
     except UnsupportedViewError as error:
         raise ConfigurationError(file, key, error.cause, error.fix) from None
     if catalog.dialect == "postgres":
@@ -123,6 +133,9 @@ def compile_view(
     else:
         _plan_queries(plan, tree, query, indexes, shared_table, catalog)
         plan.row_tables = frozenset(each.table for each in plan.dependencies if each.identifying_columns)
+    plan.time_inputs = find_time_inputs(query, catalog)
+    if catalog.dialect == "postgres":
+        plan.key_types = _fetch_float_key_types(scan_sql, shared_table, run_query)
     plan.numeric_columns = frozenset(
         name
         for name, index in indexes.items()
@@ -147,6 +160,16 @@ def compile_view(
     plan.keyed_tables = frozenset(lineage.table for lineage in keyed)
     plan.has_private_data = any(has_private_data(lineage, query, catalog) for lineage in keyed)
     return plan
+
+
+def _fetch_float_key_types(scan_sql: str, shared_table: SharedTable, run_query: RunQuery) -> dict[str, str]:
+    """`coalesce` reduces a domain to its base type."""
+    sql = "SELECT CAST(pg_typeof(coalesce((SELECT {} FROM ({}) AS typed WHERE FALSE), NULL)) AS text)"
+    return {
+        name: run_query(sql.format(quote_name(name), scan_sql))[0][0]
+        for name in shared_table.key
+        if shared_table.columns[name] in (ColumnType.FLOAT, ColumnType.DECIMAL)
+    }
 
 
 def find_output_indexes(query: Query, shared_table: SharedTable) -> dict[str, int]:
