@@ -45,9 +45,9 @@ RESET_STATEMENTS = [
 ]
 
 
-def create_session_alliance():
+def create_session_alliance(extra_schema=""):
     alliance = AllianceBuilder()
-    alliance.add_peer("a", SCHEMA, database="postgresql", exempt_tables=["cache"])
+    alliance.add_peer("a", SCHEMA + extra_schema, database="postgresql", exempt_tables=["cache"])
     alliance.add_peer(
         "b", create_item_schema() + "CREATE TABLE last_task (id INTEGER PRIMARY KEY, value BIGINT);"
     )
