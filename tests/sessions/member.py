@@ -1,5 +1,6 @@
 """Member a on PostgreSQL and b on SQLite. A change of item.value returns to a as a change of item.echo."""
 
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, contextmanager
 
 import psycopg
@@ -77,6 +78,16 @@ def wait_until_locked(connect, table):
     """Wait until a transaction holds the peer's write lock on a row of `table`."""
     with connect(options="-c lock_timeout=1ms") as connection:
         wait_until(lambda: get_result(connection, f"BEGIN; TABLE {table}; END") == "55P03")
+
+
+def make_contended(connect, connection, sql):
+    """Commit the write `sql` twice, so that its run on `connection` waits for a lock."""
+    with connect() as holder, ThreadPoolExecutor() as pool:
+        holder.execute(f"BEGIN; {sql}")
+        result = pool.submit(connection.execute, sql)
+        assert not wait([result], timeout=0.5).done
+        holder.execute("COMMIT")
+    result.result()
 
 
 @contextmanager

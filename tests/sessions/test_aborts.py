@@ -4,10 +4,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tests.sessions.member import get_result, get_values
+from tests.sessions.member import get_result, get_values, wait_until_locked
 from tests.support.clusters import wait_until
-
-pytestmark = pytest.mark.xfail(strict=True, reason="known bugs of the SQL port")
 
 INCREMENT = "UPDATE item SET value = value + 100 WHERE id = {}"
 
@@ -58,6 +56,7 @@ def test_held_cursor_is_closed_in_an_aborted_transaction(cluster, connect):
     assert get_result(connection, "SELECT name FROM pg_cursors WHERE name = 'held'") == []
 
 
+@pytest.mark.xfail(strict=True, reason="a cancellation aborts the whole transaction")
 def test_canceled_lock_wait_undoes_only_its_savepoint(cluster, connect):
     holder, waiter = connect(), connect()
     holder.execute(f"BEGIN; {INCREMENT.format(2)}")
@@ -86,6 +85,7 @@ def test_deadlock_during_the_lock_wait_of_a_failed_statement_is_a_conflict(conne
     first, second = connect(), connect()
     first.execute("BEGIN; SELECT pg_advisory_xact_lock(1); SAVEPOINT one")
     second.execute(f"BEGIN; {INCREMENT.format(2)}")
+    wait_until_locked(connect, "item")
     failing_sql = "DO 'BEGIN PERFORM value FROM item; RAISE division_by_zero; END'"
     with ThreadPoolExecutor() as pool:
         results = pool.map(get_result, (first, second), (failing_sql, "SELECT pg_advisory_xact_lock(1)"))

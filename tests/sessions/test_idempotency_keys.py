@@ -8,13 +8,12 @@ import pytest
 
 from tests.sessions.member import create_session_alliance, get_result, get_values
 
-pytestmark = pytest.mark.xfail(strict=False, reason="known bugs of the SQL port")
-
 KEY = "dejima.idempotency_key"
 INCREMENT = "UPDATE item SET value = value + 100 WHERE id = 1"
 SCHEMA = f"""
 CREATE TABLE request (id int PRIMARY KEY, key text DEFAULT current_setting('{KEY}'), stamp int);
-CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE job SET worker = 1; RETURN NEW; END';
+CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql
+    AS 'BEGIN UPDATE job SET worker = 1; RETURN NEW; END';
 CREATE FUNCTION count_jobs() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM job';
 CREATE FUNCTION set_key(text) RETURNS text LANGUAGE sql AS $$ SELECT set_config('{KEY}', $1, false) $$;
 CREATE FUNCTION claim_job() RETURNS int LANGUAGE sql AS 'DELETE FROM job RETURNING id';

@@ -141,7 +141,7 @@ def test_session_that_blocks_another_member_is_aborted(cluster, connect, sql):
         cluster.commit_transaction("b", "UPDATE item SET value = 7 WHERE id = 1")
 
     results = [get_result(connection, sql) for sql in ("ROLLBACK TO one", "SELECT 1", "COMMIT", INCREMENT)]
-    assert results == ["40001", "25P02", "ROLLBACK", [(107,)]]
+    assert results == ["ROLLBACK", "40001", "40001", [(107,)]]
 
 
 def test_held_cursor_cannot_write_after_the_vote(cluster, connect):

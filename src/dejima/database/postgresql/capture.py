@@ -177,6 +177,9 @@ class Capture:
             return _ChangeDecoder(name, (TEXT_OID, TEXT_OID))
         if (table := self._tables.get(name)) is None:
             raise build_schema_error()
+        if not table.columns:  # An empty image cannot be told from a missing one.
+            message = f"table {name} has no columns, so its rows cannot be written; add a column"
+            raise StepError("unsupported_feature", message, status=Status.INVALID)
         type_oids = [column.type_oid for column in table.columns.values()]
         return _ChangeDecoder(name, type_oids, len(table.sequences))
 

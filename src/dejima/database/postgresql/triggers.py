@@ -223,6 +223,7 @@ def _create_functions(session: Session, peer: str) -> None:
     )
     refuse = f"RAISE {message}, name USING ERRCODE = 'insufficient_privilege'"
     image_settings = " ".join(f"SET {name} FROM CURRENT" for name in _IMAGE_SETTINGS)
+    utf8_settings = f"{image_settings} SET client_encoding = 'UTF8'"  # Other encodings lose characters.
     is_confirming = (
         "sha256(current_setting('dejima.secret', true)::bytea) "
         f"= decode('{sha256(CONFIRMATION_SECRET).hexdigest()}', 'hex')"
@@ -230,7 +231,7 @@ def _create_functions(session: Session, peer: str) -> None:
     bodies = {
         f"{_REFUSE_FUNCTION} RETURNS trigger": f"DECLARE name text := TG_TABLE_NAME; BEGIN {refuse}; END",
         f"""{OWN_SCHEMA}.dejima_capture_row(name text, event text, relation oid, location tid, writer xid,
-            first_image anyelement, second_image anycompatible) RETURNS boolean {image_settings}""": f"""BEGIN
+            first_image anyelement, second_image anycompatible) RETURNS boolean {utf8_settings}""": f"""BEGIN
             IF {_IS_CAPTURING} THEN
                 RAISE INFO USING ERRCODE = '{ROW_NOTICE.decode()}', TABLE = name,
                     MESSAGE = concat(event, first_image, second_image),
@@ -284,7 +285,7 @@ def _create_functions(session: Session, peer: str) -> None:
             END IF;
             RETURN true;
         END""",
-        f"{OWN_SCHEMA}.dejima_capture_view_write() RETURNS trigger {image_settings}": f"""BEGIN
+        f"{OWN_SCHEMA}.dejima_capture_view_write() RETURNS trigger {utf8_settings}": f"""BEGIN
             IF {_IS_CAPTURING} THEN
                 RAISE INFO USING ERRCODE = '{VIEW_NOTICE.decode()}', TABLE = TG_TABLE_NAME,
                     MESSAGE = concat(left(TG_OP, 1), OLD, NEW);

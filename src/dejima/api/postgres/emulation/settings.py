@@ -78,18 +78,20 @@ class Settings:
     def __init__(self, startup_values: dict[str, str]) -> None:
         defaults = {name: parameter.default for name, parameter in PARAMETERS.items()}
         self.values = SettingValues(defaults, defaults)
-        self.idempotency_key = self.last_transaction_id = ""
-        """A rollback restores neither."""
+        self.last_transaction_id = ""
         for name, value in startup_values.items():
             self.set_value(name, value, is_local=False)
-        self._initial_values = self.values.after_commit
+        self._initial_values = self.values.after_commit | {IDEMPOTENCY_KEY: ""}
         self._reported_values: dict[str, str] = {}
 
+    @property
+    def idempotency_key(self) -> str:
+        return self.values.current[IDEMPOTENCY_KEY]
+
     def get_value(self, name: str) -> str:
-        own_values = {IDEMPOTENCY_KEY: self.idempotency_key, LAST_TRANSACTION_ID: self.last_transaction_id}
         if (name := name.lower()) not in PARAMETERS:
             raise SqlError(errors.UNDEFINED_OBJECT, f"unsupported configuration parameter {name!r}")
-        return own_values.get(name, self.values.current[name])
+        return self.last_transaction_id if name == LAST_TRANSACTION_ID else self.values.current[name]
 
     def get_mode(self, name: str) -> str:
         """Return the requested value of one of `TRANSACTION_MODES`."""
@@ -106,19 +108,18 @@ class Settings:
         self.get_value(name)
         name = name.lower()
         value = self._initial_values[name] if value is None else _normalize_value(name, value)
-        if name == IDEMPOTENCY_KEY:
-            self.idempotency_key, value = value, value if is_local else ""
         current, after_commit = self.values
         is_local |= name in TRANSACTION_MODES
         self.values = SettingValues(
             current | {name: value}, after_commit if is_local else after_commit | {name: value}
         )
 
-    def end_transaction(self, values: SettingValues) -> None:
+    def end_transaction(self, values: SettingValues, *, clears_key: bool) -> None:
         """Continue with `values`, without the effects of SET LOCAL."""
-        if self.values.current[IDEMPOTENCY_KEY]:
-            self.idempotency_key = ""
-        self.values = SettingValues(values.after_commit, values.after_commit)
+        kept = values.after_commit
+        if clears_key and kept[IDEMPOTENCY_KEY]:
+            kept = kept | {IDEMPOTENCY_KEY: ""}
+        self.values = SettingValues(kept, kept)
 
     def encode_new_statuses(self) -> bytes:
         """Return a ParameterStatus message for each reported parameter that the client does not know yet."""

@@ -23,6 +23,7 @@ from dejima.api.postgres.emulation.syntax import Translation
 from dejima.api.postgres.errors import SqlError, check_limit, check_outcome, convert_refusal
 from dejima.api.postgres.tasks import InlineTask
 from dejima.protocol.interface import Captured
+from dejima.sql.tokens import split_words
 from dejima.transactions import (
     CHANGES_PARAMETER,
     LAST_ROWID_PARAMETER,
@@ -72,20 +73,20 @@ class TransactionManager:
         self._cancellable_reply: asyncio.Future[Any] | None = None
         self._session_id: int | None = None
         self._client_state = {LAST_ROWID_PARAMETER: 0, CHANGES_PARAMETER: 0}
-        self._reset_state(settings.values)
+        self._reset_state(settings.values, clears_key=False)
         self._check_isolation()
 
-    def _reset_state(self, setting_values: SettingValues) -> None:
+    def _reset_state(self, setting_values: SettingValues, *, clears_key: bool) -> None:
         self._close_session()
-        self.settings.end_transaction(setting_values)
-        self._initial_settings, self._initial_key = self.settings.values, self.settings.idempotency_key
+        self.settings.end_transaction(setting_values, clears_key=clears_key)
+        self._initial_settings = self.settings.values
         self.status = TransactionStatus.IDLE
         self._queue: list[Execution] = []
         self._savepoints: list[Savepoint] = []
         self._session_statement_count = 0
         self._write_results: list[StatementResult] = []
         """What the client has learned about the writes of its session."""
-        self._has_statements = False
+        self._has_statements = self._has_write = self._has_table_read = False
         self._takes_locks = False
         self._has_unlocked_reads = False
 
@@ -121,6 +122,9 @@ class TransactionManager:
             raise SqlError(errors.READ_ONLY_SQL_TRANSACTION, f"cannot write: the {subject} is read-only")
         check_limit("statement_count", len(self._queue) + 1, limits.MAX_STATEMENT_COUNT)
         self._has_statements = True
+        self._has_write |= execution.is_write
+        if not self._has_table_read and not self._has_write:
+            self._has_table_read = "from" in split_words(execution.statement.sql, "sqlite")
         is_writable_block = self.status is not TransactionStatus.IDLE and not self._is_read_only()
         self._takes_locks |= execution.is_write or is_writable_block or self._repeats_reads()
         self._queue.append(execution)
@@ -149,15 +153,17 @@ class TransactionManager:
         except BaseException:
             self.roll_back()
             raise
-        if self._takes_locks:
-            self.settings.idempotency_key = ""
-        self._reset_state(self.settings.values)
+        self._reset_state(self.settings.values, clears_key=self._uses_key())
 
     def roll_back(self, *, has_failed: bool = True) -> None:
-        """An idempotency key remains only if this transaction neither set it, took locks nor failed."""
-        if has_failed or self._takes_locks or self.settings.idempotency_key != self._initial_key:
-            self.settings.idempotency_key = ""
-        self._reset_state(self._initial_settings)
+        self._reset_state(self._initial_settings, clears_key=has_failed or self._uses_key())
+
+    def _uses_key(self) -> bool:
+        """Return whether the transaction has written, or locked the rows of a table."""
+        return self._has_write or (self._takes_locks and self._has_table_read)
+
+    def _get_commit_key(self) -> str | None:
+        return (self.settings.idempotency_key or None) if self._has_write else None
 
     def fail(self) -> None:
         """Handle an error: end an implicit transaction, or make an explicit one wait for ROLLBACK."""
@@ -297,7 +303,7 @@ class TransactionManager:
         return outcome.results[0]
 
     async def _submit_queue(self) -> None:
-        key, client_state = self.settings.idempotency_key or None, self._client_state.copy()
+        key, client_state = self._get_commit_key(), self._client_state.copy()
         for execution in self._queue:
             if execution.reads_client_state():
                 execution.statement.parameters |= client_state
@@ -315,7 +321,7 @@ class TransactionManager:
             self._set_result(execution, result)
 
     async def _commit_session(self, session_id: int) -> None:
-        key = self.settings.idempotency_key or None
+        key = self._get_commit_key()
         captured = Captured([], [], self._write_results if key else [])
         outcome = await self._wait_for_commit(
             partial(self._service.commit_session, session_id, captured, key)

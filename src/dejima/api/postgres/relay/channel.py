@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 from dejima.api.postgres.connection import SqlConnection
-from dejima.api.postgres.errors import SqlError
+from dejima.api.postgres.errors import QUERY_CANCELED, SqlError
 from dejima.api.postgres.relay.commands import Request
 from dejima.database.postgresql.sessions.connection import MAX_OUTPUT_BYTES, SessionConnection
 from dejima.errors import DejimaError
@@ -25,6 +25,10 @@ class RelayedError(SqlError):
     def is_conflict(self) -> bool:
         """An application's own RAISE would only recur."""
         return self.sqlstate in ("40001", "40P01") and self.fields.get(b"R") != b"exec_stmt_raise"
+
+    def is_interruption(self) -> bool:
+        """Return whether a timeout, a cancellation or another session caused it, and not what it has read."""
+        return self.sqlstate in ("55P03", QUERY_CANCELED) and self.fields.get(b"R") != b"exec_stmt_raise"
 
     def is_syntax_error(self) -> bool:
         """Return whether the grammar refuses the text, as opposed to the analysis of a statement."""
@@ -146,6 +150,24 @@ class Channel:
             self.client.write_data(wire.build_error(error))
         self.client.transport.close()
 
+    async def discard_copy_data(self, response: bytes, *, needs_sync: bool) -> None:
+        """Send the CopyInResponse `response`, and only compute the checksum of the client's data."""
+        self.backend.output += response
+        self.request.is_complete &= not needs_sync
+        self.copy_checksum = 0
+        await self.flush_output()
+        while (message := self.client.take_message()) is None or message[0] in b"dHS":
+            if message is None:
+                await self.client.wait_for_data()
+            elif message.startswith(b"d"):
+                self._add_copy_message(message)
+        if not message.startswith(b"c"):
+            raise SqlError(QUERY_CANCELED, "COPY from stdin failed")
+
+    def _add_copy_message(self, message: bytes) -> None:
+        self.client.unanswered_byte_count = 0
+        self.copy_checksum = zlib.crc32(message[wire.HEADER.size :], self.copy_checksum)
+
     async def _relay_copy_data(self) -> None:
         backend, self.copy_checksum = self.backend, 0
         await self.flush_output()
@@ -155,8 +177,7 @@ class Channel:
             elif (message := self.client.take_message()) is None:
                 await self.client.wait_for_data()
             elif message[0] in b"dcf":
-                self.client.unanswered_byte_count = 0
-                self.copy_checksum = zlib.crc32(message[wire.HEADER.size :], self.copy_checksum)
+                self._add_copy_message(message)
                 backend.send_copy_message(message)
             elif message[0] not in b"HS":
                 backend.send_copy_message(

@@ -1,6 +1,7 @@
 """Divides a client's messages into commands, each of which concerns one statement."""
 
 import struct
+from contextlib import suppress
 
 from msgspec import Struct
 
@@ -212,6 +213,16 @@ def replace_sql(command: Command, sql: bytes) -> None:
 def unpack_type_oids(counted_list: bytes) -> tuple[int, ...]:
     """Decode the end of Parse or of ParameterDescription."""
     return struct.unpack_from(f"!{max(len(counted_list) - 2, 0) // 4}I", counted_list[2:])
+
+
+def is_true_parameter(command: Command, token: str) -> bool:
+    """Return whether `token` is a parameter that `command` binds to true, in either format."""
+    if command.arguments is None or not (token[:1] == "$" and token[1:].isdigit()):
+        return False
+    with suppress(struct.error, IndexError):
+        values, _ = wire.unpack_values(command.arguments, wire.unpack_formats(command.arguments, 0)[1])
+        return values[int(token[1:7]) - 1] in (b"\1", b"t", b"true", b"TRUE")
+    return False
 
 
 def get_result_formats(command: Command) -> list[int]:

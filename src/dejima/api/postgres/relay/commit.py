@@ -10,6 +10,7 @@ from dejima.api.postgres import errors
 from dejima.api.postgres.errors import FatalError, SqlError, check_outcome
 from dejima.api.postgres.relay.channel import BackendLostError, Channel
 from dejima.api.postgres.relay.commit_locks import acquire_commit_locks
+from dejima.api.postgres.relay.idempotency import RepeatedKeyError, get_responses
 from dejima.api.postgres.relay.migration import Migration
 from dejima.api.postgres.relay.state import SessionState
 from dejima.api.postgres.relay.transaction import Transaction
@@ -20,6 +21,10 @@ from dejima.protocol.interface import Captured, ReplyCallback
 from dejima.sql import wire
 from dejima.transactions import Outcome, Refusal
 
+_REPETITION_MESSAGE = (
+    "the idempotency key has already committed this transaction, so its session settings, LISTEN commands, "
+    "held cursors and temporary rows were not all repeated"
+)
 _REPLAY_MESSAGE = (
     "the transaction's rows are committed, but its notifications, settings, held cursors and temporary "
     "tables were rolled back"
@@ -52,8 +57,7 @@ class Committer:
     async def commit_transaction(self, transaction: Transaction) -> None:
         """Commit and end the backend's transaction, or raise `SqlError` or `StepError`."""
         if transaction.transcript.is_repetition():
-            await self._channel.run_calls(calls.ROLLBACK)
-            return transaction.transcript.check_requests()
+            return await self._commit_repetition(transaction)
         if transaction.has_unlocked_reads:
             raise build_unsupported_error(
                 "a transaction that was read-only or imported a snapshot cannot write"
@@ -67,13 +71,20 @@ class Committer:
         ):
             for (name,) in await self._channel.run_calls(calls.FIND_UNMANAGED_READ):
                 transaction.exempt_table = (name or b"").decode(self._backend.codec, "replace")
-        if self._state.database.deferred_sql or transaction.exempt_table:
+        if self._state.database.deferred_sql or transaction.has_unmanaged_writes():
             await transaction.run_deferred_work()
         await self._commit_operations(transaction)
 
+    async def _commit_repetition(self, transaction: Transaction) -> None:
+        """Commit the commands of a repetition that only change the session. No other has run."""
+        transaction.transcript.check_requests()
+        await self._channel.run_calls(calls.COMMIT)
+        if transaction.has_session_effect:
+            raise SqlError(errors.TRANSACTION_RESOLUTION_UNKNOWN, _REPETITION_MESSAGE, "status=committed")
+
     async def _commit_operations(self, transaction: Transaction) -> None:
         """Unless the transaction did more than change rows, it rolls back and becomes an ordinary step."""
-        key, locks, transcript = self._state.key.value, transaction.locks, transaction.transcript
+        key, locks, transcript = transaction.key, transaction.locks, transaction.transcript
         stays_open = transaction.has_effect or transaction.holds_locks or bool(transaction.exempt_table)
         work = transcript.build_work() if key else Captured([], [])
         work.needs_prepare, self._backend.has_prepared = bool(transaction.exempt_table), False
@@ -92,7 +103,7 @@ class Committer:
         outcome = await self.wait_for_outcome(
             partial(self._context.service.commit_session, locks.take_session(), work, key or None)
         )
-        was_replayed = stays_open and await self._reclaim_backend()
+        has_committed = await self._reclaim_backend() if stays_open else None
         if outcome.error is not None and outcome.error.code == PREPARE_REFUSED:
             raise _build_prepare_error(transaction.exempt_table, outcome.error)
         try:
@@ -103,11 +114,15 @@ class Committer:
             raise
         if key:
             transcript.check_results(outcome.results)
-        if was_replayed and transaction.has_effect:
+        if has_committed is False and transaction.has_effect:
             raise SqlError(errors.TRANSACTION_RESOLUTION_UNKNOWN, _REPLAY_MESSAGE, "status=committed")
+        if key and not (has_committed or self._backend.has_prepared) and transaction.has_session_effect:
+            if transcript.responses is not None and not transcript.is_sent and get_responses(outcome.results):
+                raise RepeatedKeyError(outcome.results)
+            raise SqlError(errors.TRANSACTION_RESOLUTION_UNKNOWN, _REPETITION_MESSAGE, "status=committed")
 
     async def _commit_migration(self, transaction: Transaction, migration: Migration) -> None:
-        if migration.is_unmanaged and not self._state.key.value:
+        if migration.is_unmanaged and not transaction.key:
             return await migration.commit_in_backend()
         if transaction.has_effect or transaction.exempt_table:
             raise build_unsupported_error(
@@ -118,7 +133,7 @@ class Committer:
         await self._channel.run_calls(calls.ROLLBACK)
         if transaction.locks.error is not None:
             raise transaction.locks.error
-        if script and self._state.key.value:
+        if script and transaction.key:
             raise build_unsupported_error("a transaction with DDL cannot have an idempotency key")
         service, position = self._context.service, transaction.locks.get_position()
 
@@ -145,8 +160,8 @@ class Committer:
         )
         return outcome
 
-    async def _reclaim_backend(self) -> bool:
-        """End the backend's transaction, and return whether the apply had to replay it."""
+    async def _reclaim_backend(self) -> bool | None:
+        """End the backend's transaction. Return whether the apply committed it, or None if it did not try."""
         has_committed: bool | None = await self._channel.wait_for_reply(
             partial(self._state.database.reclaim_connection, self._backend)
         )
@@ -154,4 +169,4 @@ class Committer:
             with suppress(BackendLostError):
                 await self._channel.wait_until_ready()
                 await self._channel.run_calls(calls.ROLLBACK)
-        return has_committed is False
+        return has_committed

@@ -3,7 +3,7 @@
 After the vote it must be able to commit. journal/native-sessions.md explains why these locks ensure that.
 """
 
-from dejima.api.postgres.errors import SqlError
+from dejima.api.postgres.errors import QUERY_CANCELED, SqlError
 from dejima.api.postgres.relay.state import SessionState
 from dejima.api.postgres.relay.transaction import Transaction
 from dejima.changes import EXCLUSIVE, READ, WRITE, LockKey, LockSet
@@ -36,7 +36,9 @@ async def acquire_commit_locks(
     try:
         await locks.acquire_locks(server_locks, None)
         await locks.acquire_locks(serializable_locks, locks.snapshot_position)
-    except SqlError:
+    except SqlError as error:
+        if error.sqlstate == QUERY_CANCELED:
+            raise
         message = "another transaction holds a lock that the commit needs"
         raise locks.error or StepError("conflict", message, status=Status.OVERLOADED) from None
     state.commit_locks = {}

@@ -33,9 +33,11 @@ from dejima.runtime.service import SessionService
 from dejima.sql import wire
 from dejima.sql.text import quote_name
 
-_BEGIN_COMPLETE, _COMMIT_COMPLETE, _SET_COMPLETE = (
-    wire.build_message(b"C", tag) for tag in (b"BEGIN\0", b"COMMIT\0", b"SET\0")
+_BEGIN_COMPLETE, _COMMIT_COMPLETE, _NOTIFY_COMPLETE = (
+    wire.build_message(b"C", tag) for tag in (b"BEGIN\0", b"COMMIT\0", b"NOTIFY\0")
 )
+_CLEANUP_TAGS = {"close": b"CLOSE CURSOR\0", "release": b"RELEASE\0", "rollback": b"ROLLBACK\0"}
+"""By keyword, for the commands whose cursor or savepoint an abort has removed."""
 _NO_TRANSACTION_WARNING = wire.build_message(
     b"N", b"SWARNING\0VWARNING\0C25P01\0Mthere is no transaction in progress\0\0"
 )
@@ -50,11 +52,19 @@ async def wait_for_database(service: SessionService) -> SessionDatabase:
         raise FatalError(errors.CANNOT_CONNECT_NOW, f"cannot connect to the database: {error}") from None
 
 
+def _is_cleanup(command: Command, statement: SessionStatement) -> bool:
+    """Return whether `command` only releases something. The server never fails one with a conflict."""
+    is_rollback = statement.kind in (Kind.ROLLBACK, Kind.ROLLBACK_TO)
+    return is_rollback or bool(command.closed_name) or statement.keyword in ("close", "deallocate", "release")
+
+
 class Dispatcher:
     """Its coroutines raise `SqlError` or `StepError` for an error that the client must get."""
 
     def __init__(self, context: RelayContext, channel: Channel, state: SessionState) -> None:
         self.transaction: Transaction | None = None
+        self.may_write = False
+        """The statement of the last command may write."""
         self.statements = PreparedStatements(channel)
         self.committer = Committer(context, channel, state)
         self._hot_rows = HotRowWriter(context.service, channel, state, self.statements, self.committer)
@@ -81,13 +91,25 @@ class Dispatcher:
         else:
             prepared = self.statements.resolve_command(command, state.database)
         statement = prepared.statement
+        self.may_write, is_cleanup = statement.may_write, _is_cleanup(command, statement)
+        if transaction is not None:
+            transaction.is_cleaning_up = is_cleanup and not transaction.is_implicit
         if transaction is not None and transaction.locks.error is not None:
             transaction.check_abort(statement.kind, executes=bool(command.execution))
+            if (
+                transaction.is_cleaning_up
+                and statement.kind is not Kind.ROLLBACK
+                and statement.keyword in _CLEANUP_TAGS
+            ):
+                return await self._clean_up_after_abort(transaction, command, prepared)
         if statement.execute_arguments is not None:
             statement = self.statements.resolve_execute(statement, state.database)
         if statement.is_unmanaged and self._has_write_token:
-            if transaction is None and is_alone and not state.key.value:
+            if transaction is None and is_alone and not statement.may_write:
                 return await self.statements.send_command(command, prepared)
+            if transaction is None and is_alone and not await state.key.fetch_value():
+                await self.statements.send_command(command, prepared)
+                return state.key.mark_empty()
         elif statement.kind is Kind.DATA:
             if not self._service.is_ready():
                 raise convert_refusal(self._context.queries.not_ready)
@@ -102,17 +124,41 @@ class Dispatcher:
         else:
             await self._run_statement(Execution(command, prepared, statement, [], []), is_alone=is_alone)
         if (transaction := self.transaction) is None:
-            state.key.end_transaction(is_used=False)
-        elif statement.kind in _ENDING_KINDS and command.execution:
-            await self._end_transaction(is_committed=backend.completion == _COMMIT_COMPLETE)
-            if backend.status != wire.IDLE and statement.is_chained:
-                chained = self.begin_transaction()
-                chained.options, chained.bindings = transaction.options, None
-        elif transaction.locks.error is not None and not transaction.is_abort_reported:
+            return
+        if statement.kind in _ENDING_KINDS and command.execution:
+            await self._end_explicitly(transaction, is_chained=statement.is_chained)
+        elif transaction.locks.error is not None and not (transaction.is_abort_reported or is_cleanup):
             raise transaction.locks.error
-        elif statement.kind is Kind.ROLLBACK_TO:
-            transaction.transcript.add_request(prepared.sql, b"")
-            state.forget_uncommitted(ends_transaction=False)
+        elif statement.savepoint_name and command.execution:
+            transaction.record_savepoint_command(statement)
+
+    async def _clean_up_after_abort(
+        self, transaction: Transaction, command: Command, prepared: Prepared
+    ) -> None:
+        """Let CLOSE, RELEASE or ROLLBACK TO succeed, so that a later command reports the abort."""
+        try:
+            await self.statements.send_command(command, prepared)
+        except RelayedError as error:
+            if (
+                error.sqlstate not in (errors.INVALID_CURSOR_NAME, errors.INVALID_SAVEPOINT)
+                or not command.execution
+            ):
+                raise
+            await transaction.replace_block()
+            self._backend.output += wire.build_message(b"C", _CLEANUP_TAGS[prepared.statement.keyword])
+
+    async def _end_explicitly(self, transaction: Transaction, *, is_chained: bool) -> None:
+        """Follow COMMIT or ROLLBACK. A chained transaction begins anew, so that it cannot restore the key."""
+        modes, is_committed = "", self._backend.completion == _COMMIT_COMPLETE
+        if is_chained and self._backend.status != wire.IDLE:
+            modes = await self._state.fetch_chained_modes()
+            await self._channel.run_calls(calls.ROLLBACK)
+        await self._end_transaction(is_committed=is_committed)
+        if modes:
+            await self._channel.run_calls(self._backend.build_call(f"BEGIN {modes}"))
+            chained = self.begin_transaction()
+            chained.add_options(modes)
+            chained.bindings = None
 
     def begin_transaction(self) -> Transaction:
         self.transaction = Transaction(self._service, self._channel, self._state, self.statements)
@@ -125,18 +171,16 @@ class Dispatcher:
             await self._service.wait_until_current()
         if transaction.locks.error is not None:
             raise transaction.locks.error
-        if transaction.may_defer_writes() and not transaction.needs_vote():
-            await transaction.run_deferred_work()
-        if transaction.needs_vote():
+        if await transaction.prepare_commit():
             await self.committer.commit_transaction(transaction)
         else:
             await self._channel.run_calls(calls.COMMIT)
         await self._end_transaction(is_committed=True)
 
-    async def roll_back(self) -> None:
+    async def roll_back(self, *, keeps_key: bool = False) -> None:
         if self._backend.status != wire.IDLE and not self._backend.is_closed:
             await self._channel.run_calls(calls.ROLLBACK)
-        await self._end_transaction(is_committed=False)
+        await self._end_transaction(is_committed=False, keeps_key=keeps_key)
 
     async def adopt_rules(self) -> None:
         """Wait while the peer reopens its database under other rules or another schema."""
@@ -163,10 +207,6 @@ class Dispatcher:
             await self._provide_shared_tables(execution)
         if statement.kind is Kind.BEGIN and command.execution:
             return await self._begin_explicitly(execution, is_alone=is_alone)
-        if statement.is_bare and command.is_simple:
-            await state.record_assignments(statement, [])
-            self._backend.output += _SET_COMPLETE
-            return
         transaction, is_bound = self.transaction, command.arguments is not None
         is_whole_transaction = (
             is_alone and self._backend.status == wire.IDLE and (is_bound or command.is_simple)
@@ -190,6 +230,8 @@ class Dispatcher:
             if transaction is not None and statement.keyword not in _SNAPSHOT_FREE_KEYWORDS:
                 transaction.locks.get_position()
             return await self.statements.send_command(command, execution.prepared)
+        if transaction is not None and self._has_write_token:
+            await transaction.find_repetition(statement)
         if transaction is not None and self._has_write_token and await transaction.can_relay(statement):
             return await transaction.relay_statement(execution)
         needs_locks = transaction is not None and statement.kind not in _ENDING_KINDS
@@ -197,6 +239,11 @@ class Dispatcher:
             execution.values = await self.statements.decode_arguments(
                 command, execution.prepared, state.database
             )
+        if command.portal_name is not None and (statement.assignments or statement.outcome_key):
+            if not is_bound:
+                execution.values = self.statements.portal_values.get(command.portal_name, [])
+            elif transaction is not None:
+                self.statements.portal_values[command.portal_name] = execution.values
         await self._check_statement(execution)
         if transaction is None:
             await self.statements.send_command(command, execution.prepared, execution.calls)
@@ -228,7 +275,7 @@ class Dispatcher:
 
     async def _check_statement(self, execution: Execution) -> None:
         """Apply the guards, inform the transaction, and add the calls that precede the statement."""
-        statement, state, has_effect = execution.statement, self._state, execution.statement.has_effect
+        statement, state = execution.statement, self._state
         if not self._has_write_token:
             if statement.needs_write_token:
                 raise SqlError(
@@ -244,14 +291,11 @@ class Dispatcher:
             )
         ):
             raise guard.build_unsupported_error("drop a unique index of a managed table without CONCURRENTLY")
-        if statement.assignments:
-            has_effect |= state.check_assignments(
-                statement, execution.values, has_write_token=self._has_write_token
-            )
-        if statement.reads_peer_settings or statement.outcome_key:
-            execution.calls += await state.list_setting_calls(statement, execution.values)
+        changes_setting = state.check_assignments(execution, has_write_token=self._has_write_token)
+        if statement.outcome_key:
+            execution.calls.append(await state.build_outcome_call(execution))
         if self.transaction is not None:
-            self.transaction.add_command(execution, has_effect=has_effect)
+            self.transaction.add_command(execution, changes_setting=changes_setting)
 
     async def _run_control_statement(self, transaction: Transaction, execution: Execution) -> None:
         command, statement = execution.command, execution.statement
@@ -266,13 +310,14 @@ class Dispatcher:
             self._backend.output += _NO_TRANSACTION_WARNING
         if statement.kind is Kind.COMMIT:
             transaction.is_committing = True
-            if transaction.may_defer_writes() and not transaction.needs_vote():
-                await transaction.run_deferred_work()
-            if transaction.needs_vote():
+            if await transaction.prepare_commit():
                 return await self._commit_explicitly(transaction, statement)
         elif statement.kind is Kind.SAVEPOINT:
             transaction.has_savepoints = True
-            transaction.transcript.add_request(statement.keyword, b"")  # Drivers generate the names.
+        elif statement.keyword == "notify" and transaction.transcript.is_repetition():
+            await self.statements.send_command(command, execution.prepared, executes=False)
+            self._backend.output += _NOTIFY_COMPLETE
+            return
         elif statement.transaction_modes:
             transaction.add_options(statement.transaction_modes)
         elif statement.kind is Kind.UTILITY and statement.keyword not in _SNAPSHOT_FREE_KEYWORDS:
@@ -282,8 +327,8 @@ class Dispatcher:
     async def _record_statement(self, execution: Execution) -> None:
         """Follow what a successful statement did to the session."""
         statement, state = execution.statement, self._state
-        if statement.assignments:
-            await state.record_assignments(statement, execution.values)
+        if state.may_assign_key(execution):
+            await state.key.fetch_value()  # It refuses an invalid key.
         if statement.changes_objects or (statement.has_effect and statement.may_write):
             state.forget_modes()
             state.is_customized |= statement.kind is Kind.DATA
@@ -310,7 +355,7 @@ class Dispatcher:
             self._backend.output += bind_response + _BEGIN_COMPLETE
             return
         transaction = self.transaction or self.begin_transaction()
-        transaction.add_command(execution, has_effect=False)
+        transaction.add_command(execution)
         if modes := execution.statement.transaction_modes:
             transaction.add_options(modes)
         self._backend.ignored_notice_code = (
@@ -320,24 +365,23 @@ class Dispatcher:
         self._backend.ignored_notice_code, transaction.is_implicit = b"", False
 
     async def _commit_explicitly(self, transaction: Transaction, statement: SessionStatement) -> None:
-        begin_call = await self._state.fetch_begin_call() if statement.is_chained else None
+        modes = await self._state.fetch_chained_modes() if statement.is_chained else ""
         await self.committer.commit_transaction(transaction)
-        if begin_call is not None:
-            await self._channel.run_calls(begin_call)
+        if modes:
+            await self._channel.run_calls(self._backend.build_call(f"BEGIN {modes}"))
         self._backend.completion = _COMMIT_COMPLETE
         self._backend.output += _COMMIT_COMPLETE
 
-    async def _end_transaction(self, *, is_committed: bool) -> None:
+    async def _end_transaction(self, *, is_committed: bool, keeps_key: bool = False) -> None:
         """Forget the transaction, which the backend has ended."""
         transaction, self.transaction, state = self.transaction, None, self._state
         assert transaction is not None
         transaction.locks.release_locks()
         self._backend.capture.reset()
         self.statements.portals.clear()
-        is_abandoned = not is_committed and (state.key.is_assigned or transaction.has_failed)
-        state.key.end_transaction(
-            is_used=transaction.may_write or bool(transaction.locks.held) or is_abandoned
-        )
+        self.statements.portal_values.clear()
+        if not keeps_key and (transaction.uses_key() or (transaction.has_failed and not is_committed)):
+            await state.clear_key()
         state.forget_uncommitted(ends_transaction=True)
         if state.views.needs_calls() and self._backend.status == wire.IDLE:
             with suppress(RelayedError, BackendLostError):  # The client must still get the outcome.

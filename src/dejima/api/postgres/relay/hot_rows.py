@@ -46,7 +46,10 @@ class HotRowWriter:
 
     async def try_write(self, execution: Execution) -> bool:
         """Commit `execution` and send its response, or return False if it must run in the backend."""
-        if not await self._needs_trial(execution):
+        if execution.statement.keyword not in _TAGS:
+            return False
+        key = await self._state.key.fetch_value()
+        if not await self._needs_trial(execution, key):
             return False
         command, backend, start = execution.command, self._backend, len(self._backend.output)
         await self._statements.send_command(command, execution.prepared, executes=False)
@@ -58,13 +61,13 @@ class HotRowWriter:
             execution, unpack_type_oids(parameter_description[wire.HEADER.size :])
         )
         if statement is not None and ENCODABLE_OIDS.issuperset(type_oids):
-            request = TransactionRequest([statement], self._state.key.value or None, TIMEOUT_SECONDS)
+            request = TransactionRequest([statement], key or None, TIMEOUT_SECONDS)
             outcome = await self._committer.wait_for_outcome(partial(self._service.submit, request))
             # The backend gives the exact error for a refusal by the member's own database.
             is_own_refusal = outcome.error is not None and outcome.error.peer == self._service.name
             if not (is_own_refusal and outcome.status in (Status.REJECTED, Status.INVALID)):
-                self._state.key.end_transaction(is_used=True)
                 check_outcome(outcome)
+                await self._state.clear_key()
                 [result], formats = outcome.results, get_result_formats(command)
                 backend.output += b"".join(row_descriptions if command.is_simple else ())
                 backend.output += b"".join(encode_row(row, type_oids, formats) for row in result.rows)
@@ -75,19 +78,21 @@ class HotRowWriter:
         backend.discard_output(start)
         return False
 
-    async def _needs_trial(self, execution: Execution) -> bool:
+    async def _needs_trial(self, execution: Execution, key: str) -> bool:
         statement, state = execution.statement, self._state
         is_contended = state.database.planner.is_contended(statement, time.monotonic())
-        if not (is_contended or state.key.value) or statement.keyword not in _TAGS or state.is_customized:
+        if not (is_contended or key):
             return False
-        if state.setting_names or not state.database.can_run_as_trial(statement, self._backend):
-            return False
-        if is_contended:
+        is_equivalent = not (state.is_customized or state.setting_names) and state.database.can_run_as_trial(
+            statement, self._backend
+        )
+        if is_contended and is_equivalent:
             return True
-        outcome = await self._service.get_outcome(
-            state.key.value
-        )  # The key's first use may have been a trial.
-        return outcome is not None and outcome.error is None and not is_transcript(outcome.results)
+        outcome = await self._service.get_outcome(key) if key else None
+        if outcome is None or outcome.error is not None or is_transcript(outcome.results):
+            return False
+        # The key's first use may have been a trial. Once that has committed, nothing runs again.
+        return is_equivalent or (outcome.status is Status.COMMITTED and self._backend.codec == "utf-8")
 
     def _translate_statement(self, execution: Execution, type_oids: tuple[int, ...]) -> Statement | None:
         """Return the statement with named parameters, or None if a value or a token has no equivalent."""

@@ -7,6 +7,8 @@ from hashlib import blake2b
 from dejima.api.context import InvalidRequestError, decode_idempotency_key
 from dejima.api.postgres import errors
 from dejima.api.postgres.errors import SqlError
+from dejima.api.postgres.relay.channel import Channel
+from dejima.database.postgresql.sessions.guard import IDEMPOTENCY_KEY
 from dejima.database.refusals import StepError
 from dejima.protocol.interface import Captured
 from dejima.sql import wire
@@ -15,36 +17,44 @@ from dejima.transactions import Statement, StatementResult, Status
 _COLUMNS = ["request_digest", "response_digest", "query_digest"]
 _RESPONSE_INDEX, _QUERY_INDEX = 1, 2
 _MAX_UNHASHED_BYTES = 4096
+_MAX_STORED_BYTES = 512 * 1024
+_SHOW_KEY = wire.build_call(f"SHOW {IDEMPOTENCY_KEY}".encode())
 
 
 class IdempotencyKey:
-    """The peer keeps the value, so that neither using nor clearing it takes a round trip."""
+    """The backend's setting is the key, so it follows the server's rules for scopes and rollbacks."""
 
-    def __init__(self) -> None:
+    def __init__(self, channel: Channel) -> None:
         self.prefix = ""
-        """Starts every `value` of a client with its own role, so that no other role gets its results."""
-        self.value = ""
-        self.is_assigned = False
-        """The open transaction has set `value`."""
-        self._is_local = False
+        """Starts every key of a client with its own role, so that no other role gets its results."""
+        self._channel = channel
+        self._backend = channel.backend
+        self._empty_request_count = -1
 
-    def assign_value(self, value: str, *, is_local: bool) -> None:
+    async def fetch_value(self) -> str:
+        """Return the key with `prefix`, or "" if none is set. Raise `SqlError` if it is invalid."""
+        if self.is_known_empty():
+            return ""
+        [[data]] = await self._channel.run_calls(_SHOW_KEY)
+        if not data:
+            self.mark_empty()
+            return ""
+        text = data.decode(self._backend.codec, "surrogateescape")
         try:
-            self.value = value and self.prefix + decode_idempotency_key(
-                value.encode(errors="surrogateescape")
-            )
+            return self.prefix + decode_idempotency_key(text.encode(errors="surrogateescape"))
         except InvalidRequestError as error:
             raise SqlError(errors.INVALID_PARAMETER_VALUE, str(error)) from None
-        self.is_assigned, self._is_local = True, is_local
 
-    def end_transaction(self, *, is_used: bool) -> None:
-        if is_used or self._is_local:
-            self.value = ""
-        self.is_assigned = self._is_local = False
+    def is_known_empty(self) -> bool:
+        return self._empty_request_count == self._backend.request_count
+
+    def mark_empty(self) -> None:
+        """Record that the setting is empty, until the backend's next request."""
+        self._empty_request_count = self._backend.request_count
 
 
 class RepeatedKeyError(SqlError):
-    """A one-shot transaction had already committed. The client gets the responses in its stored `results`."""
+    """A one-shot transaction had already committed. A rerun gives the client its stored `results`."""
 
     def __init__(self, results: list[StatementResult]) -> None:
         message = "the idempotency key has already committed a transaction; this one was not applied"
@@ -57,7 +67,10 @@ class Transcript:
 
     def __init__(self) -> None:
         self.responses: list[bytes] | None = []
-        """The result of each statement, for as long as the client has seen none."""
+        """The result of each statement, unless the transaction is interactive or they are too long."""
+        self.is_sent = False
+        """The client has received a result."""
+        self._response_byte_count = 0
         self._request_hash = blake2b(digest_size=16)
         self._response_hash = blake2b(digest_size=16)
         self._query_hash = blake2b(digest_size=16)
@@ -67,14 +80,17 @@ class Transcript:
         self._stored_responses: Iterator[bytes] = iter(())
 
     def start_repetition(self, results: list[StatementResult]) -> None:
-        """Have statements answered from the stored `results` of the idempotency key, and not run."""
-        self._stored_results, self._stored_responses = results, iter(get_responses(results) or ())
+        """Have further statements answered from the stored `results` of the idempotency key, and not run."""
+        responses = (get_responses(results) or [])[len(self.responses or ()) :]
+        self._stored_results, self._stored_responses = results, iter(responses)
 
     def is_repetition(self) -> bool:
         return bool(self._stored_results)
 
     def take_stored_response(self) -> bytes:
-        return next(self._stored_responses, b"")
+        if (response := next(self._stored_responses, None)) is None:
+            raise build_reuse_error()
+        return response
 
     def check_requests(self) -> None:
         """At the end of a repetition, raise `StepError` unless it had the statements of the first run."""
@@ -87,7 +103,7 @@ class Transcript:
     def check_results(self, stored: list[StatementResult]) -> None:
         """Raise an error unless the client has seen, or can be sent, what the `stored` commit returned."""
         if stored != (own := self._build_results()):
-            if self.responses is not None and get_responses(stored) is not None:
+            if self.responses is not None and not self.is_sent and get_responses(stored) is not None:
                 raise RepeatedKeyError(stored)
             _check_digests(own, stored, _RESPONSE_INDEX)
 
@@ -103,7 +119,10 @@ class Transcript:
             if len(self._unhashed_output) > _MAX_UNHASHED_BYTES:
                 self._hash_output()
         if self.responses is not None:
-            self.responses.append(_select_messages(output, b"TDCs" if is_simple else b"DCs"))
+            self.responses.append(response := _select_messages(output, b"GTDCs" if is_simple else b"GDCs"))
+            self._response_byte_count += len(response)
+            if self._response_byte_count > _MAX_STORED_BYTES:
+                self.responses = None
 
     def add_streamed_response(self) -> None:
         """Record a write's response that was too long to keep. No repetition agrees with it."""
@@ -144,8 +163,12 @@ def _check_digests(own: list[StatementResult], stored: list[StatementResult], in
     if not is_transcript(stored) or any(
         stored[0].rows[0][each] != own[0].rows[0][each] for each in (0, index)
     ):
-        message = (
-            "the idempotency key has already committed a transaction with other statements or results; "
-            "this one was not applied"
-        )
-        raise StepError("idempotency_key_reused", message, status=Status.INVALID)
+        raise build_reuse_error()
+
+
+def build_reuse_error() -> StepError:
+    message = (
+        "the idempotency key has already committed a transaction with other statements or results; "
+        "this one was not applied"
+    )
+    return StepError("idempotency_key_reused", message, status=Status.INVALID)

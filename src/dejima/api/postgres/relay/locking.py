@@ -4,14 +4,16 @@ import asyncio
 import math
 from collections.abc import Callable, Sequence
 from functools import partial
-from typing import Any
+from typing import Any, NoReturn
 
 from dejima.api.postgres import errors
 from dejima.api.postgres.errors import SqlError, convert_refusal
 from dejima.api.postgres.relay.channel import Channel
 from dejima.api.postgres.relay.values import OPAQUE_VALUE, ValueDecoder
 from dejima.changes import WRITE, LockSet, merge_locks
-from dejima.database.postgresql.sessions.planning import PlannedQuery, SessionPlanner
+from dejima.database.postgresql.sessions.calls import FIND_WAITER_SQL
+from dejima.database.postgresql.sessions.database import SessionDatabase
+from dejima.database.postgresql.sessions.planning import PlannedQuery
 from dejima.runtime.service import IMMEDIATE_GRANT, SessionService
 from dejima.sql import wire
 from dejima.transactions import Outcome, Refusal
@@ -21,9 +23,6 @@ DEADLOCK_CHECK_SECONDS = 0.5
 _DEADLOCK_MESSAGE = "the transaction waits for a lock of the peer, while another waits for it in the database"
 _STALE_SNAPSHOT_MESSAGE = (
     "another transaction may have changed the rows while this one waited for their locks"
-)
-_FIND_WAITER = wire.build_call(
-    b"SELECT FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid)) LIMIT 1"
 )
 _Lookup = tuple[str, tuple[Any, ...]]
 
@@ -46,7 +45,7 @@ class TransactionLocks:
         self,
         service: SessionService,
         channel: Channel,
-        planner: SessionPlanner,
+        database: SessionDatabase,
         on_abort: Callable[[SqlError], None],
     ) -> None:
         self.session_id: int | None = None
@@ -62,10 +61,13 @@ class TransactionLocks:
         self.timeout_seconds = math.inf
         self.error: SqlError | None = None
         self.is_waiting = self.has_waited = False
+        self.is_canceled = False
+        """The client has canceled its running request, whose wait for locks must fail."""
         self._refusal: Refusal | None = None
         self._service = service
         self._channel = channel
-        self._planner = planner
+        self._database = database
+        self._planner = database.planner
         self._on_abort = on_abort
 
     def get_position(self) -> int:
@@ -96,8 +98,8 @@ class TransactionLocks:
         timeout_seconds, self.timeout_seconds = self.timeout_seconds, 0.0
         try:
             await self.acquire_locks(locks, read_position)
-        except SqlError:
-            if self.error is not None:
+        except SqlError as error:
+            if self.error is not None or error.sqlstate == errors.QUERY_CANCELED:
                 raise
             return False
         finally:
@@ -143,8 +145,12 @@ class TransactionLocks:
         """Wait for `locks`. With `read_position`, fail if a later commit has changed what they cover."""
         if locks := self._select_missing(locks):
             await self._wait_for_grant()
+            deferred = self.deferred
             self._send_request(locks, read_position, self.timeout_seconds, has_locked_rows=has_locked_rows)
             inherited, self.inherited = self.inherited, locks
+            await self._wait_for_reply()
+            if self.is_waiting:
+                await self._withdraw_request(deferred)
             await self._wait_for_grant()
             self.inherited = inherited
             merge_locks(self.held, locks)
@@ -160,17 +166,23 @@ class TransactionLocks:
         self, locks: LockSet, read_position: int | None, timeout_seconds: float, *, has_locked_rows: bool
     ) -> None:
         if self.deferred and timeout_seconds == math.inf:  # A timeout would lose them.
-            merge_locks(self.deferred, locks)
-            locks, self.deferred, has_locked_rows = self.deferred, {}, True
+            merged = self.deferred.copy()
+            merge_locks(merged, locks)
+            locks, self.deferred, has_locked_rows = merged, {}, True
         self.is_waiting = not self._service.acquire_statement_locks(
             self.open_session(), locks, read_position, self._handle_reply, timeout_seconds
         )
         self._channel.backend.awaits_row_locks = has_locked_rows and self.is_waiting
 
     async def _wait_for_grant(self) -> None:
-        """Wait for the answer to the last request, and raise its refusal once."""
+        """Wait for the answer to the last request, and raise its refusal once.
+
+        A cancellation leaves the request pending, because the rows of earlier statements need its locks.
+        """
         if self.is_waiting:
             await self._wait_for_reply()
+        if self.is_waiting:
+            raise _build_cancellation_error()
         refusal, self._refusal = self._refusal, None
         if self.error is not None:
             raise self.error
@@ -178,19 +190,40 @@ class TransactionLocks:
             self.inherited = {}
             raise convert_refusal(refusal)
 
+    async def _withdraw_request(self, deferred: LockSet) -> NoReturn:
+        """Cancel the running statement's request, which also carried the `deferred` locks of earlier ones."""
+        self._on_abort(_build_cancellation_error())
+        while self.is_waiting:
+            await self._channel.wait_for_event()
+        if self.error is not None:
+            raise self.error
+        self._refusal, self.inherited, self.deferred = None, {}, deferred
+        raise _build_cancellation_error()
+
     async def _wait_for_reply(self) -> None:
-        """Neither the peer nor the server sees a deadlock that has a wait in each, so look for one here."""
+        """Neither the peer nor the server sees a deadlock that has a wait in each, so look for one here.
+
+        This returns early if `is_canceled` is set.
+        """
         loop = asyncio.get_running_loop()
         check_time = loop.time() + DEADLOCK_CHECK_SECONDS
-        while self.is_waiting:
+        while self.is_waiting and not self.is_canceled:
             timer = loop.call_at(check_time, self._channel.handle_event)
             await self._channel.wait_for_event()
             timer.cancel()
             if self.is_waiting and loop.time() >= check_time:
                 check_time = loop.time() + DEADLOCK_CHECK_SECONDS
-                self.get_position()
-                if await self._channel.run_calls(_FIND_WAITER) and self.is_waiting:
+                if await self._has_server_waiter() and self.is_waiting:
                     self._on_abort(SqlError(errors.SERIALIZATION_FAILURE, _DEADLOCK_MESSAGE))
+
+    async def _has_server_waiter(self) -> bool:
+        """Return whether another backend waits for this one. A failed transaction can run no query."""
+        backend = self._channel.backend
+        sql = FIND_WAITER_SQL.format(backend.process_id)
+        if backend.status == wire.FAILED:
+            return await self._channel.run_in_lane(partial(self._database.has_rows, sql))
+        self.get_position()
+        return bool(await self._channel.run_calls(backend.build_call(sql)))
 
     async def lock_query(
         self, query: PlannedQuery, parameters: Parameters, expected_locks: LockSet, *, has_one_snapshot: bool
@@ -247,6 +280,10 @@ class TransactionLocks:
             self._on_abort(convert_refusal(outcome.error))
         else:
             self._channel.handle_event()
+
+
+def _build_cancellation_error() -> SqlError:
+    return SqlError(errors.QUERY_CANCELED, "canceling statement due to user request")
 
 
 def _get_lookup_result(

@@ -37,6 +37,7 @@ class Prepared(Struct, eq=False):
     statement: SessionStatement
     database: SessionDatabase | None
     """The one that classified `sql`."""
+    classifier_version: object = None
     parameter_types: bytes = b""
     """The counted list of the Parse message or, if `is_described`, of the server."""
     is_described: bool = False
@@ -66,6 +67,8 @@ class PreparedStatements:
         self._backend = channel.backend
         self._statements: dict[bytes, Prepared] = {}
         self.portals: dict[bytes, Prepared] = {}
+        self.portal_values: dict[bytes, list[Any]] = {}
+        """The parameters of the portals that the peer needs again at a separate Execute."""
 
     def resolve_command(self, command: Command, database: SessionDatabase) -> Prepared:
         """Return what `command` concerns, or raise `StepError` if a client may not send it."""
@@ -102,6 +105,7 @@ class PreparedStatements:
             assignments=statement.assignments,
             is_unmanaged=False,
             may_write=inner.may_write or statement.may_write,
+            has_write=inner.has_write or statement.has_write,
             runs_unknown_code=inner.runs_unknown_code or statement.runs_unknown_code,
             has_effect=inner.has_effect or statement.has_effect,
             needs_write_token=inner.needs_write_token or statement.needs_write_token,
@@ -136,12 +140,16 @@ class PreparedStatements:
             self.portals[command.portal_name or b""] = prepared
         elif name := command.closed_name:
             (self._statements if name.startswith(b"S") else self.portals).pop(name[1:], None)
+            if name.startswith(b"P"):
+                self.portal_values.pop(name[1:], None)
 
     def record_statement(self, statement: SessionStatement, database: SessionDatabase) -> None:
         """Follow a successful PREPARE, DEALLOCATE or DISCARD ALL."""
         if statement.keyword == "prepare":
             inner = database.classify_statement(statement.query)
-            self._statements[self._encode_name(statement)] = Prepared(statement.query, inner, database)
+            self._statements[self._encode_name(statement)] = Prepared(
+                statement.query, inner, database, database.classifier_version
+            )
         elif statement.prepared_name:
             self._statements.pop(self._encode_name(statement), None)
         else:
@@ -192,14 +200,15 @@ class PreparedStatements:
             replace_sql(command, build_outcome_query(statement.outcome_key).encode(codec, "surrogateescape"))
         elif statement.keyword == "prepare":
             database.classify_statement(statement.query)
-        return Prepared(sql, statement, database, command.parameter_types)
+        return Prepared(sql, statement, database, database.classifier_version, command.parameter_types)
 
     def _find_statement(self, name: bytes, database: SessionDatabase) -> Prepared:
         prepared = self._statements.get(name, _UNKNOWN)
-        if prepared.database is not database and prepared.database is not None:
-            if prepared.has_view_text:
+        if prepared.database is not None and prepared.classifier_version is not database.classifier_version:
+            if prepared.has_view_text and prepared.database is not database:
                 raise build_unsupported_error("a shared table may have changed; prepare the statement again")
-            prepared.statement, prepared.database = database.classify_statement(prepared.sql), database
+            prepared.statement = database.classify_statement(prepared.sql)
+            prepared.database, prepared.classifier_version = database, database.classifier_version
         return prepared
 
     def _encode_name(self, statement: SessionStatement) -> bytes:

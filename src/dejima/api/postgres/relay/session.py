@@ -21,8 +21,8 @@ from dejima.api.postgres.relay.commands import (
     split_query,
 )
 from dejima.api.postgres.relay.dispatch import Dispatcher, wait_for_database
-from dejima.api.postgres.relay.idempotency import RepeatedKeyError, get_responses
-from dejima.api.postgres.relay.state import NEUTRAL_SETTINGS, SessionState
+from dejima.api.postgres.relay.idempotency import RepeatedKeyError, get_responses, is_transcript
+from dejima.api.postgres.relay.state import SessionState, is_neutral_setting
 from dejima.api.postgres.relay.transaction import Transaction
 from dejima.api.tokens import WRITE_ACCESS
 from dejima.database.postgresql.sessions import calls, guard
@@ -40,7 +40,9 @@ RETRY_TIMEOUT_SECONDS = 30.0
 
 _READY = {status: wire.build_message(b"Z", bytes([status])) for status in b"ITE"}
 _SHOW_ROLE = wire.build_call(b"SHOW role")
-_COMMIT_PATTERN = re.compile(rb"(?:^|[;/\n])[ \t]*+(?:commit|end)\b", re.IGNORECASE)
+_ENDING_PATTERN = re.compile(
+    rb"(?:^|[;/\r\n])[ \t\f\v]*+(?:abort|commit|end|release|rollback)\b", re.IGNORECASE
+)
 
 
 class _RestartPoint(Struct, gc=False):
@@ -49,9 +51,10 @@ class _RestartPoint(Struct, gc=False):
     command_index: int
     output_size: int
     flush_count: int
-    key: str
     conflict_time: float = 0.0
     """When its first run lost a conflict."""
+    has_tried_trial: bool = False
+    """It has run again because its key may have been used by a trial."""
 
 
 class RelaySession:
@@ -78,8 +81,10 @@ class RelaySession:
                 settings = await self._authenticate_role(credentials) | settings
             for name, value in settings.items():
                 guard.check_setting(name, value)
-            self._state.setting_names = settings.keys() - NEUTRAL_SETTINGS
-            self._state.key.assign_value(settings.pop(guard.IDEMPOTENCY_KEY, ""), is_local=False)
+            self._state.setting_names = {
+                name for name in settings if not is_neutral_setting(name, settings[name])
+            }
+            key = settings.pop(guard.IDEMPOTENCY_KEY, "")
             settings = database.build_settings(settings, is_read_only=self._client.access != WRITE_ACCESS)
             await self._backend.start_login(settings | ({"role": self._backend.role} if credentials else {}))
             await self._channel.wait_until_ready()
@@ -87,6 +92,9 @@ class RelaySession:
                 raise ConnectionError("it has restarted, and the peer has yet to recover")
             if credentials and await self._channel.run_calls(_SHOW_ROLE) == [[b"none"]]:
                 raise ConnectionError("this minor version of the server ignores the start-up parameter role")
+            if key:  # As a start-up parameter, it would return with each RESET.
+                await self._channel.run_calls(self._state.build_setting_call(guard.IDEMPOTENCY_KEY, key))
+                await self._state.key.fetch_value()
         except RoleLoginError as error:
             raise FatalError(error.sqlstate, str(error)) from None
         except StepError as error:
@@ -139,7 +147,8 @@ class RelaySession:
         if self._channel.is_relaying:
             self._backend.cancel_request()
         elif transaction is not None and transaction.locks.is_waiting and not self._channel.is_idle:
-            transaction.abort(SqlError(errors.QUERY_CANCELED, "canceling statement due to user request"))
+            transaction.locks.is_canceled = True
+            self._channel.handle_event()
 
     def close(self) -> None:
         if self._dispatcher.committer.defer_until_outcome(self.close):
@@ -190,11 +199,13 @@ class RelaySession:
         while True:
             try:
                 if script and len(commands) > 1 and point is None:
+                    dispatcher.may_write = True  # A syntax error then clears the idempotency key.
                     await self._check_syntax(script, commands)
                 while index < len(commands):
                     if dispatcher.transaction is None:
+                        has_tried_trial = point is not None and point.has_tried_trial
                         point = _RestartPoint(
-                            index, len(backend.output), self._channel.flush_count, self._state.key.value
+                            index, len(backend.output), self._channel.flush_count, 0.0, has_tried_trial
                         )
                     await dispatcher.run_command(
                         commands[index], is_alone=index >= last_index and request.is_complete
@@ -208,16 +219,21 @@ class RelaySession:
                 raise
             except (SqlError, StepError) as cause:
                 error = self._convert_error(cause)
-            if point is not None and point.flush_count == self._channel.flush_count:
+            if point is not None and point.flush_count != self._channel.flush_count:
+                point = None
+            if point is not None and await self._restart_as_trial(error, point):
+                index = point.command_index
+                continue
+            if point is not None or (dispatcher.transaction and dispatcher.transaction.is_implicit):
                 error = await self._explain_error(error)
+            if point is not None:
                 if await self._restart_transaction(error, point):
                     index = point.command_index
                     continue
                 if (
                     script
                     and dispatcher.transaction is not None
-                    and isinstance(error, RelayedError)
-                    and error.is_syntax_error()
+                    and await self._is_script_error(error, script)
                 ):
                     backend.discard_output(point.output_size)
                     await dispatcher.roll_back()
@@ -226,45 +242,78 @@ class RelaySession:
 
     async def _check_syntax(self, script: bytes, commands: list[Command]) -> None:
         """The server parses a whole Query first, so a syntax error prevents an earlier COMMIT too."""
-        status = self._backend.status
-        if status == wire.FAILED or not any(
-            _COMMIT_PATTERN.search(each.sql or b"") for each in commands[:-1]
-        ):
+        if not any(_ENDING_PATTERN.search(each.sql or b"") for each in commands[:-1]):
             return
-        savepoint = [] if status == wire.IDLE else [calls.SAVEPOINT]
-        try:
-            await self._channel.run_calls(*savepoint, wire.build_message(b"P", b"\0%b\0\0\0" % script))
-        except RelayedError as error:
-            if error.is_syntax_error():
-                raise
-        if savepoint:
+        has_savepoint = self._backend.status == wire.IN_TRANSACTION
+        if error := await self._find_syntax_error(script, [calls.SAVEPOINT] if has_savepoint else []):
+            raise error
+        if has_savepoint:
             await self._channel.run_calls(calls.ROLLBACK_TO, calls.RELEASE)
+
+    async def _is_script_error(self, error: SqlError, script: bytes) -> bool:
+        """Return whether `error` is a syntax error of `script` itself, and not of code that it ran."""
+        is_syntax_error = isinstance(error, RelayedError) and error.is_syntax_error()
+        return is_syntax_error and await self._find_syntax_error(script, []) is not None
+
+    async def _find_syntax_error(self, script: bytes, first_calls: list[bytes]) -> RelayedError | None:
+        """The server checks the syntax even in a failed transaction. Any other error fails an open one."""
+        try:
+            await self._channel.run_calls(*first_calls, wire.build_message(b"P", b"\0%b\0\0\0" % script))
+        except RelayedError as error:
+            return error if error.is_syntax_error() else None
+        return None
 
     async def _explain_error(self, error: SqlError) -> SqlError:
         """A repeated transaction may fail because its first run committed. Return the error to act on."""
-        key = self._state.key.value
-        if not (key and self._dispatcher.transaction and isinstance(error, RelayedError)):
+        transaction = self._dispatcher.transaction
+        if not (transaction and transaction.key and isinstance(error, RelayedError)):
             return error
-        outcome = await self._service.get_outcome(key)
+        outcome = await self._service.get_outcome(transaction.key)
         if outcome is not None and outcome.status is Status.PENDING:
             return errors.create_pending_error(outcome)
-        if outcome is not None and get_responses(outcome.results) is not None:
+        if (
+            outcome is None
+            or outcome.status is not Status.COMMITTED
+            or transaction.transcript.is_repetition()
+        ):
+            return error
+        if transaction.is_implicit or get_responses(outcome.results) is not None:
             return RepeatedKeyError(outcome.results)
         return error
+
+    async def _restart_as_trial(self, error: SqlError, point: _RestartPoint) -> bool:
+        """If `HotRowWriter` may have used the key during this run, prepare one rerun and return True."""
+        transaction = self._dispatcher.transaction
+        if transaction is None or not (transaction.key and transaction.is_implicit) or point.has_tried_trial:
+            return False
+        if not (isinstance(error, RelayedError) or "code=idempotency_key_reused" in error.detail):
+            return False
+        outcome = await self._service.get_outcome(transaction.key)
+        if (
+            outcome is None
+            or outcome.error
+            or is_transcript(outcome.results)
+            or not transaction.is_repeatable()
+        ):
+            return False
+        point.has_tried_trial = True
+        await self._dispatcher.roll_back(keeps_key=True)
+        self._backend.discard_output(point.output_size)
+        return True
 
     async def _restart_transaction(self, error: SqlError, point: _RestartPoint) -> bool:
         """If a rerun from `point` can hide `error` from the client, prepare it and return True."""
         dispatcher, previous = self._dispatcher, self._dispatcher.transaction
-        if previous is None or not (error.is_conflict() or isinstance(error, RepeatedKeyError)):
+        has_responses = isinstance(error, RepeatedKeyError) and get_responses(error.results) is not None
+        if previous is None or not (error.is_conflict() or has_responses):
             return False
         point.conflict_time = point.conflict_time or time.monotonic()
         age_seconds = time.monotonic() - point.conflict_time
         if age_seconds > RETRY_TIMEOUT_SECONDS or not previous.is_repeatable():
             return False
-        await dispatcher.roll_back()
+        await dispatcher.roll_back(keeps_key=True)
         await dispatcher.adopt_rules()
         self._backend.discard_output(point.output_size)
-        self._state.key.value = point.key
         transaction = dispatcher.begin_transaction()
         if isinstance(error, RepeatedKeyError):
             transaction.repeat_responses(error.results)
@@ -280,7 +329,8 @@ class RelaySession:
         if (command is None or command.has_completed) and backend.output.endswith(backend.completion):
             del backend.output[len(backend.output) - len(backend.completion) :]
         if transaction is None:
-            self._state.key.end_transaction(is_used=not isinstance(error, RelayedError))
+            if self._dispatcher.may_write or not isinstance(error, RelayedError):
+                await self._state.clear_key()
         elif transaction.is_implicit or transaction.is_committing or backend.status == wire.IDLE:
             transaction.has_failed = True
             await self._dispatcher.roll_back()

@@ -5,8 +5,10 @@ from typing import Any, NamedTuple
 
 from dejima.api import limits
 from dejima.api.postgres.errors import check_limit
-from dejima.api.postgres.relay.channel import Channel
+from dejima.api.postgres.relay.channel import BackendLostError, Channel, RelayedError
+from dejima.api.postgres.relay.commands import is_true_parameter, unpack_type_oids
 from dejima.api.postgres.relay.idempotency import IdempotencyKey
+from dejima.api.postgres.relay.prepared import Execution
 from dejima.api.postgres.relay.views import TemporaryViews
 from dejima.changes import LockSet
 from dejima.database.postgresql.sessions import guard
@@ -15,7 +17,6 @@ from dejima.database.postgresql.sessions.guard import IDEMPOTENCY_KEY, LAST_TRAN
 from dejima.database.postgresql.sessions.statements import (
     OUTCOME_SETTING,
     Kind,
-    SessionStatement,
     get_string_value,
 )
 from dejima.runtime.service import SessionService
@@ -32,11 +33,11 @@ _MODE_SETTINGS = (
     "transaction",
 )
 """The prefixes of the settings that `Modes` depends on."""
-NEUTRAL_SETTINGS = split_names(
-    f"{IDEMPOTENCY_KEY} application_name client_encoding client_min_messages datestyle extra_float_digits "
+_NEUTRAL_SETTINGS = split_names(
+    f"{IDEMPOTENCY_KEY} application_name client_encoding client_min_messages datestyle "
     "intervalstyle standard_conforming_strings timezone"
 )
-"""These either change no result, or are reported by the server."""
+"""These either are reported by the server, or change only the results of code that reads them."""
 _MAX_CACHED_MODES_COUNT = 16
 _MAX_SETTING_NAME_LENGTH = 256
 _SHOW_MODES = wire.build_call(b"""SELECT current_setting('transaction_isolation'),
@@ -44,7 +45,9 @@ _SHOW_MODES = wire.build_call(b"""SELECT current_setting('transaction_isolation'
 FROM unnest(ARRAY[current_setting('lock_timeout'), current_setting('statement_timeout')]::interval[])
     AS timeout""")
 _PERMANENT_SQL = "SELECT FROM pg_catalog.pg_class WHERE oid = to_regclass($1) AND relpersistence <> 't'"
-_SHOW_KEY = wire.build_call(f"SHOW {IDEMPOTENCY_KEY}".encode())
+_SHOW_CHAINED_MODES = [
+    wire.build_call(b"SHOW transaction_" + name) for name in (b"isolation", b"read_only", b"deferrable")
+]
 
 
 class Modes(NamedTuple):
@@ -61,12 +64,12 @@ class Modes(NamedTuple):
 class SessionState:
     def __init__(self, service: SessionService, channel: Channel, database: SessionDatabase) -> None:
         self.database = database
-        self.key = IdempotencyKey()
+        self.key = IdempotencyKey(channel)
         self.last_transaction_id = ""
         self.modes_by_options: dict[str, Modes] = {}
         """By the options of BEGIN and SET TRANSACTION."""
         self.setting_names: set[str] = set()
-        """Those that the client has set, apart from `NEUTRAL_SETTINGS`."""
+        """Those that the client has set, apart from those of `is_neutral_setting`."""
         self.commit_locks: LockSet = {}
         """Those that the last COMMIT could not get."""
         self.is_customized = False
@@ -107,10 +110,27 @@ class SessionState:
         )
         return modes
 
-    async def fetch_begin_call(self) -> bytes:
-        """Return a call that begins a transaction with the isolation level of the open one."""
-        [(isolation, _, _)] = await self._channel.run_calls(_SHOW_MODES)
-        return wire.build_call(b"BEGIN ISOLATION LEVEL %b READ WRITE" % (isolation or b""))
+    async def fetch_chained_modes(self) -> str:
+        """Return the modes of the open transaction, as options of BEGIN."""
+        [isolation], [read_only], [deferrable] = await self._channel.run_calls(*_SHOW_CHAINED_MODES)
+        access = "only" if read_only == b"on" else "write"
+        negation = "" if deferrable == b"on" else "not "
+        return f"isolation level {(isolation or b'').decode()} read {access} {negation}deferrable"
+
+    async def clear_key(self) -> None:
+        """Outside a transaction, empty the backend's idempotency key and set its last transaction id."""
+        try:
+            await self._channel.run_calls(
+                self.build_setting_call(IDEMPOTENCY_KEY, ""),
+                self.build_setting_call(LAST_TRANSACTION_ID, self.last_transaction_id),
+            )
+            self.key.mark_empty()
+        except (RelayedError, BackendLostError):  # The client must still get the outcome.
+            self._backend.close()
+
+    def build_setting_call(self, name: str, value: str) -> bytes:
+        escaped = value.replace("\\", "\\\\").replace("'", "''")
+        return self._backend.build_call(f"SET {name} = E'{escaped}'")
 
     def forget_modes(self) -> None:
         self.modes_by_options.clear()
@@ -119,6 +139,9 @@ class SessionState:
     def forget_uncommitted(self, *, ends_transaction: bool) -> None:
         """Discard what a rollback may have undone, or the end of a transaction may have reset."""
         self.views.forget_uncommitted()
+        self.forget_uncommitted_modes(ends_transaction=ends_transaction)
+
+    def forget_uncommitted_modes(self, *, ends_transaction: bool) -> None:
         if self._has_uncommitted_modes:
             self.modes_by_options.clear()
             self._has_uncommitted_modes = not ends_transaction
@@ -130,56 +153,55 @@ class SessionState:
             )
         )
 
-    def check_assignments(
-        self, statement: SessionStatement, values: list[Any], *, has_write_token: bool
-    ) -> bool:
-        """Return whether `statement` changes a setting for the session. Raise `StepError` if it may not."""
+    def check_assignments(self, execution: Execution, *, has_write_token: bool) -> bool:
+        """Return whether `execution` changes a setting for the session. Raise `StepError` if it may not."""
+        statement, values = execution.statement, execution.values
         has_effect = False
         for assignment in statement.assignments:
             name = _get_setting_name(assignment.name, values)
+            value = None
             if assignment.value != "default" or (self._backend.role and name == "session_authorization"):
                 parts = [
                     _get_token_value(token, values) if token[:1] in "'$" else token
                     for token in assignment.value_tokens
                 ]
-                guard.check_setting(name, None if None in parts else "".join(map(str, parts)))
+                value = None if None in parts else "".join(map(str, parts))
+                guard.check_setting(name, value)
             if name == "transaction_read_only" and statement.kind is Kind.DATA and not has_write_token:
                 raise guard.build_forbidden_error(f"a read-only token cannot set {name}")
-            if name not in NEUTRAL_SETTINGS and assignment.value != "default":
+            if not is_neutral_setting(name, value) and assignment.value != "default":
                 check_limit("setting_count", len(self.setting_names), limits.MAX_STATEMENT_COUNT)
                 self.setting_names.add(name[:_MAX_SETTING_NAME_LENGTH])
             if name.startswith(_MODE_SETTINGS):
                 self.forget_modes()
-            has_effect |= not (assignment.is_local or name == IDEMPOTENCY_KEY)
+            is_local = assignment.is_local or is_true_parameter(execution.command, assignment.scope)
+            has_effect |= not (is_local or name == IDEMPOTENCY_KEY)
         return has_effect
 
-    async def record_assignments(self, statement: SessionStatement, values: list[Any]) -> None:
-        """Take over the idempotency key that a successful `statement` has set."""
-        for assignment in statement.assignments:
-            if _get_setting_name(assignment.name, values) in (IDEMPOTENCY_KEY, "all"):
-                value = "" if assignment.value == "default" else _get_token_value(assignment.value, values)
-                if value is None:
-                    value = await self._fetch_text(_SHOW_KEY)
-                self.key.assign_value(value, is_local=assignment.is_local)
+    def may_assign_key(self, execution: Execution) -> bool:
+        names = (_get_setting_name(each.name, execution.values) for each in execution.statement.assignments)
+        return IDEMPOTENCY_KEY in names
 
-    async def list_setting_calls(self, statement: SessionStatement, values: list[Any]) -> list[bytes]:
-        """Return calls that give the backend the peer's values of the settings that `statement` may read."""
-        settings = {
-            IDEMPOTENCY_KEY: self.key.value.removeprefix(self.key.prefix),
-            LAST_TRANSACTION_ID: self.last_transaction_id,
-        }
-        if statement.outcome_key:
-            key = _get_token_value(statement.outcome_key, values)
-            if key is None:
-                key = await self._fetch_text(self._backend.build_call(f"SELECT {statement.outcome_key}"))
-            outcome = await self._service.get_outcome(self.key.prefix + key)
-            settings = {OUTCOME_SETTING: outcome.status.value if outcome else ""}
-        escaped = {name: value.replace("\\", "\\\\").replace("'", "''") for name, value in settings.items()}
-        return [self._backend.build_call(f"SET {name} = E'{value}'") for name, value in escaped.items()]
+    async def build_outcome_call(self, execution: Execution) -> bytes:
+        """Return a call that gives the backend the result of the dejima_outcome in `execution`."""
+        token = execution.statement.outcome_key
+        if (key := _get_token_value(token, execution.values)) is None:
+            key = await self._fetch_text(self._backend.build_call(f"SELECT {token}"))
+        elif key and token[1:].isdigit():  # A UUID, for one, has several spellings.
+            type_oids = unpack_type_oids(execution.prepared.parameter_types)[int(token[1:]) - 1 :][:1]
+            data = key.encode(self._backend.codec)
+            key = await self._fetch_text(wire.build_call(b"SELECT $1::text", [data], type_oids))
+        outcome = await self._service.get_outcome(self.key.prefix + key)
+        return self.build_setting_call(OUTCOME_SETTING, outcome.status.value if outcome else "")
 
     async def _fetch_text(self, call: bytes) -> str:
         [[value]] = await self._channel.run_calls(call)
         return (value or b"").decode(self._backend.codec, "replace")
+
+
+def is_neutral_setting(name: str, value: str | None) -> bool:
+    """Return whether a trial under the peer's settings can stand in for a backend with this one."""
+    return name in _NEUTRAL_SETTINGS or (name == "extra_float_digits" and value in ("1", "2", "3"))
 
 
 def _get_token_value(token: str, values: list[Any]) -> str | None:

@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from dejima.api.postgres.errors import SqlError
 from dejima.api.postgres.relay.channel import Channel, RelayedError
 from dejima.api.postgres.relay.claims import ClaimRun, add_claim_locks, add_recheck_locks
-from dejima.api.postgres.relay.idempotency import Transcript
+from dejima.api.postgres.relay.commands import MAX_NAME_BYTES
+from dejima.api.postgres.relay.idempotency import Transcript, build_reuse_error, get_responses
 from dejima.api.postgres.relay.locking import Parameters, TransactionLocks
 from dejima.api.postgres.relay.migration import Migration
 from dejima.api.postgres.relay.prepared import Execution, Prepared, PreparedStatements
@@ -30,6 +31,7 @@ from dejima.database.postgresql.sessions.calls import (
     ROLLBACK,
     ROLLBACK_TO,
     SAVEPOINT,
+    SHOW_ISOLATION,
 )
 from dejima.database.postgresql.sessions.guard import build_unsupported_error
 from dejima.database.postgresql.sessions.planning import PlannedQuery
@@ -48,12 +50,14 @@ class Transaction:
         self, service: SessionService, channel: Channel, state: SessionState, statements: PreparedStatements
     ) -> None:
         self._planner = state.database.planner
-        self.locks = TransactionLocks(service, channel, self._planner, self.abort)
+        self.locks = TransactionLocks(service, channel, state.database, self.abort)
         self.locks.inherited, state.commit_locks = state.commit_locks, {}
         self.locked_tables: frozenset[str] = frozenset()
         """The managed tables that LOCK has named."""
         self.claim_runs: list[ClaimRun] = []
         self.transcript = Transcript()
+        self.key = ""
+        """The idempotency key, as the backend last reported it."""
         self.migration: Migration | None = None
         self.options = ""
         """The text of the modes of BEGIN and SET TRANSACTION."""
@@ -65,8 +69,21 @@ class Transaction:
         """The peer opened the backend's transaction block, and the client knows of none."""
         self.has_savepoints = self.has_effect = self.holds_locks = self.may_write = False
         self.has_unlocked_reads = self.has_failed = self.is_committing = self.is_abort_reported = False
+        self.has_write = False
+        """It ran a statement with `SessionStatement.has_write`."""
+        self.has_session_effect = False
+        """It may change the session beyond its own end, and a repetition of its key would omit that."""
+        self.is_cleaning_up = False
+        """The running command only releases something. Drivers discard the errors of such a command."""
         self._is_rolled_back = False
-        """After `abort`, the backend has been left in an empty, failed transaction."""
+        """After `abort`, the backend has been left in an empty transaction."""
+        self._savepoints: list[tuple[str, int]] = []
+        """The name of each open savepoint, and the number of those that were created before it."""
+        self._savepoint_count = 0
+        self._has_nested_modes = self._assumes_new_snapshots = False
+        self._has_temporary_writes = self._drops_at_commit = False
+        self._may_have_new_key = True
+        self._service = service
         self._has_audited_cursor = self._needs_confirmation = False
         self._channel = channel
         self._backend = channel.backend
@@ -83,20 +100,27 @@ class Transaction:
         """Release the peer's locks now and the server's soon, and have the client get `error`."""
         self.locks.error = error
         self.locks.release_locks()
-        if self._channel.is_relaying:
+        if self._channel.is_relaying and not self.is_cleaning_up:
             self._backend.cancel_request()
         elif self._channel.is_idle:
             self._start_rollback()
         self._channel.client.listener.loop.call_soon(self._channel.handle_event)  # The caller may be a lane.
 
     def check_abort(self, kind: Kind, *, executes: bool) -> None:
-        """Before a command of `kind`, report the abort once, and again at each rollback to a savepoint."""
+        """Fail a command of `kind`, like the server in a transaction that it has marked for failure.
+
+        COMMIT always fails, because the client may have discarded an earlier error.
+        """
         assert self.locks.error is not None
-        if kind is Kind.ROLLBACK:
-            self.is_abort_reported = True
-        elif kind is Kind.ROLLBACK_TO or not self.is_abort_reported:
-            self.is_committing = kind is Kind.COMMIT and executes
+        self.is_committing = kind is Kind.COMMIT and executes
+        is_failed = self.is_abort_reported and self._backend.status == wire.FAILED
+        if self.is_committing or not (self.is_cleaning_up or is_failed):
             raise self.locks.error
+
+    async def replace_block(self) -> None:
+        """After `abort`, leave the backend in an empty transaction that has not failed."""
+        self._is_rolled_back, self.is_abort_reported = True, False
+        await self._channel.run_calls(ROLLBACK, BEGIN)
 
     async def fail(self) -> None:
         """Make the backend's transaction wait for ROLLBACK, as after an error of the server."""
@@ -104,7 +128,8 @@ class Transaction:
         if self.locks.error is not None:
             self.is_abort_reported = True
             self._start_rollback()
-        elif self._backend.status != wire.FAILED:
+            await self._channel.wait_until_ready()
+        if self._backend.status != wire.FAILED:
             self._backend.send_calls([FAIL])
         await self._channel.wait_until_ready()
         if not self.has_savepoints:
@@ -112,27 +137,61 @@ class Transaction:
 
     def end_request(self) -> None:
         """Record that the client receives output now, and may then stay silent for long."""
-        self.transcript.responses = self.bindings = None
+        self._forbid_rerun(keeps_responses=self.is_implicit)
+        self.locks.is_canceled = False
         if self.locks.error is not None:
             self._start_rollback()
+
+    def _forbid_rerun(self, *, keeps_responses: bool) -> None:
+        self.bindings, self.transcript.is_sent = None, True
+        if not keeps_responses:
+            self.transcript.responses = None
 
     def _start_rollback(self) -> None:
         if not self._is_rolled_back:
             self._is_rolled_back = True
-            self._backend.send_calls([ROLLBACK, BEGIN, FAIL])
+            self._backend.send_calls(
+                [ROLLBACK, BEGIN, *([FAIL] if self._backend.status == wire.FAILED else [])]
+            )
+
+    def record_savepoint_command(self, statement: SessionStatement) -> None:
+        """Follow a successful SAVEPOINT, RELEASE or ROLLBACK TO. Drivers generate the names."""
+        savepoints, name = self._savepoints, statement.savepoint_name[:MAX_NAME_BYTES]
+        if statement.kind is Kind.SAVEPOINT:
+            savepoints.append((name, self._savepoint_count))
+            self._savepoint_count += 1
+            return self.transcript.add_request(statement.keyword, b"")
+        while savepoints and savepoints[-1][0] != name:
+            savepoints.pop()
+        if statement.kind is Kind.ROLLBACK_TO:
+            self.transcript.add_request(
+                "rollback to", repr(savepoints[-1][1] if savepoints else name).encode()
+            )
+            self._state.forget_uncommitted(ends_transaction=False)
+        else:
+            del savepoints[-1:]
+            self._state.forget_uncommitted_modes(ends_transaction=False)
 
     def add_options(self, modes: str) -> None:
         self.options += f"{modes};"
         self.has_unlocked_reads |= modes.startswith("transaction snapshot")
 
-    def add_command(self, execution: Execution, *, has_effect: bool) -> None:
+    def add_command(self, execution: Execution, *, changes_setting: bool = False) -> None:
+        """With `changes_setting`, the command changes a setting for the session."""
         command, statement = execution.command, execution.statement
-        self.has_effect |= has_effect
+        self.has_effect |= statement.has_effect or changes_setting
+        self.has_write |= statement.has_write
+        self._drops_at_commit |= statement.changes_objects and statement.names >= {"on", "commit", "drop"}
+        if not (self.transcript.is_repetition() and _is_repeated(statement)):
+            self.has_session_effect |= statement.has_session_effect or changes_setting
+        if self._savepoints and (statement.transaction_modes or "transaction_read_only" in statement.names):
+            self._has_nested_modes = True  # The end of the savepoint restores the access mode.
+            self._state.forget_modes()
         self.holds_locks |= statement.holds_locks
         if statement.keyword == "lock":
             self.locked_tables |= self._planner.list_named_tables(execution.prepared.sql)
         if not statement.is_repeatable:
-            self.transcript.responses = self.bindings = None
+            self._forbid_rerun(keeps_responses=statement.is_copy_in and self.is_implicit)
         elif self.bindings is not None and command.sql is None and command.statement_name is not None:
             self.bindings.append((command.statement_name, execution.prepared))
 
@@ -142,15 +201,56 @@ class Transaction:
 
     def repeat_responses(self, results: list[StatementResult]) -> None:
         self.transcript.start_repetition(results)
-        self.may_write = True
+        self.may_write = self.has_write = True
 
-    def may_defer_writes(self) -> bool:
-        """Return whether a deferred trigger of an unmanaged table may still write a managed one."""
-        return self._has_audited_cursor and bool(self.exempt_table)
+    def has_unmanaged_writes(self) -> bool:
+        """Return whether it wrote tables whose deferred constraints and triggers the peer does not know."""
+        return bool(self.exempt_table) or self._has_temporary_writes
 
-    def needs_vote(self) -> bool:
-        """Return whether the transaction must commit through the peer."""
-        return bool(self._operations or self.migration or (self.may_write and self._state.key.value))
+    def uses_key(self) -> bool:
+        """Return whether it wrote, or locked rows in a block. A query that only might write does neither."""
+        has_locks = bool(self.locks.held) and not self.is_implicit
+        return self._has_written() or has_locks or bool(self._operations)
+
+    def _has_written(self) -> bool:
+        return (self.has_write and self.may_write) or self.has_unmanaged_writes()
+
+    async def prepare_commit(self) -> bool:
+        """Read the key. Return whether the transaction must commit through the peer."""
+        if self.transcript.is_repetition():
+            return True
+        if self.may_write or self.uses_key():
+            self.key = await self._state.key.fetch_value()
+        if self._has_audited_cursor and self.has_unmanaged_writes() and not self._needs_vote():
+            await self.run_deferred_work()  # A deferred trigger may write a managed table.
+        return self._needs_vote()
+
+    def _needs_vote(self) -> bool:
+        return bool(self._operations or self.migration or (self.key and self._has_written()))
+
+    async def find_repetition(self, statement: SessionStatement) -> None:
+        """Before `statement`, read the key for as long as the transaction is one-shot.
+
+        A failed transaction cannot report it. If no rerun could follow, look for its stored responses now.
+        """
+        transcript = self.transcript
+        if statement.may_write and transcript.responses is not None and not transcript.is_repetition():
+            if self._may_have_new_key:
+                self.key, self._may_have_new_key = await self._state.key.fetch_value(), False
+            is_streamed = (
+                statement.is_copy_in or self.bindings is None or not self._channel.request.is_complete
+            )
+            if (
+                self.key
+                and self.is_implicit
+                and is_streamed
+                and statement.has_write
+                and not (self.may_write or self.has_effect)
+            ):
+                outcome = await self._service.get_outcome(self.key)
+                if outcome is not None and get_responses(outcome.results) is not None:
+                    self.repeat_responses(outcome.results)
+        self._may_have_new_key |= bool(statement.assignments) or statement.has_effect
 
     async def can_relay(self, statement: SessionStatement) -> bool:
         """Return whether `statement` certainly uses only unmanaged tables."""
@@ -164,7 +264,7 @@ class Transaction:
 
     async def relay_statement(self, execution: Execution) -> None:
         """Run a statement for which `can_relay` is true, without the peer's locks."""
-        self.add_command(execution, has_effect=False)
+        self.add_command(execution)
         self.locks.get_position()
         self.may_write |= execution.statement.may_write
         self._record_response(execution, await self._send_command(execution))
@@ -174,14 +274,11 @@ class Transaction:
         """Run a statement that may read or write tables, in the open transaction block."""
         has_locks = self.may_write or bool(self.locks.held or self.locks.inherited)
         if self.transcript.is_repetition():
-            await self._statements.send_command(execution.command, execution.prepared, executes=False)
-            self._add_request(execution)
-            if execution.command.execution:
-                self._backend.output += self.transcript.take_stored_response()
+            await self._repeat_statement(execution)
         elif self.is_implicit and not (execution.statement.may_write or has_locks or self.locks.has_waited):
             self._deferred_reads.append((execution, self.locks.get_position()))
             self._record_response(execution, await self._send_command(execution))
-        elif (modes := await self.get_modes()).is_read_only and not has_locks:
+        elif (modes := await self.get_modes()).is_read_only and not (has_locks or self._has_nested_modes):
             self.has_unlocked_reads = True
             await self._send_command(execution)
         else:
@@ -195,6 +292,27 @@ class Transaction:
                 await self.migration.execute_statement(execution, modes)
             else:
                 await self._execute_with_locks(execution, modes)
+
+    async def _repeat_statement(self, execution: Execution) -> None:
+        """Send the stored response to `execution`. Only one that just changes settings runs again."""
+        command, statement, transcript = execution.command, execution.statement, self.transcript
+        is_repeated = _is_repeated(statement)
+        if statement.may_write:
+            temporary_names = (await self.get_modes()).temporary_names
+            if statement.changes_objects or not temporary_names.isdisjoint(statement.targets):
+                self.has_session_effect |= not self._drops_at_commit
+        await self._statements.send_command(command, execution.prepared, executes=is_repeated)
+        response = transcript.take_stored_response() if command.execution else b""
+        if response and statement.is_copy_in != response.startswith(b"G"):
+            raise build_reuse_error()
+        if response and statement.is_copy_in:
+            copy_response, response = wire.split_messages(response)
+            await self._channel.discard_copy_data(copy_response, needs_sync=not command.is_simple)
+        self._add_request(execution)
+        if response and not is_repeated:
+            self._backend.output += response
+            if (last_message := wire.split_messages(response)[-1]).startswith(b"C"):
+                self._backend.completion = last_message
 
     async def _needs_migration(self, statement: SessionStatement, modes: Modes) -> bool:
         self.locks.get_position()
@@ -223,6 +341,7 @@ class Transaction:
             self.locks.get_position()
             modes = await self._state.fetch_modes(self.options)
         self.locks.timeout_seconds = modes.lock_timeout_seconds
+        self._assumes_new_snapshots |= not modes.has_one_snapshot
         return modes
 
     async def _lock_deferred_reads(self, modes: Modes) -> None:
@@ -341,9 +460,10 @@ class Transaction:
         locks: LockSet = {}
         try:
             output = await self._send_command(execution)
-        except RelayedError:
+        except RelayedError as error:
             await self._take_operations(locks)
-            if self.has_savepoints and self.locks.error is None:  # The client can act on it and commit.
+            # The client can act on the error and commit.
+            if self.has_savepoints and self.locks.error is None and not error.is_interruption():
                 self._planner.add_failure_locks(statement, query, parameters, locks)
                 await self.locks.acquire_locks(locks, position)
             raise
@@ -369,7 +489,7 @@ class Transaction:
         start, flush_count = len(output), self._channel.flush_count
         await self._statements.send_command(command, execution.prepared, execution.calls)
         if statement.is_copy_in:
-            return self._backend.completion
+            return self._backend.copy_response + self._backend.completion
         return bytes(output[start:]) if flush_count == self._channel.flush_count else None
 
     def _record_response(self, execution: Execution, response: bytes | None) -> None:
@@ -424,6 +544,8 @@ class Transaction:
             self.exempt_table = self.exempt_table or report.exempt_table
             self.has_effect |= report.has_other_writes
             if report.has_other_writes:
+                self._has_temporary_writes = True
+                self.has_session_effect |= not self._drops_at_commit
                 self._state.forget_modes()
         if view_writes:
             self._needs_confirmation = True
@@ -435,7 +557,7 @@ class Transaction:
         """Check the member's deferred constraints, and run its deferred triggers."""
         modes = await self.get_modes()
         statement, sql = DEFERRED_WORK, self._database.deferred_sql
-        if self.exempt_table:  # The peer knows neither the constraints nor the triggers of unmanaged tables.
+        if self.has_unmanaged_writes():
             statement, sql = replace(statement, runs_unknown_code=self._has_audited_cursor), statement.query
         query = self._planner.plan_statement(statement, modes.foreign_names)
         position = self.locks.get_position()
@@ -452,18 +574,29 @@ class Transaction:
         capture = self._backend.capture
         self.locks.request_deferred_locks()  # The peer and the server then work at the same time.
         if rolls_back and not (self.has_savepoints or self._needs_confirmation):
-            await self._channel.run_calls(ROLLBACK)
+            rows = await self._channel.run_calls(SHOW_ISOLATION, ROLLBACK)
             operations = self._operations
         else:
-            await self._channel.run_calls(
+            rows = await self._channel.run_calls(
+                SHOW_ISOLATION,
                 *self._backend.wrap_in_peer_role(self._backend.build_confirmation()),
                 *([ROLLBACK] if rolls_back else []),
             )
             operations = capture.take_confirmed_operations()
+        if self._assumes_new_snapshots and not (rows[0][0] or b"").startswith(b"read"):
+            self._state.forget_modes()
+            raise StepError("conflict", "the default isolation level has changed", status=Status.OVERLOADED)
         await self.locks.confirm_locks()
         if rolls_back and len(operations) > MAX_UNPACKED_COUNT:
             return cast(list[Operation], operations)  # `Step.replay` is only measured, iterated and sliced.
         return operations.expand(MemoryBudget(capture.budget.max_bytes))
+
+
+def _is_repeated(statement: SessionStatement) -> bool:
+    """Return whether `statement` runs even though its transaction's key has committed."""
+    if statement.kind is not Kind.DATA:
+        return statement.keyword != "notify"
+    return bool(statement.assignments) and not (statement.may_write or statement.has_effect)
 
 
 def _bind_parameters(query: PlannedQuery, execution: Execution) -> Parameters:

@@ -29,5 +29,9 @@ LIMIT 1""")
 MANAGED_KEY_SQL = """SELECT FROM pg_catalog.pg_index JOIN pg_catalog.pg_trigger ON tgrelid = indrelid
 WHERE indexrelid = to_regclass($1) AND indisunique AND tgname ~ '^dejima_'"""
 """Returns rows if its parameter names a unique index of a managed table."""
+FIND_WAITER_SQL = """SELECT FROM pg_locks
+WHERE NOT granted AND {} = ANY (pg_blocking_pids(pid)) LIMIT 1"""
+"""Returns a row if a backend waits for the one whose process id is formatted in."""
+SHOW_ISOLATION = build_call(b"SHOW transaction_isolation")
 FAIL = build_message(b"D", b"Sdejima refused a statement\0")
 """Causes an error, so that the server treats the transaction as failed."""

@@ -1,13 +1,13 @@
 """The socket of one client's backend: it separates the client's responses from those meant for the peer."""
 
 import asyncio
-import codecs
 from collections.abc import Callable, Generator, Mapping, Sequence
 from contextlib import suppress
 
 from greenlet import getcurrent
 
 from dejima.database.postgresql.capture import Capture
+from dejima.database.postgresql.sessions.encodings import find_codec
 from dejima.database.postgresql.sessions.login import Endpoint
 from dejima.database.postgresql.triggers import NOTICE_CODES
 from dejima.sql import wire
@@ -27,7 +27,6 @@ _ALL_HIDDEN = -1
 _COPY_FAIL = wire.build_message(b"f", b"canceled\0")
 _BEGIN = wire.build_call(b"BEGIN")
 _USE_PEER_ROLE, _USE_CLIENT_ROLE = map(wire.build_call, (b"SET LOCAL ROLE NONE", b"SET LOCAL role = DEFAULT"))
-_CODEC_NAMES = {"SQL_ASCII": "utf-8", "KOI8R": "koi8-r", "KOI8U": "koi8-u"}
 
 
 class SessionConnection(asyncio.Protocol):
@@ -53,6 +52,9 @@ class SessionConnection(asyncio.Protocol):
         """The RowDescription messages of the last request's calls."""
         self.completion = b""
         """The last CommandComplete in `output`."""
+        self.copy_response = b""
+        """The last CopyInResponse."""
+        self.request_count = 0
         self.has_parsed = False
         """The last request's Parse message succeeded."""
         self.status = wire.IDLE
@@ -98,6 +100,7 @@ class SessionConnection(asyncio.Protocol):
         """
         self.error, self.has_parsed, self.is_running = None, False, not self.is_closed
         self._needs_sync = needs_sync
+        self.request_count += 1
         if self.has_deferred_begin:
             self.has_deferred_begin, calls = False, [_BEGIN, *calls]
         if calls:
@@ -280,20 +283,18 @@ class SessionConnection(asyncio.Protocol):
         else:
             self.output += message
             if message_type == _COPY_IN:
-                self.is_copying = True
+                self.is_copying, self.copy_response = True, message
             elif message_type == _PARAMETER_STATUS:
                 name, value, _ = message[HEADER.size :].split(b"\0")
                 self.parameters[name] = value
                 if name == b"client_encoding":
-                    self.codec = _find_codec(value.decode())
+                    self.codec = find_codec(value.decode())
 
     def _handle_notice(self, message: bytes) -> None:
-        is_utf8 = self.codec == "utf-8"
-        fields = wire.parse_fields(message if is_utf8 else message.decode(self.codec, "replace").encode())
+        """The capture triggers send their notices in UTF-8, whatever the client's encoding."""
+        fields = wire.parse_fields(message)
         if fields[b"C"] in NOTICE_CODES:
             self.capture.add_notice(fields[b"C"], fields.get(b"t", b""), fields.get(b"D", b""), fields[b"M"])
-            if not is_utf8:
-                message.decode(self.codec)  # An image that cannot be transcoded ends the connection.
             if self.capture.is_over_limit:
                 self.cancel_request()
         elif fields.get(b"V") == b"DEBUG" and self.capture.get_handler_functions:
@@ -323,10 +324,3 @@ class SessionConnection(asyncio.Protocol):
     def resume_writing(self) -> None:
         self.is_writable = True
         self.on_event()
-
-
-def _find_codec(encoding: str) -> str:
-    try:
-        return codecs.lookup(_CODEC_NAMES.get(encoding, encoding.replace("WIN", "cp"))).name
-    except LookupError:
-        return "ascii"

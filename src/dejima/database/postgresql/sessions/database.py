@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -127,6 +127,8 @@ class SessionDatabase:
         self._loans: dict[int, _Loan] = {}
         self._code_version: object = None
         self._tables_version: object = None
+        self.classifier_version = object()
+        """Is replaced whenever `classify_statement` may give other results."""
         self.refresh_definitions()
 
     def refresh_definitions(self) -> None:
@@ -143,11 +145,18 @@ class SessionDatabase:
             )
             self._get_cached_statement = lru_cache(CACHE_SIZE)(self._classifier.classify_statement)
             self.planner.clear_cache()
+            self.classifier_version = object()
             self._code_version, self._tables_version = version, tables_version
 
     def is_code_current(self, rows: Sequence[wire.RawRow]) -> bool:
         """`rows` are those of `CODE_VERSION_SQL`."""
         return self._code_version == [tuple(value and int(value) for value in row) for row in rows]
+
+    def has_rows(self, sql: str) -> bool:
+        """In a lane, return whether `sql` has a row on a connection of the peer. A failure counts as none."""
+        with suppress(StorageError), self._pool.use_connection() as connection:
+            return bool(connection.fetch_rows(f"SELECT 1 WHERE EXISTS ({sql})"))
+        return False
 
     def build_settings(self, client_settings: Mapping[str, str], *, is_read_only: bool) -> dict[str, str]:
         """Return the start-up settings of a backend. RESET ALL restores these."""
@@ -223,7 +232,7 @@ class SessionDatabase:
             return False  # The session may ask for currval next.
         names = statement.names.union(table.relation_name for table in tables)
         return query.audit_scope is None and names.isdisjoint(
-            self._names.effect_names | self._names.notice_names
+            self._names.effect_names | self._names.notice_names | self._names.session_names
         )
 
     def list_replay_sql(self, operations: Sequence[Operation]) -> list[str]:

@@ -12,6 +12,10 @@ _EFFECT_WORDS = split_names(
     "alter create drop execute hold listen lock notify pg_notify set_config truncate unlisten"
 )
 _WRITE_WORDS = split_names("delete insert merge update")
+_SESSION_WORDS = split_names(
+    "current_query current_setting currval inet_client_addr inet_client_port lastval pg_backend_pid "
+    "pg_my_temp_schema pg_settings pg_show_all_settings pg_stat_activity pg_stat_get_activity show"
+)
 _STATEMENT_PREFIXES = split_names("; begin else loop then")
 _DEFINITIONS_SQL = f"""
 SELECT 'function', proname, coalesce(pg_get_function_sqlbody(p.oid), prosrc), provolatile = 'v',
@@ -33,6 +37,10 @@ UNION ALL SELECT 'table', relname, text, false, true FROM pg_class JOIN (
     FROM pg_trigger WHERE NOT tgisinternal AND tgname !~ '^dejima_'
     UNION ALL SELECT adrelid, pg_get_expr(adbin, adrelid) FROM pg_attrdef
     UNION ALL SELECT conrelid, pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE conbin IS NOT NULL
+    UNION ALL SELECT attrelid, typdefault FROM pg_attribute JOIN pg_type AS t ON t.oid = atttypid
+        WHERE t.oid >= 16384 AND typdefault IS NOT NULL
+    UNION ALL SELECT polrelid, pg_get_expr(polqual, polrelid) FROM pg_policy
+    UNION ALL SELECT polrelid, pg_get_expr(polwithcheck, polrelid) FROM pg_policy
 ) AS expression (relation, text) ON oid = coalesce(pg_partition_root(relation), relation)
 WHERE relpersistence <> 't'"""
 """The kind, name and text of each definition, whether it is volatile, and whether the text is its code.
@@ -49,6 +57,7 @@ class MemberNames:
         references: dict[str, set[str]] = {}
         table_references: dict[str, set[str]] = {}
         volatile_names, writer_names, effect_names, notice_names = (set[str]() for _ in range(4))
+        dynamic_names: set[str] = set()
         self.references = [references, table_references]
         """By name, the words of the definitions of functions and views, and of tables."""
         self.opaque_names: set[str] = set()
@@ -62,6 +71,8 @@ class MemberNames:
                 volatile_names.add(name)
                 if not _WRITE_WORDS.isdisjoint(words):
                     writer_names.add(name)
+                if "execute" in words or not is_readable:
+                    dynamic_names.add(name)
             if _has_effect(words) if is_readable else is_volatile:
                 effect_names.add(name)
             if any(("raise", level) in pairwise(words) for level in ("info", "notice", "warning")):
@@ -70,6 +81,12 @@ class MemberNames:
         """The functions and views through which a query may have any effect."""
         self.writer_names = add_referrers(writer_names, [references])
         """Those that lead to the text of a write."""
+        self.possible_writer_names = add_referrers(writer_names | dynamic_names, [references])
+        """Also those that lead to SQL which no definition shows."""
+        self.session_names = add_referrers(
+            {*_SESSION_WORDS, *self.opaque_names, *dynamic_names}, self.references
+        )
+        """The words, tables, views and functions whose use may depend on the backend or its settings."""
         self.effect_names = add_referrers(effect_names, [references, table_references])
         """The tables, views and functions whose use in a write may do more than change managed rows."""
         self.notice_names = add_referrers(notice_names, [references, table_references])

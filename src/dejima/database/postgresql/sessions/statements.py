@@ -39,6 +39,8 @@ class Assignment(Struct, gc=False):
     is_local: bool
     value_tokens: Sequence[str] = ()
     """The value may be a list, or be assigned only under a condition."""
+    scope: str = ""
+    """The last argument of set_config. If it is a parameter, its value overrides `is_local`."""
 
 
 class SessionStatement(Struct):
@@ -53,11 +55,15 @@ class SessionStatement(Struct):
     shared_tables: frozenset[str] = frozenset()
     may_write: bool = False
     """It may change or lock rows."""
+    has_write: bool = False
+    """It is a write, has a locking clause, or calls a function with a write. It uses the idempotency key."""
     calls_writer: bool = False
     """It names a function of the member that writes."""
     runs_unknown_code: bool = False
     has_effect: bool = False
     """It may do something that a rollback undoes and that captured rows do not reproduce."""
+    has_session_effect: bool = False
+    """It holds a cursor, or changes the channels that the session listens to."""
     holds_locks: bool = False
     """It takes server locks, or shows row versions, that must last until its changes are visible."""
     forbids_block: bool = False
@@ -69,7 +75,7 @@ class SessionStatement(Struct):
     assignments: list[Assignment] = []
     transaction_modes: str = ""
     """The text of the isolation level and the access mode that it sets."""
-    reads_peer_settings: bool = False
+    savepoint_name: str = ""
     is_chained: bool = False
     is_copy_in: bool = False
     waits_for_locks: bool = True
@@ -81,7 +87,7 @@ class SessionStatement(Struct):
     ddl_targets: list[str] = []
     """The SQL names of the existing relations that it changes."""
     is_bare: bool = False
-    """BEGIN without options, or SET of the idempotency key to a string. The peer can answer these itself."""
+    """BEGIN without options, which the peer can answer itself."""
     is_plain_query: bool = False
     """Outside a transaction block, it needs nothing from the peer."""
     is_unmanaged: bool = False
@@ -101,7 +107,7 @@ class SessionStatement(Struct):
 DEFERRED_WORK = SessionStatement(
     keyword="set", names=frozenset(["set", "constraints"]), query="SET CONSTRAINTS ALL IMMEDIATE"
 )
-UNKNOWN_STATEMENT = SessionStatement(may_write=True, runs_unknown_code=True, has_effect=True)
+UNKNOWN_STATEMENT = SessionStatement(may_write=True, has_write=True, runs_unknown_code=True, has_effect=True)
 
 _KINDS = {
     **dict.fromkeys(("begin", "start"), Kind.BEGIN),
@@ -149,7 +155,7 @@ def match_key_assignment(sql: str) -> SessionStatement | None:
     """Classify the usual SET of the idempotency key. Its text never repeats, so no cache should hold it."""
     if match := _SET_KEY_PATTERN.fullmatch(sql):
         assignment = Assignment(f"'{guard.IDEMPOTENCY_KEY}'", match[1], False)
-        return SessionStatement(Kind.UTILITY, "set", assignments=[assignment], is_bare=True)
+        return SessionStatement(Kind.UTILITY, "set", assignments=[assignment])
     return None
 
 
@@ -183,7 +189,7 @@ class StatementClassifier:
         if (statement := self._statements_by_shape.get(shape)) is not None:
             return structs.replace(statement, query=query, plan=None)
         statement = self._classify_tokens(sql)
-        if statement.query == query and statement.names.isdisjoint(("current_setting", "set_config")):
+        if statement.query == query and "set_config" not in statement.names:
             if len(self._statements_by_shape) >= CACHE_SIZE:
                 self._statements_by_shape.clear()
             self._statements_by_shape[shape] = statement
@@ -200,6 +206,7 @@ class StatementClassifier:
             _KINDS.get(keyword, Kind.DATA),
             keyword,
             has_effect=keyword in _EFFECT_KEYWORDS,
+            has_session_effect=keyword in ("discard", "listen", "unlisten"),
             is_bare=_BARE_PATTERN.fullmatch(sql) is not None,
             is_repeatable=keyword not in _UNREPEATABLE_KEYWORDS,
             needs_write_token=keyword in _WRITE_TOKEN_KEYWORDS,
@@ -212,15 +219,13 @@ class StatementClassifier:
             _add_control_command(statement, tokens)
         if statement.query and _names_temporary_function(statement, tokens):
             statement.may_write = statement.runs_unknown_code = statement.has_effect = True
+            statement.has_write = True
         if statement.may_write and not statement.names.isdisjoint(self._names.effect_names):
             statement.has_effect |= not statement.changes_schema
-        statement.reads_peer_settings = keyword == "show" or "current_setting" in statement.names
-        statement.reads_peer_settings &= "dejima" in fold_name(sql)
         needs_peer = bool(
             statement.shared_tables
             or statement.assignments
             or statement.needs_write_token
-            or statement.reads_peer_settings
             or statement.outcome_key
         )
         statement.is_plain_query = keyword in _QUERY_KEYWORDS and not (statement.may_write or needs_peer)
@@ -253,6 +258,8 @@ class StatementClassifier:
         statement.shared_tables = names & self._shared_tables
         statement.holds_locks |= not names.isdisjoint(_ROW_VERSION_NAMES)
         statement.calls_writer = not names.isdisjoint(self._names.writer_names)
+        if not names.isdisjoint(writer_names := self._names.possible_writer_names):
+            statement.has_write |= any(word in writer_names and text == "(" for word, text in pairwise(words))
         for name in (name for name in names if name.startswith("pg_")):
             statement.has_effect |= name == "pg_notify"
             statement.holds_locks |= "advisory_xact_lock" in name
@@ -284,7 +291,8 @@ class StatementClassifier:
             self._add_command(statement, tokens, start)
         elif keyword == "declare":
             query_start = tokens.find_token(start + 2, "for") + 1
-            statement.has_effect |= (tokens[query_start - 3], tokens[query_start - 2]) == ("with", "hold")
+            if (tokens[query_start - 3], tokens[query_start - 2]) == ("with", "hold"):
+                statement.has_effect = statement.has_session_effect = True
             self._add_query(statement, tokens, query_start, tokens.find_token(query_start))
         elif keyword == "copy":
             self._add_copy(statement, tokens, start + 1)
@@ -313,20 +321,20 @@ class StatementClassifier:
         statement.targets = frozenset(
             tokens.get_name(ddl.find_name_end(tokens, index + 1))
             for index in range(start, stop)
-            if tokens[index] in _WRITE_KEYWORDS and (index == start or tokens[index - 1] in "()")
+            if tokens[index] in _WRITE_KEYWORDS and _starts_command(tokens, index, start)
         )
+        statement.has_write |= bool(statement.targets)
         for index in range(start, stop):
             word, previous = tokens[index], tokens[index - 1]
             if word in _WRITE_KEYWORDS or (word == "share" and previous in ("for", "key")):
                 statement.may_write = True
+                statement.has_write |= previous in ("for", "key")
             elif word == "nowait":
                 statement.waits_for_locks = False
             elif (previous, word) == ("skip", "locked"):
                 statement.waits_for_locks, statement.holds_locks = False, True
             elif word == "into" and previous not in ("as", "."):
-                is_write = previous in ("insert", "merge") and (
-                    index - 1 == start or tokens[index - 2] in "()"
-                )
+                is_write = previous in ("insert", "merge") and _starts_command(tokens, index - 1, start)
                 if not is_write:
                     statement.changes_schema = not ddl.is_temporary(tokens, index + 1)
                     _mark_ddl(statement)
@@ -370,7 +378,7 @@ class StatementClassifier:
             return self._add_query(statement, tokens, start + 1, direction - 1)
         table = tokens.get_text(start, tokens.find_token(start, "(", "from", "to"))
         if tokens[direction] == "from":
-            statement.is_copy_in = statement.may_write = True
+            statement.is_copy_in = statement.may_write = statement.has_write = True
             statement.targets = frozenset([tokens.get_name(ddl.find_name_end(tokens, start))])
         statement.query = (
             f"INSERT INTO {table} DEFAULT VALUES" if statement.is_copy_in else f"SELECT * FROM {table}"
@@ -389,7 +397,7 @@ class StatementClassifier:
         for index in range(len(body.items) - 8):
             word, is_first = body[index], body[index - 1] in (";", "begin", "else", "loop", "then")
             is_command = is_first and body[index + 1] not in (":", "=", ".", "[")
-            has_write |= word in _WRITE_KEYWORDS and (is_command or body[index - 1] in "()")
+            has_write |= word in _WRITE_KEYWORDS and (is_command or _starts_command(body, index, 0))
             is_dynamic = word == "execute" and not (
                 statement.changes_schema
                 and body[index + 1] in ("function", "procedure")
@@ -404,10 +412,21 @@ class StatementClassifier:
                     raise build_unsupported_error("code from a client cannot define functions")
                 statement.changes_schema = True
                 _mark_ddl(statement)
+        statement.has_write |= has_write
         if statement.keyword == "do" and statement.changes_schema and has_write:
             raise build_unsupported_error(
                 "a DO block cannot contain both DDL and writes; send them separately"
             )
+
+
+def _starts_command(tokens: Tokens, index: int, start: int) -> bool:
+    """Return whether a command can begin at `index`, in the query that begins at `start`.
+
+    A WITH list ends with a parenthesis, or with the column name that its SEARCH or CYCLE clause defines.
+    """
+    if index == start or tokens[index - 1] in "()":
+        return True
+    return tokens[index - 2] in ("set", "using") and tokens[index - 1] not in ("for", "do")
 
 
 def _names_temporary_function(statement: SessionStatement, tokens: Tokens) -> bool:
@@ -422,6 +441,7 @@ def _mark_ddl(statement: SessionStatement) -> None:
     if not statement.names.isdisjoint(("inherit", "inherits")):
         raise build_unsupported_error("a table cannot use inheritance")
     statement.may_write = statement.runs_unknown_code = statement.changes_objects = True
+    statement.has_write = True
 
 
 def _add_control_command(statement: SessionStatement, tokens: Tokens) -> None:
@@ -437,10 +457,12 @@ def _add_control_command(statement: SessionStatement, tokens: Tokens) -> None:
             statement.is_chained, statement.block_command = True, f"{statement.kind.name} AND CHAIN"
         elif keyword == "rollback" and options[:1] == ["to"]:
             statement.kind, statement.block_command = Kind.ROLLBACK_TO, "ROLLBACK TO SAVEPOINT"
+            statement.savepoint_name = tokens.get_name(end - 1)
         elif tokens[end] != ";" or options not in ([], ["and", "no", "chain"]):
             statement.kind = Kind.UTILITY  # The server reports the syntax error.
     elif keyword in ("savepoint", "release"):
         statement.block_command = "SAVEPOINT" if keyword == "savepoint" else "RELEASE SAVEPOINT"
+        statement.savepoint_name = tokens.get_name(end - 1)
     elif (keyword, second) == ("set", "constraints"):
         statement.kind, statement.query = Kind.DATA, DEFERRED_WORK.query
     elif keyword in ("set", "reset"):
@@ -485,8 +507,9 @@ def _parse_set_config(tokens: Tokens, index: int) -> Assignment:
     return Assignment(
         name,
         value if is_unconditional else "",
-        fold_name(scope) == "true",
+        fold_name(scope) in ("true", "'true'", "'t'"),
         [value if value[:1] in "'$" else ""],
+        scope,
     )
 
 

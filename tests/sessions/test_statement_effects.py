@@ -1,0 +1,115 @@
+"""A successful COMMIT keeps every effect of its statements, and an error keeps none."""
+
+import psycopg
+import pytest
+
+from tests.sessions.member import create_session_alliance, get_result, get_values, make_contended
+from tests.support.clusters import wait_until
+
+INCREMENT = "UPDATE item SET value = value + 100 WHERE id = 1"
+FUNCTION = "CREATE OR REPLACE FUNCTION credit() RETURNS void LANGUAGE plpgsql AS $$ BEGIN {}; END $$;"
+SCHEMA = f"""CREATE TABLE tick (); {FUNCTION.format(INCREMENT)}
+CREATE TABLE counter (id int PRIMARY KEY, count int); INSERT INTO counter VALUES (1, 0);
+CREATE TABLE audit (count int PRIMARY KEY, source text);
+CREATE FUNCTION add_audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+    INSERT INTO audit VALUES (NEW.count, current_setting('application_name')); RETURN NULL; END $$;
+CREATE TRIGGER add_audit AFTER UPDATE ON counter FOR EACH ROW EXECUTE FUNCTION add_audit();
+"""
+
+
+@pytest.fixture(scope="module")
+def alliance_directory(worker_count, tmp_path_factory):
+    return create_session_alliance(SCHEMA).write_directory(tmp_path_factory.mktemp("effects"))
+
+
+@pytest.mark.parametrize("clause", ["CYCLE id SET is_cycle USING path", "SEARCH DEPTH FIRST BY id SET rank"])
+@pytest.mark.parametrize(
+    ("write", "expected"),
+    [
+        ("UPDATE cache SET id = 2", [(2,)]),
+        ("DELETE FROM cache", []),
+        ("INSERT INTO cache VALUES (2)", [(1,), (2,)]),
+    ],
+)
+def test_unmanaged_write_after_a_recursive_query_commits(cluster, connect, clause, write, expected):
+    connection = connect()
+    connection.execute("DELETE FROM cache; INSERT INTO cache VALUES (1)")
+    query = "WITH RECURSIVE n (id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM n WHERE id < 3)"
+    connection.execute(f"{query} {clause} {write}; {INCREMENT}")
+    assert (get_result(connection, "TABLE cache ORDER BY 1"), get_values(cluster)) == (expected, (100,) * 3)
+
+
+def test_prepared_call_follows_a_changed_function(cluster, connect):
+    def receive_notification():
+        connection.execute("SELECT credit()", prepare=True)
+        return list(connection.notifies(timeout=0.1, stop_after=1))
+
+    connection = connect()
+    connection.execute("LISTEN credits")
+    assert not receive_notification()
+    with cluster.connect_database("a") as direct:
+        direct.execute(FUNCTION.format(f"{INCREMENT}; NOTIFY credits"))
+    wait_until(receive_notification)
+
+
+@pytest.mark.parametrize(
+    ("script", "status"),
+    [
+        (f"BEGIN; {INCREMENT}; DO 'BEGIN PERFORM 1 +; END'", "INERROR"),
+        (f"BEGIN; {INCREMENT}; SELECT 1 +", "IDLE"),
+        (f"{INCREMENT};\rCOMMIT; SELECT 1 +", "IDLE"),
+        (f"{INCREMENT}; -- text\rCOMMIT; SELECT 1 +", "IDLE"),
+    ],
+)
+def test_syntax_error_leaves_the_status_of_the_server(cluster, connect, script, status):
+    connection = connect()
+    assert (get_result(connection, script), connection.info.transaction_status.name) == ("42601", status)
+    assert get_values(cluster) == (0, 0, 0)
+
+
+def test_syntax_error_keeps_the_savepoint_that_its_query_would_release(cluster, connect):
+    connection = connect()
+    connection.execute(f"BEGIN; {INCREMENT}; SAVEPOINT one")
+    assert get_result(connection, "RELEASE one; SELECT 1 +") == "42601"
+    connection.execute("ROLLBACK TO one; COMMIT")
+    assert get_values(cluster) == (100, 100, 100)
+
+
+def test_deferred_constraint_of_a_temporary_table_prevents_the_commit(cluster, connect):
+    connection = connect()
+    connection.execute("CREATE TEMP TABLE staging (id int UNIQUE INITIALLY DEFERRED)")
+    assert get_result(connection, f"INSERT INTO staging VALUES (1), (1); {INCREMENT}") == "23505"
+    assert get_result(connection, f"{INCREMENT}; INSERT INTO staging VALUES (1)") == "UPDATE 1"
+    assert (get_result(connection, "TABLE staging"), get_values(cluster)) == ([(1,)], (100, 100, 100))
+
+
+def test_write_to_a_table_without_columns_is_refused(connect):
+    assert get_result(connect(), "INSERT INTO tick DEFAULT VALUES") == "0A000"
+
+
+def test_contended_write_sees_the_application_name_of_its_session(connect):
+    connection, sql = connect(application_name="billing"), "UPDATE counter SET count = count + 1 WHERE id = 1"
+    make_contended(connect, connection, sql)
+    connection.execute(sql)
+    assert get_result(connection, "SELECT source FROM audit WHERE count = 3") == [("billing",)]
+
+
+def test_contended_write_sees_the_float_precision_of_its_session(connect):
+    sql = "UPDATE item SET value = length((1 / 3::float8)::text) WHERE id = 1 RETURNING value"
+    make_contended(connect, connection := connect(options="-c extra_float_digits=-12"), sql)
+    assert get_result(connection, sql) == [(len("0.333"),)]
+
+
+def test_default_isolation_that_changes_unnoticed_cannot_commit_a_stale_read(cluster, connect):
+    connection = connect()
+    connection.execute(INCREMENT)
+    with cluster.connect_database("a") as direct:
+        direct.execute(
+            "CREATE FUNCTION use_snapshots() RETURNS text STABLE LANGUAGE sql "
+            "AS $$ SELECT set_config('default_transaction_isolation', 'repeatable read', false) $$"
+        )
+    connection.execute("SELECT use_snapshots()")
+    connection.execute("BEGIN; TABLE job")
+    cluster.commit_transaction("b", "UPDATE item SET value = 7 WHERE id = 2")
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        connection.execute("INSERT INTO note SELECT value FROM item WHERE id = 2; COMMIT")
