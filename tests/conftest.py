@@ -59,7 +59,7 @@ def _print_logs(directory):
         print(f"--- {log_file}\n{log_file.read_text(errors='replace')[-LOG_TAIL_LENGTH:]}")
 
 
-def _manage_clusters(request, tmp_path_factory, postgresql_peers):
+def _manage_clusters(request, tmp_path_factory, postgresql_peers, default_worker_count):
     with ExitStack() as cleanup:
 
         def start_alliance(alliance, *, debug=True, deployed=False):
@@ -71,6 +71,9 @@ def _manage_clusters(request, tmp_path_factory, postgresql_peers):
             for name in alliance.peers.keys() & postgresql_peers if postgresql_peers else ():
                 alliance.peers[name]["database"] = request.getfixturevalue("create_postgresql_database")()
                 alliance.schemas[name] = alliance.schemas[name].replace("INTEGER PRIMARY", "SERIAL PRIMARY")
+            for peer in () if deployed or isinstance(alliance, Path) else alliance.peers.values():
+                peer.setdefault("http_workers", default_worker_count)
+                peer.setdefault("trial_workers", default_worker_count)
             environment = cleanup.enter_context(pytest.MonkeyPatch.context())
             environment.setenv("DEJIMA_DEBUG", "1" if debug else "")
             cleanup.callback(_print_logs, directory)
@@ -87,15 +90,15 @@ def _manage_clusters(request, tmp_path_factory, postgresql_peers):
 
 
 @pytest.fixture
-def start_alliance(request, tmp_path_factory, postgresql_peers):
+def start_alliance(request, tmp_path_factory, postgresql_peers, default_worker_count):
     """A function that starts an alliance and returns its `RunningCluster`, which ends with the test."""
-    yield from _manage_clusters(request, tmp_path_factory, postgresql_peers)
+    yield from _manage_clusters(request, tmp_path_factory, postgresql_peers, default_worker_count)
 
 
 @pytest.fixture(scope="module")
-def start_module_alliance(request, tmp_path_factory, postgresql_peers):
+def start_module_alliance(request, tmp_path_factory, postgresql_peers, default_worker_count):
     """Like `start_alliance`, for a cluster that the tests of one module share."""
-    yield from _manage_clusters(request, tmp_path_factory, postgresql_peers)
+    yield from _manage_clusters(request, tmp_path_factory, postgresql_peers, default_worker_count)
 
 
 @pytest.fixture(scope="session")
@@ -126,3 +129,9 @@ def postgresql_url(create_postgresql_database):
 def postgresql_peers(request):
     """The peers that `start_alliance` moves to PostgreSQL. `ON_MIXED_DATABASES` parametrizes this."""
     return getattr(request, "param", ())
+
+
+@pytest.fixture(scope="module")
+def default_worker_count(request):
+    """The workers of each kind that `start_alliance` gives a peer, whatever the number of cores."""
+    return getattr(request, "param", 0)

@@ -7,9 +7,12 @@ GENEROUS_SETTINGS = {"unreachable_timeout_ms": 10_000, "seal_timeout_ms": 3000, 
 """A loaded machine must not look like a failed one. A test that pauses a node passes shorter timeouts."""
 
 ON_MIXED_DATABASES = pytest.mark.parametrize(
-    "postgresql_peers", [(), tuple("acdex")], ids=["sqlite", "mixed"], indirect=True
+    ("postgresql_peers", "default_worker_count"),
+    [((), 0), (tuple("acdex"), 0), (tuple("acdex"), 1)],
+    ids=["sqlite", "mixed", "workers"],
+    indirect=True,
 )
-"""Runs the tests of a module a second time, with some of the one-letter peers on PostgreSQL."""
+"""Repeats the tests of a module with some of the one-letter peers on PostgreSQL, and then with workers."""
 
 ITEM_COLUMNS = {"id": "integer", "value": "integer"}
 ITEM_VIEW = "SELECT id, value FROM item"
