@@ -12,7 +12,6 @@ from tests.database.test_private_data import (
     WRITTEN_DELETE,
 )
 
-XFAIL = pytest.mark.xfail(strict=True)
 ITEM_SHARE = define_share("g.t", "id, note:text", ITEM_VIEW)
 READ_ONLY = {"on_insert": "reject", "on_update": "reject", "on_delete": "reject"}
 CAB_SCHEMA = "CREATE TABLE cab (id int PRIMARY KEY, seats int); INSERT INTO cab VALUES (1, 4);"
@@ -63,11 +62,10 @@ def test_row_that_changes_its_group_is_no_key_update(open_member):
 @pytest.mark.parametrize(
     ("statements", "expected_rows"),
     [
-        pytest.param(["UPDATE item SET id = id + 10"], [(11, "x", 50), (12, "y", 60)], marks=XFAIL),
-        pytest.param(
+        (["UPDATE item SET id = id + 10"], [(11, "x", 50), (12, "y", 60)]),
+        (
             ["UPDATE item SET id = 11 WHERE id = 1", "UPDATE item SET id = 21, note = 'z' WHERE id = 11"],
             [(21, "z", 50), (2, "y", 60)],
-            marks=XFAIL,
         ),
         (["DELETE FROM item WHERE id = 1", "INSERT INTO item VALUES (11, 'x')"], [(2, "y", 60)]),
     ],

@@ -45,7 +45,6 @@ def test_large_key_update_keeps_private_data_behind_a_relay(start_alliance, sche
     assert list_costs(cluster, "c") == [(key + 1000, key) for key in range(1, ROW_COUNT + 1)]
 
 
-@pytest.mark.xfail(reason="a PostgreSQL session does not refuse the statement")
 @ON_MIXED_DATABASES
 def test_key_update_that_the_origin_runs_as_a_replacement(start_alliance):
     alliance = create_item_alliance("ab", row_count=ROW_COUNT, **SMALL_CHUNKS)
@@ -65,3 +64,26 @@ def test_key_update_that_the_origin_runs_as_a_replacement(start_alliance):
     cluster.commit_transaction("a", "UPDATE ab_item SET id = 1001 WHERE id = 1")
     cluster.commit_transaction("a", "UPDATE ab_item SET id = id + 1000 WHERE id < 1000")
     assert list_costs(cluster, "b") == [(key + 1000, key) for key in range(1, ROW_COUNT + 1)]
+
+
+@pytest.mark.parametrize("postgresql_peers", [("a",)], indirect=True)
+def test_key_updates_across_partitions_on_each_path(start_alliance, postgresql_peers):
+    alliance = create_item_alliance("ab", row_count=ROW_COUNT, **SMALL_CHUNKS)
+    partitions = "".join(
+        f"CREATE TABLE item_{index} PARTITION OF item FOR VALUES FROM ({index}000) TO ({index + 1}000);"
+        for index in range(4)
+    )
+    alliance.schemas["a"] = alliance.schemas["a"].replace(";", f" PARTITION BY RANGE (id); {partitions}", 1)
+    alliance.schemas["b"] += PRIVATE_SCHEMA
+    cluster, sql = start_alliance(alliance), "UPDATE item SET id = id + 1000"
+    cluster.commit_transaction("a", sql)
+    with psycopg.connect(cluster.manifest.peers["a"].sql_url) as connection:
+        connection.execute(sql)
+        with connection.transaction(force_rollback=True):
+            connection.execute(sql)
+        connection.commit()
+        connection.execute(f"{sql} WHERE id = 2001")
+    assert sorted(list_costs(cluster, "b"), key=lambda row: row[1]) == [
+        (key + (3000 if key == 1 else 2000), key) for key in range(1, ROW_COUNT + 1)
+    ]
+    cluster.assert_copies_equal()

@@ -3,7 +3,7 @@
 import re
 from collections.abc import Callable, Iterator, Mapping, Sequence, Set
 from functools import cache
-from itertools import compress, count
+from itertools import compress, count, islice
 
 from psycopg import pq
 
@@ -32,8 +32,11 @@ UNCAPTURED_EFFECT = "uncaptured_effect"
 _MAX_ROW_BYTES = 128 * 2**20
 """Replay passes the images of a row as jsonb, which holds at most 256 MiB."""
 _NOTICE_OVERHEAD_BYTES, _FIELD_OVERHEAD_BYTES = 192, 32
-_EVENTS = {ord(name[0]): name for name in ("INSERT", "UPDATE", "DELETE")}
+_EVENTS = {ord(name[0]): (name,) for name in ("INSERT", "UPDATE", "DELETE")} | {
+    ord("M"): ("DELETE", "INSERT")
+}
 _NOTIFICATION_TABLE = NOTIFICATION_TABLE.encode()
+_ROW_ID_SEPARATOR = b"+"
 _QUOTE = ord('"')
 _SQLSTATE, _TABLE, _MESSAGE, _DETAIL = (
     int(pq.DiagnosticField[name]) for name in ("SQLSTATE", "TABLE_NAME", "MESSAGE_PRIMARY", "MESSAGE_DETAIL")
@@ -61,7 +64,7 @@ def _format_decoding(field: str, index: int, decode: Decoder) -> str:
 
 
 class _ChangeDecoder:
-    """A change is the initial of its event, followed by record literals."""
+    """A change is the initial of its event, followed by record literals. M is a move between partitions."""
 
     def __init__(self, name: str, type_oids: Sequence[int], sequence_count: int = 0) -> None:
         self.width = width = len(type_oids)
@@ -85,6 +88,7 @@ class _ChangeDecoder:
                 f"(old := {old_image}), {format_tuple(updated_values + padding)}",
             ),
             "D": (old[:width], f"{old_image}, None"),
+            "M": (old[:width] + new, f"{old_image}, {format_tuple(new_values[:width] + padding)}"),
         }
         self._functions: dict[int, Callable[[list[bytes]], Operation]] = {
             ord(event): build_function(
@@ -183,9 +187,9 @@ class Capture:
         type_oids = [column.type_oid for column in table.columns.values()]
         return _ChangeDecoder(name, type_oids, len(table.sequences))
 
-    def _build_trigger_name(self, table_name: str, event: int) -> str:
+    def _build_trigger_name(self, table_name: str, event: str) -> str:
         table = self._tables[table_name]
-        return f"{quote_name(table.schema_name)}.{define_capture_trigger(table, _EVENTS[event]).get_name()}"
+        return f"{quote_name(table.schema_name)}.{define_capture_trigger(table, event).get_name()}"
 
     def handle_notice(self, notice: pq.abc.PGresult) -> bool:
         """Return whether `notice` has one of `NOTICE_CODES`."""
@@ -218,33 +222,53 @@ class Capture:
     def add_notice(self, code: bytes, table: bytes, detail: bytes, message: bytes) -> None:
         """Record the fields of a notice whose SQLSTATE `code` is one of `NOTICE_CODES`."""
         if code == CONFIRMATION_NOTICE:
-            if len(self._confirmed_row_ids) <= self.max_changed_rows:
+            if len(self._confirmed_row_ids) <= 2 * self.max_changed_rows:  # A move has two.
                 self._confirmed_row_ids.add(detail)
             return
         notices = self._row_notices if code == ROW_NOTICE else self._view_notices
         if self.is_over_limit or (table == _NOTIFICATION_TABLE and not self.get_handler_functions):
             return
-        notices.append((table, detail, message))
         try:
+            if message == b"M":
+                self._merge_move(table)
+                return
+            if not self._may_continue_move(table, message):
+                self._pack_notices()
+            notices.append((table, detail, message))
             self.budget.byte_count += self._estimate_bytes(code, table, message)
             self._check_limits()
-            if (
-                self.spill
-                and len(self._row_notices) >= self.spill.chunks.rows_per_chunk
-                and not self.needs_confirmation
-            ):
-                self._spill_notices(self.spill)
-            elif self.packs_operations and len(self._row_notices) > MAX_UNPACKED_COUNT:
-                self._release_budget()
-                self._decode_notices()
         except StepError as error:
             self._limit_error, self.is_over_limit = error, True
+
+    def _pack_notices(self) -> None:
+        if (
+            self.spill
+            and len(self._row_notices) >= self.spill.chunks.rows_per_chunk
+            and not self.needs_confirmation
+        ):
+            self._spill_notices(self.spill)
+        elif self.packs_operations and len(self._row_notices) > MAX_UNPACKED_COUNT:
+            self._release_budget()
+            self._decode_notices()
+
+    def _may_continue_move(self, table: bytes, message: bytes) -> bool:
+        last_table, _, last_message = self._row_notices[-1] if self._row_notices else (b"", b"", b"")
+        return last_table == table and (last_message[:1], message[:1]) == (b"D", b"I")
+
+    def _merge_move(self, table: bytes) -> None:
+        """Make one update of the deletion and the insertion that have moved a row to another partition."""
+        notices = self._row_notices
+        indexes = list(islice((n for n in reversed(range(len(notices))) if notices[n][0] == table), 2))
+        if [notices[index][2][:1] for index in indexes] != [b"I", b"D"]:
+            raise build_effect_error("a trigger writes other rows while a row moves to another partition")
+        (_, new_row_id, new), (_, old_row_id, old) = map(notices.pop, indexes)
+        notices.append((table, old_row_id + _ROW_ID_SEPARATOR + new_row_id, b"M" + old[1:] + new[1:]))
 
     def _estimate_bytes(self, code: bytes, table: bytes, change: bytes) -> int:
         if len(change) > _MAX_ROW_BYTES:
             message = f"a changed row exceeds the limit of {_MAX_ROW_BYTES} bytes"
             raise StepError(TRANSACTION_TOO_LARGE, message, status=Status.INVALID)
-        field_count = self._get_decoder(code, table).width * (2 if change.startswith(b"U") else 1)
+        field_count = self._get_decoder(code, table).width * (2 if change.startswith((b"U", b"M")) else 1)
         return _NOTICE_OVERHEAD_BYTES + _FIELD_OVERHEAD_BYTES * field_count + len(change)
 
     def _spill_notices(self, spill: Spill) -> None:
@@ -264,7 +288,8 @@ class Capture:
         if self.needs_confirmation:
             for operation, (_, row_id, text) in zip(operations, notices, strict=True):
                 if operation[0] != NOTIFICATION_TABLE:
-                    self._trigger_names.add(self._get_trigger_name(operation[0], text[0]))
+                    for event in _EVENTS[text[0]]:
+                        self._trigger_names.add(self._get_trigger_name(operation[0], event))
                 self._row_ids.append(row_id)
             self._provisional_operations.extend(operations)
         notices.clear()
@@ -316,6 +341,10 @@ class Capture:
 
         With `is_whole_transaction`, raise `StepError` if the server has confirmed any other change.
         """
+        for row_id in (each for each in self._row_ids if _ROW_ID_SEPARATOR in each):
+            if self._confirmed_row_ids.issuperset(parts := row_id.split(_ROW_ID_SEPARATOR)):
+                self._confirmed_row_ids.difference_update(parts)
+                self._confirmed_row_ids.add(row_id)
         are_confirmed = [row_id in self._confirmed_row_ids for row_id in self._row_ids]
         operations, confirmed_count = self._provisional_operations, len(self._confirmed_row_ids)
         self._confirmed_row_ids.difference_update(self._row_ids)

@@ -261,7 +261,7 @@ class SessionDatabase:
             )
         self._engine.executor.locks = locks
         with self._use_runner(connection, [], keeps_changes=True) as runner:
-            write_shared_table(view, writes, self._engine.executor, {})
+            write_shared_table(view, writes, self._engine.executor, None)
             self._engine.executor.lock_operations(0)
         return runner.operations
 
