@@ -28,7 +28,6 @@ def connect(cluster):
         yield lambda: stack.enter_context(closing(psycopg.connect(url, autocommit=True)))
 
 
-@pytest.mark.xfail(strict=True, reason="a cancellation aborts the whole transaction")
 def test_canceled_lock_wait_undoes_only_its_savepoint(connect):
     holder, waiter = connect(), connect()
     holder.execute(f"BEGIN; {INCREMENT.format(2)}")

@@ -56,7 +56,6 @@ def test_held_cursor_is_closed_in_an_aborted_transaction(cluster, connect):
     assert get_result(connection, "SELECT name FROM pg_cursors WHERE name = 'held'") == []
 
 
-@pytest.mark.xfail(strict=True, reason="a cancellation aborts the whole transaction")
 def test_canceled_lock_wait_undoes_only_its_savepoint(cluster, connect):
     holder, waiter = connect(), connect()
     holder.execute(f"BEGIN; {INCREMENT.format(2)}")

@@ -286,6 +286,9 @@ class Peer(PeerAssembly):
         else:
             self._outbox.reply(reply, self._create_not_ready_outcome())
 
+    def cancel_session_request(self, session_id: int, now: float) -> None:
+        self._sessions.cancel_session_request(session_id)
+
     def rollback_session(self, session_id: int, statement_count: int, now: float) -> None:
         self._sessions.rollback_session(session_id, statement_count)
 

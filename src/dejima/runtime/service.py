@@ -96,6 +96,9 @@ class SessionService(Protocol):
         `lock_timeout_seconds` ends only this call, with the code "lock_not_available".
         """
 
+    def cancel_session_request(self, session_id: int) -> None:
+        """Refuse the session's unanswered call, if any, with the code "query_canceled". It stays open."""
+
     def commit_session(
         self, session_id: int, captured: Captured | None, idempotency_key: str | None, reply: ReplyCallback
     ) -> None:

@@ -194,6 +194,9 @@ class RunningPeer:
             self._peer.execute_in_session, session_id, statement, reply, time(), lock_timeout_seconds
         )
 
+    def cancel_session_request(self, session_id: int) -> None:
+        self._call_peer(self._peer.cancel_session_request, session_id, time())
+
     def rollback_session(self, session_id: int, statement_count: int) -> None:
         self._call_peer(self._peer.rollback_session, session_id, statement_count, time())
 

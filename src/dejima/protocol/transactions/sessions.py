@@ -116,6 +116,12 @@ class Sessions:
             session.uses_trials = True
             self._runner.start_evaluation(session, self._run_statement(session, statement))
 
+    def cancel_session_request(self, session_id: int) -> None:
+        message = "the client canceled the statement"
+        refusal = Refusal(Status.INVALID, "query_canceled", message, self._roster.name)
+        if (session := self.open_sessions.get(session_id)) is not None and session.request is not None:
+            self._refuse_request(session, refusal)
+
     def rollback_session(self, session_id: int, statement_count: int) -> None:
         session = self.open_sessions[session_id]
         del session.statements[statement_count:], session.operation_counts[statement_count + 1 :]
@@ -220,13 +226,18 @@ class Sessions:
         if request.lock_deadline > self._clock.now:
             self.handle_wound(session)
         elif request.has_own_timeout:
-            self._runner.cancel_evaluation(session)
-            self._locks.cancel_wait(session)
             message = "another transaction holds a lock that the statement needs"
             refusal = Refusal(Status.OVERLOADED, "lock_not_available", message, self._roster.name)
-            self._finish_request(session, Outcome(refusal.status, error=refusal))
+            self._refuse_request(session, refusal)
         else:
             self._abort_session(session)
+
+    def _refuse_request(self, session: Session, refusal: Refusal) -> None:
+        """End the session's request. It keeps the locks that it holds."""
+        self._runner.cancel_evaluation(session)
+        if session.awaited_locks is not None:
+            self._locks.cancel_wait(session)
+        self._finish_request(session, Outcome(refusal.status, error=refusal))
 
     def _handle_tick(self) -> None:
         for session in self.open_sessions.values():

@@ -137,6 +137,10 @@ class SessionClose(_Message, tag=18):
     session_id: int
 
 
+class LockCancellation(_Message, tag=27):
+    session_id: int
+
+
 class Migration(_Message, tag=19):
     """Ends with `WriteOutcome`."""
 
@@ -190,7 +194,9 @@ class UrgentMessageEnd(_Message, tag=26):
 
 
 Question = OutcomeQuery | EpochQuery | Cancellation
-SessionRequest = SessionBegin | LockRequest | SessionCommit | SessionClose | Migration | OutcomeQuery
+SessionRequest = (
+    SessionBegin | LockRequest | LockCancellation | SessionCommit | SessionClose | Migration | OutcomeQuery
+)
 SessionMessage = AdapterChange | LockReply | SessionAbort | SessionHostCall
 MessageToPeer = (
     Write | RelayedRequest | StreamResume | Close | Statistics | Question | SessionRequest | SessionHostResult

@@ -154,6 +154,8 @@ class ChannelToWorker(Channel):
                     service.get_postgresql_adapter().store.sequences.logged_names.update(sequence_names)
                 reply = partial(self._send_outcome, request_id, now)
                 service.commit_session(self._session_ids.pop(session_id), pickle.loads(captured), key, reply)
+            case messages.LockCancellation(session_id):
+                service.cancel_session_request(self._session_ids[session_id])
             case messages.SessionClose(session_id):
                 service.close_session(self._session_ids.pop(session_id))
             case messages.Migration(request_id, arguments):

@@ -120,6 +120,9 @@ class WorkerSessionService:
         )
         return False
 
+    def cancel_session_request(self, session_id: int) -> None:
+        self._worker.send_message(messages.LockCancellation(session_id))
+
     def commit_session(
         self, session_id: int, captured: Captured | None, idempotency_key: str | None, reply: ReplyCallback
     ) -> None:

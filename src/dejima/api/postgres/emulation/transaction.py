@@ -203,7 +203,7 @@ class TransactionManager:
                 SqlError(errors.QUERY_CANCELED, f"canceling statement due to {cause}")
             )
             if self._session_id is not None:
-                self._savepoints.clear()  # Only closing the session withdraws its waiting statement.
+                self._service.cancel_session_request(self._session_id)
 
     async def wait_for_reply(
         self, start: Callable[[Callable[[T | Refusal], None]], Callable[[], None] | None]

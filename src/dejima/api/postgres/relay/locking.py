@@ -192,7 +192,7 @@ class TransactionLocks:
 
     async def _withdraw_request(self, deferred: LockSet) -> NoReturn:
         """Cancel the running statement's request, which also carried the `deferred` locks of earlier ones."""
-        self._on_abort(_build_cancellation_error())
+        self._service.cancel_session_request(self.open_session())
         while self.is_waiting:
             await self._channel.wait_for_event()
         if self.error is not None:
