@@ -97,6 +97,3 @@ def test_open_write_of_a_direct_connection_does_not_stop_a_reconfigured_peer(sta
     reconfigure_during_write()
     cluster.commit_transaction("a", "INSERT INTO note VALUES (1, 'text')")
     assert cluster.query_rows("b", "SELECT body FROM note") == [("text",)]
-
-
-pytestmark = pytest.mark.xfail

@@ -313,6 +313,3 @@ def test_standby_of_a_deployment_refuses_invalid_rules(start_replicas):
     process = run_command("reconfigure", standby.directory)
 
     assert (process.returncode, "typo" in process.stderr) == (1, True)
-
-
-pytestmark = pytest.mark.xfail

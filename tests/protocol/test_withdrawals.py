@@ -78,6 +78,3 @@ def test_value_is_withheld_until_the_flag_of_a_pending_view_has_arrived():
 
     assert scenario.wait_for_status(transaction) is Status.UNAVAILABLE
     assert scenario.list_messages(Delta, receiver="c") == []
-
-
-pytestmark = pytest.mark.xfail

@@ -1,5 +1,7 @@
 """Everything that one node process needs, with addresses, paths and secrets resolved."""
 
+from enum import StrEnum
+
 from msgspec import Struct
 
 from dejima.config.model import MAX_TRIAL_WORKERS, Alliance, PeerConfig, Retention
@@ -42,6 +44,10 @@ class PeerLaunch(NodeLaunch, frozen=True, kw_only=True):
     replica_index: int = 0
     """0 for the process at the peer's `address`, and from 1 for those at its `standby_addresses`."""
 
+    def describe_rules(self) -> object:
+        """Return a value that differs for launches whose shares may compile differently."""
+        return self.peer, self.alliance.get_groups(self.name)
+
     @property
     def replica_count(self) -> int:
         return 1 + len(self.alliance.standby_addresses.get(self.name, ()))
@@ -81,3 +87,14 @@ class PeerLaunch(NodeLaunch, frozen=True, kw_only=True):
 
 
 Launch = PeerLaunch | WitnessLaunch | MirrorLaunch
+
+RELOAD_MODE_FILE_NAME = "reload_mode"
+
+
+class ReloadMode(StrEnum):
+    """What a command asks of a node with SIGHUP. It first writes this to the node's data directory."""
+
+    INSTALL = "install"
+    DRY_RUN = "dry_run"
+    REPAIR = "repair"
+    """Like `INSTALL`, and a first start with differing copies may continue as a join."""

@@ -30,6 +30,15 @@ class SharedTable(Struct, frozen=True):
     key: tuple[str, ...]
     columns: dict[str, ColumnType]
 
+    def __eq__(self, other: object) -> bool:
+        """Also compare the order of `columns`, which is that of the values in a row."""
+        if not isinstance(other, SharedTable):
+            return NotImplemented
+        return self.key == other.key and list(self.columns.items()) == list(other.columns.items())
+
+    def __ne__(self, other: object) -> bool:
+        return not self == other
+
 
 class Group(Struct, frozen=True):
     members: tuple[str, ...]

@@ -23,6 +23,8 @@ class Publication(Struct, frozen=True):
     """The time of signing, in milliseconds."""
     nodes: dict[str, Node]
     text: str
+    partners: dict[str, tuple[str, ...]] = {}
+    """For each peer, the other members of its groups."""
 
 
 def describe_nodes(alliance: Alliance) -> dict[str, Node]:
@@ -37,32 +39,37 @@ def describe_nodes(alliance: Alliance) -> dict[str, Node]:
     }
 
 
+def list_partners(alliance: Alliance) -> dict[str, tuple[str, ...]]:
+    partners: dict[str, set[str]] = {}
+    for group in alliance.groups.values():
+        for member in group.members:
+            partners.setdefault(member, set()).update(group.members)
+    return {peer: tuple(sorted(members - {peer})) for peer, members in partners.items()}
+
+
 def merge_nodes(
     alliance: Alliance, own_name: str, published: dict[str, Node], base: dict[str, Node]
 ) -> Alliance:
-    """Return the local `alliance` with the new peers, addresses and generations of `published`.
+    """Return the local `alliance` with the new peers and the addresses of `published`.
 
     `base` has the local nodes at the time of the publication. A later local edit of a node prevails.
     Node `own_name` chooses its standbys itself.
     """
     local = describe_nodes(alliance)
-    peers, addresses, generations = (
-        alliance.peers.copy(),
-        alliance.addresses.copy(),
-        alliance.generations.copy(),
-    )
+    peers, addresses = alliance.peers.copy(), alliance.addresses.copy()
     standbys = alliance.standby_addresses.copy()
     for name, node in published.items():
-        is_new = name not in local and name not in base and node.witness_set in alliance.witness_sets
+        is_new = name not in local and node.witness_set in alliance.witness_sets
         if is_new:
             peers[name] = node.witness_set or ""
         if is_new or (name in local and local[name] == base.get(name)):
             addresses[name] = node.address
             if name != own_name:
                 standbys[name] = node.standby_addresses
-        if node.generation > generations.get(name, 1):
-            generations[name] = node.generation
     standbys = {name: entries for name, entries in standbys.items() if entries}
-    return replace(
-        alliance, peers=peers, addresses=addresses, generations=generations, standby_addresses=standbys
-    )
+    return replace(alliance, peers=peers, addresses=addresses, standby_addresses=standbys)
+
+
+def merge_generations(generations: dict[str, int], others: dict[str, int]) -> dict[str, int]:
+    """Return `generations` with each higher value of `others`."""
+    return generations | {name: value for name, value in others.items() if value > generations.get(name, 1)}

@@ -18,6 +18,8 @@ class KeepAliveSender:
         self.request = KeepAlive(epoch)
         self.state = StandbyState()
         """From the last reply."""
+        self.delivered_digest = b""
+        """The `configuration_digest` of the last request that got a reply."""
         self._client = client
         self._stop_event = Event()
 
@@ -28,7 +30,9 @@ class KeepAliveSender:
     def send_request(self) -> None:
         self.state.wants_switchover = False
         with suppress(MirrorUnavailableError):
-            self.state = self._client.send_request(self.request, REQUEST_TIMEOUT_SECONDS)
+            request = self.request
+            self.state = self._client.send_request(request, REQUEST_TIMEOUT_SECONDS)
+            self.delivered_digest = request.configuration_digest
 
     def close(self) -> None:
         self._stop_event.set()

@@ -111,6 +111,13 @@ class Primary(Replicator[StandbyLink]):
             if not (self._is_silent(link) or self._keep_alive_senders[link].state.is_outdated)
         )
 
+    def are_successors_informed(self) -> bool:
+        """Return whether each standby that could take over has the current `get_configuration_digest`."""
+        digest, senders = self.get_configuration_digest(), self._keep_alive_senders
+        return all(
+            self._is_silent(link) or senders[link].delivered_digest == digest for link in self._in_sync
+        )
+
     def list_snapshot_sources(self) -> list[StandbyClient]:
         """Return the clients of the standbys that have the log. They are idle until `has_database` is set."""
         return [link.client for link in self.links if link.is_waiting_for_database]

@@ -23,11 +23,16 @@ class Announcement(Struct):
     """Only for a receiver that has announced a lower version."""
     error: str = ""
     """Why the sender did not adopt the receiver's publication."""
+    evicted_nodes: frozenset[str] | None = None
+    """The nodes that the sender has deleted from its own alliance.toml. Only a peer's primary has any."""
 
 
 class PublicationSource(Protocol):
-    version: int
-    signed_publication: bytes
+    @property
+    def version(self) -> int: ...
+
+    @property
+    def signed_publication(self) -> bytes: ...
 
 
 def send_announcement(connection: Connection, announcement: Announcement) -> None:
@@ -39,30 +44,49 @@ def decode_announcement(payload: bytes) -> Announcement:
 
 
 class Gossip:
-    def __init__(self, source: PublicationSource, adopt_publication: Callable[[bytes], None]) -> None:
+    def __init__(
+        self,
+        source: PublicationSource,
+        adopt_publication: Callable[[bytes], None],
+        adopt_evictions: Callable[[str, frozenset[str]], None],
+    ) -> None:
         """`adopt_publication` updates `source`, or raises `DejimaError`."""
         self._source = source
         self._adopt_publication = adopt_publication
+        self._adopt_evictions = adopt_evictions
+        self._evicted_nodes: frozenset[str] | None = None
         self.connections: set[Connection] = set()
 
     def add_connection(self, connection: Connection) -> None:
         self.connections.add(connection)
         if self._source.version:
-            send_announcement(connection, Announcement(self._source.version))
+            self._announce(connection)
+
+    def announce_evictions(self, evicted_nodes: frozenset[str]) -> None:
+        previous, self._evicted_nodes = self._evicted_nodes, evicted_nodes
+        if evicted_nodes != previous and self._source.version:
+            for connection in list(self.connections):
+                self._announce(connection)
 
     def handle_frame(self, connection: Connection, payload: bytes) -> None:
         announcement, source = decode_announcement(payload), self._source
-        if announcement.error or announcement.version == source.version:
-            return
-        if announcement.version < source.version:
-            return send_announcement(connection, Announcement(source.version, source.signed_publication))
-        if not announcement.signed_publication:
-            return send_announcement(connection, Announcement(source.version))
         try:
+            if announcement.evicted_nodes is not None:
+                self._adopt_evictions(connection.node, announcement.evicted_nodes)
+            if announcement.error or announcement.version == source.version:
+                return
+            if announcement.version < source.version:
+                return self._announce(connection, source.signed_publication)
+            if not announcement.signed_publication:
+                return self._announce(connection)
             self._adopt_publication(announcement.signed_publication)
         except (DejimaError, OSError) as error:
             logger.warning("publication_refused", extra={"remote": connection.node, "cause": str(error)})
             return send_announcement(connection, Announcement(source.version, error="it refuses the file"))
         logger.info("publication_adopted", extra={"version": source.version})
-        for other in self.connections:
-            send_announcement(other, Announcement(source.version))
+        for other in list(self.connections):
+            self._announce(other)
+
+    def _announce(self, connection: Connection, signed_publication: bytes = b"") -> None:
+        announcement = Announcement(self._source.version, signed_publication, "", self._evicted_nodes)
+        send_announcement(connection, announcement)

@@ -50,7 +50,9 @@ class RemoteMirror:
                 parse_address(self._address), CONNECT_TIMEOUT_SECONDS
             ) as plain_socket:
                 configure_socket(plain_socket)
-                self._socket = self._identity.contexts.client.wrap_socket(plain_socket)
+                contexts = self._identity.contexts
+                self._own_generation = contexts.own_certificate.generation
+                self._socket = contexts.client.wrap_socket(plain_socket)
                 self._socket.setblocking(False)
             self._decoder = FrameDecoder()
             self._certificate = read_certificate(self._socket)
@@ -137,6 +139,8 @@ class RemoteMirror:
         with self._translate_errors():
             if connection := self._socket:
                 self._identity.check_certificate(self._certificate, self._identity.name)
+                if self._identity.contexts.own_certificate.generation != self._own_generation:
+                    raise ConnectionError("it must see this peer's new certificate to revoke the old one")
                 frame = memoryview(encode_frame(payload))
                 while frame:
                     sent_bytes = yield from retry_until_ready(connection, connection.send, frame)

@@ -44,6 +44,8 @@ class TlsIdentity:
         self.name = launch.name
         self.reload_listeners: set[Callable[[], None]] = set()
         """Each open connection repeats `check_certificate` in one."""
+        self.check_generation: Callable[[int], None] = lambda _: None
+        """May raise `ProtocolViolationError` for the generation of an otherwise valid certificate."""
         self.prepare_reload(launch)()
 
     def prepare_reload(self, launch: NodeLaunch) -> Callable[[], None]:
@@ -52,11 +54,16 @@ class TlsIdentity:
         contexts = load_contexts(self.name, launch.alliance, *files)
 
         def apply_reload() -> None:
-            self.contexts, self._alliance = contexts, launch.alliance
-            for listener in list(self.reload_listeners):
-                listener()
+            self.contexts = contexts
+            self.reload_alliance(launch.alliance)
 
         return apply_reload
+
+    def reload_alliance(self, alliance: Alliance) -> None:
+        """Close the connections whose certificates `alliance` or the current authorities do not accept."""
+        self._alliance = alliance
+        for listener in list(self.reload_listeners):
+            listener()
 
     def check_certificate(self, certificate: Certificate, expected_name: str = "") -> None:
         """Raise `ProtocolViolationError` unless `certificate` is valid now.
@@ -75,6 +82,7 @@ class TlsIdentity:
             raise ProtocolViolationError(f"the certificate of {name!r} has expired")
         if not certificate.authorities <= self.contexts.own_certificate.authorities:
             raise ProtocolViolationError(f"an authority was removed after the handshake with {name!r}")
+        self.check_generation(generation)
 
 
 def load_contexts(

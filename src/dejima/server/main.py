@@ -8,6 +8,7 @@ import signal
 import sys
 from collections.abc import Callable
 from contextlib import AsyncExitStack, ExitStack
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -38,7 +39,7 @@ def run_node(launch: Launch, reload_launch: Callable[[], Launch] | None = None) 
     configure_logging(launch.name)
     os.umask(0o077)  # Logs, snapshots and restored databases hold private rows.
     raise_descriptor_limit()
-    signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])  # The reload follows the start.
     with ExitStack() as stack:
         if profile_directory := os.environ.get(PROFILE_DIRECTORY_VARIABLE):
             _start_profiler(stack, Path(profile_directory) / f"{launch.name}-{os.getpid()}.prof")
@@ -71,6 +72,7 @@ async def _serve(launch: Launch, reload_launch: Callable[[], Launch]) -> None:
         except ReplacedError as error:
             logger.warning("demoted", extra={"cause": str(error)})
     # The server may come back without its last commits, so recover exactly as after a crash.
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
     os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
 
 
@@ -78,7 +80,9 @@ async def _start_role(process: NodeProcess, launch: Launch) -> None:
     """Import only the role's own modules: a witness needs no database."""
     if isinstance(launch, PeerLaunch) and launch.replica_count > 1:
         from dejima.server.replica import start_replica
+        from dejima.server.standby_reloads import install_standby_launch
 
+        process.reloader.install_launch = partial(install_standby_launch, process)
         await start_replica(process, launch)
     elif isinstance(launch, PeerLaunch):
         from dejima.server.peer import start_peer

@@ -13,8 +13,11 @@ from dejima.api.server import ClientApis
 from dejima.config.idempotency_secret import read_idempotency_secret
 from dejima.config.launch import Launch, PeerLaunch
 from dejima.database.connect import get_sqlite_path
-from dejima.protocol.membership.plan import Files
+from dejima.database.managed import ManagedDatabase
+from dejima.errors import ConfigurationError
+from dejima.protocol.membership.plan import Files, describe_records
 from dejima.protocol.peer import Peer
+from dejima.protocol.recovery import RecoveredState
 from dejima.replication.monitors import watch_database_server
 from dejima.replication.primary import Primary
 from dejima.replication.transport import PrimaryTransport
@@ -48,6 +51,24 @@ def _select_job_runner(launch: PeerLaunch) -> Callable[..., JobRunner]:
     return partial(WorkerJobRunner, worker_count=launch.trial_workers)
 
 
+def get_current_launch(process: NodeProcess) -> PeerLaunch:
+    assert isinstance(process.launch, PeerLaunch)
+    return process.launch
+
+
+def _install_files(
+    peer: Peer, database: ManagedDatabase, state: RecoveredState, is_promoted: bool, files: Files
+) -> None:
+    """A promoted standby whose rules do not compile keeps those in effect, and reports the refusal."""
+    try:
+        database.run_procedure(peer.install_files(files, state))
+    except ConfigurationError:
+        if not (is_promoted and state.installed):
+            raise
+        database.run_procedure(peer.install_files(describe_records(state.groups, files), state))
+        peer.reconfiguration.reload_files(files)
+
+
 async def start_peer(
     process: NodeProcess,
     launch: PeerLaunch,
@@ -67,17 +88,29 @@ async def start_peer(
     managed_database = resources.enter_context(closing(storage.managed_database))
     scans = resources.enter_context(closing(ChildScanRunner(launch.database_url, managed_database)))
 
+    # A log that was restored to an empty disk is the only record of earlier evictions.
+    records = recovery.state.groups.values()
+    process.reloader.record_nodes(
+        {name for record in records for name in (*record.definition.members, *record.former_members)}
+    )
+    launch = get_current_launch(process)
     files = Files(launch.alliance, launch.peer)
     secret = read_idempotency_secret(Path(launch.private_key_file))
     peer = Peer(files, managed_database, scans, recovery.state, secret, Random(), time.time())
     peer.set_trial_concurrency(1 + launch.trial_workers)  # The server runs one job while workers compute.
-    managed_database.run_procedure(peer.install_files(files, recovery.state))
+    install_files = partial(_install_files, peer, managed_database, recovery.state, primary is not None)
+    install_files(files)
     if primary is not None:
         primary.read_retention_time = recovery.clock.read_time
         primary.has_database.set()
+        process.are_standbys_informed = primary.are_successors_informed
     if mirror_replicator := storage.start_mirror_link(process.report_failure):
         resources.push_async_callback(mirror_replicator.close)
     writer = await storage.start_writer(recovery, primary or mirror_replicator)
+    launch = get_current_launch(process)
+    if files != (files := Files(launch.alliance, launch.peer)):  # A reload came during the wait.
+        install_files(files)
+        peer.reconfiguration.reload_files(files)
     create_transport = Transport if transport is None else lambda *_: transport
     create_job_runner = partial(_select_job_runner(launch), managed_database)
     driver = await start_driver(process, peer, writer, create_job_runner, create_transport)
@@ -116,8 +149,11 @@ async def start_peer(
 
     process.get_fence_reason = lambda: service.get_status().fence_reason
     process.drain = drain
+    process.allow_repairs = peer.reconfiguration.allow_repairs
     service.get_certificate_expiry_time = process.get_certificate_expiry_time
     process.reloader.loaders.append(load_credentials)
     process.reloader.install_launch = service.install_launch
     process.reloader.check_launch = service.check_launch
-    process.reloader.load_initial_files()
+    process.reloader.announce_evictions = process.gossip.announce_evictions
+    process.reloader.load_initial_files(launch)
+    process.reloader.record_nodes()

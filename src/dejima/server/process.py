@@ -11,12 +11,12 @@ from contextlib import AsyncExitStack, suppress
 from functools import partial
 from pathlib import Path
 
-from dejima.config.launch import Launch, NodeLaunch, PeerLaunch
+from dejima.config.launch import RELOAD_MODE_FILE_NAME, Launch, NodeLaunch, PeerLaunch, ReloadMode
 from dejima.errors import DejimaError
 from dejima.runtime.gossip import Gossip
 from dejima.runtime.tls import EXPIRY_NOTICE_SECONDS, TlsIdentity
 from dejima.server.publications import PublicationStore
-from dejima.server.reloads import Reloader
+from dejima.server.reloads import Reloader, list_repairable_groups
 
 EXPIRY_CHECK_SECONDS = 3600
 READY_CHECK_SECONDS = 0.02
@@ -40,26 +40,36 @@ class NodeProcess:
         self.resources = resources
         self._client_expiry_time = math.inf
         self._reload_count = 0
-        self._refusal_timer: asyncio.TimerHandle | None = None
+        self._report_timer: asyncio.TimerHandle | None = None
         self.identity = TlsIdentity(self.launch)
         self.reloader = Reloader(launch, publications)
         self.reloader.loaders.append(self.identity.prepare_reload)
-        self.gossip = Gossip(publications, self.reloader.adopt_publication)
+        self.reloader.hooks.append(self._use_launch)
+        self.gossip = Gossip(publications, self.reloader.adopt_publication, self.reloader.adopt_evictions)
         self.owner = get_directory_owner(launch)
         self.failure: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
         """Setting a result stops the process."""
         self.is_ready: Callable[[], bool] = lambda: True
         self.get_fence_reason: Callable[[], str] = lambda: ""
         self.drain: Callable[[], Awaitable[None]] | None = None
+        self.allow_repairs: Callable[[set[str]], None] = lambda _: None
+        self.are_standbys_informed: Callable[[], bool] = lambda: True
+        """Whether the standbys that could take over know the credentials that this process has removed."""
+
+    def _use_launch(self, launch: Launch) -> None:
+        self.launch = launch
+        self.identity.reload_alliance(launch.alliance)
 
     async def run_until_stopped(self, reload_launch: Callable[[], Launch]) -> None:
         loop = asyncio.get_running_loop()
         stop_event = asyncio.Event()
-        (self.data_directory / "dry_run").unlink(missing_ok=True)
+        (self.data_directory / RELOAD_MODE_FILE_NAME).unlink(missing_ok=True)
         self._erase_refusal()
+        self.reloader.record_nodes()
         loop.add_signal_handler(signal.SIGTERM, stop_event.set)
         loop.add_signal_handler(signal.SIGINT, stop_event.set)
         loop.add_signal_handler(signal.SIGHUP, self._reload_configuration, reload_launch)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])
         self.failure.add_done_callback(lambda _: stop_event.set())
         logger.info("started", extra={"pid": os.getpid(), "address": self.launch.listen_address})
         self._read_client_expiry_time(self.launch)
@@ -114,28 +124,45 @@ class NodeProcess:
             self.failure.set_result(error)
 
     def _reload_configuration(self, reload_launch: Callable[[], Launch]) -> None:
-        """With the file `dry_run`, the command that sent the signal asks only for a check."""
-        dry_run_file = self.data_directory / "dry_run"
+        mode_file = self.data_directory / RELOAD_MODE_FILE_NAME
         self._reload_count += 1
         report = partial(self._report_reload, self._reload_count)
+        previous, certificate = self.reloader.get_accepted_launch(), self.identity.contexts.own_certificate
+
+        def report_activation(cause: str) -> None:
+            if (
+                not cause
+                and mode == ReloadMode.REPAIR
+                and certificate == self.identity.contexts.own_certificate
+            ):
+                self.allow_repairs(list_repairable_groups(previous, self.reloader.get_accepted_launch()))
+            report(cause)
+
         try:
-            is_dry_run = dry_run_file.exists()
-            dry_run_file.unlink(missing_ok=True)
-            (self.reloader.check_files if is_dry_run else self.reloader.reload_files)(reload_launch(), report)
+            mode = mode_file.read_text() if mode_file.exists() else ReloadMode.INSTALL
+            mode_file.unlink(missing_ok=True)
+            if mode == ReloadMode.DRY_RUN:
+                self.reloader.check_files(reload_launch(), report)
+            else:
+                self.reloader.reload_files(reload_launch(), report_activation)
         except (DejimaError, OSError) as error:
             logger.error("reload_failed", extra={"cause": str(error)})
             report(str(error))
 
     def _report_reload(self, number: int, cause: str) -> None:
         """Answer the latest signal in the file `reloaded`. A refusal may quote rows, so it expires."""
-        if number == self._reload_count:
+        if number != self._reload_count:
+            return
+        loop = asyncio.get_running_loop()
+        if self._report_timer is not None:
+            self._report_timer.cancel()
+        if cause:
             self._write_file("reloaded", cause)
-            if self._refusal_timer is not None:
-                self._refusal_timer.cancel()
-            if cause:
-                self._refusal_timer = asyncio.get_running_loop().call_later(
-                    REFUSAL_RETENTION_SECONDS, self._erase_refusal
-                )
+            self._report_timer = loop.call_later(REFUSAL_RETENTION_SECONDS, self._erase_refusal)
+        elif self.are_standbys_informed():
+            self._write_file("reloaded", "")
+        else:
+            self._report_timer = loop.call_later(READY_CHECK_SECONDS, self._report_reload, number, "")
 
     def _erase_refusal(self) -> None:
         with suppress(FileNotFoundError):

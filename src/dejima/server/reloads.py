@@ -1,7 +1,7 @@
 """Switches a running node to other files, either wholly or not at all."""
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import partial
 
 from dejima.config.launch import Launch, PeerLaunch
@@ -17,12 +17,14 @@ logger = logging.getLogger(__name__)
 class Reloader:
     def __init__(self, launch: Launch, publications: PublicationStore) -> None:
         """Every `launch` parameter comes from the node's own files."""
-        self._launch = self._accepted_launch = launch
+        self._launch = self._accepted_launch = self._active_launch = launch
+        self._credentials_launch = publications.raise_generations(launch)
         self._publications = publications
         self.loaders: list[Callable[[Launch], Activation]] = []
         """Each may raise `DejimaError`, and changes nothing."""
         self.hooks: list[Callable[[Launch], None]] = []
-        """Each is part of every activation."""
+        """Each is part of every activation, and also follows each change of the published nodes."""
+        self.announce_evictions: Callable[[frozenset[str]], None] = lambda _: None
         self.install_launch: Callable[[Launch, Activation, Callable[[str], None]], None] = _install_at_once
         """A peer first checks the launch's rules. See `InstallationRequest` for the two callbacks."""
         self.check_launch: Callable[[Launch, Callable[[str], None]], None] = lambda _, report: report("")
@@ -31,11 +33,21 @@ class Reloader:
         self._accepted: Activation | None = None
 
     def get_accepted_launch(self) -> Launch:
-        return self._accepted_launch
+        """Return the launch whose credentials this node accepts. Of a publication, it has the generations."""
+        return self._credentials_launch
 
-    def load_initial_files(self) -> None:
-        """Prepare the return to the first launch. Call this after adding the loaders."""
+    def load_initial_files(self, started_launch: Launch) -> None:
+        """Call this after adding the loaders. It reloads if `started_launch` is no longer current."""
         self._active = self._accepted = self._prepare_activation(self._launch)
+        if started_launch != self._publications.merge_into(self._launch):
+            self.reload_files(self._launch)
+
+    def record_nodes(self, names: Collection[str] = ()) -> None:
+        """Remember that this node's own file has listed `names` and its current nodes."""
+        self._publications.store_known_nodes([*names, *self._accepted_launch.alliance.addresses])
+        self.announce_evictions(self._publications.list_evicted_nodes(self._accepted_launch))
+        if names:
+            self._run_hooks()
 
     def reload_files(self, launch: Launch, report: Callable[[str], object] = lambda _: None) -> None:
         """Raise `DejimaError`, or call `report` with "" at the activation and with the cause at a refusal."""
@@ -55,7 +67,24 @@ class Reloader:
     def adopt_publication(self, signed_publication: bytes) -> None:
         """This does not read the node's configuration again, which may have unfinished edits."""
         self._publications.store_publication(signed_publication, self._launch)
+        self._reload_published_nodes()
+
+    def adopt_evictions(self, peer: str, evicted_nodes: frozenset[str]) -> None:
+        previous = self._publications.merge_into(self._launch)
+        self._publications.store_eviction_report(peer, evicted_nodes)
+        if self._publications.merge_into(self._launch) != previous:
+            self._reload_published_nodes()
+
+    def _reload_published_nodes(self) -> None:
+        """A revocation takes effect at once, even if the installation waits or is refused."""
+        self._run_hooks()
         self.reload_files(self._launch)
+
+    def _run_hooks(self) -> None:
+        merged = self._publications.merge_into(self._active_launch)
+        self._credentials_launch = self._publications.raise_generations(self._active_launch)
+        for hook in self.hooks:
+            hook(merged)
 
     def _activate(self, activation: Activation, report: Callable[[str], object]) -> None:
         self._active = activation
@@ -65,6 +94,7 @@ class Reloader:
     def _finish_reload(self, activation: Activation, report: Callable[[str], object], cause: str) -> None:
         if not cause:
             self._accepted, self._accepted_launch = activation, self._launch
+            self.record_nodes()
             return logger.info("credentials_reloaded")
         logger.error("reload_failed", extra={"cause": cause.partition("\n")[0]})  # Later lines show rows.
         self._launch = self._accepted_launch
@@ -82,13 +112,27 @@ class Reloader:
         activations = [load(merged) for load in self.loaders]
 
         def activate_launch() -> None:
-            self._launch = launch
+            self._launch = self._active_launch = launch
             for activate in activations:
                 activate()
-            for hook in self.hooks:
-                hook(merged)
+            self._run_hooks()
 
         return activate_launch
+
+
+def list_repairable_groups(previous: Launch, launch: Launch) -> set[str]:
+    """Return the groups that a reload is about: those that it edits, or all if it changes nothing."""
+    if not (isinstance(previous, PeerLaunch) and isinstance(launch, PeerLaunch)):
+        return set()
+
+    def describe_group(entry: PeerLaunch, name: str) -> object:
+        return entry.alliance.groups.get(name), [share for share in entry.peer.shares if share.group == name]
+
+    return {
+        name
+        for name in launch.alliance.get_groups(launch.name)
+        if launch == previous or describe_group(previous, name) != describe_group(launch, name)
+    }
 
 
 def _install_at_once(launch: Launch, activate: Activation, on_finished: Callable[[str], None]) -> None:

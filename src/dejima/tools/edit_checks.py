@@ -32,13 +32,9 @@ def list_edits(
         launch, previous = msgspec.json.decode(file.read_bytes(), type=PeerLaunch), None
         if previous_files.get(file) and Path(launch.data_directory, "lock").exists():
             previous = msgspec.json.decode(previous_files[file], type=PeerLaunch)
-        if previous is None or _describe_rules(previous) != _describe_rules(launch):
+        if previous is None or previous.describe_rules() != launch.describe_rules():
             edits[name] = Edit(previous, launch)
     return edits
-
-
-def _describe_rules(launch: PeerLaunch) -> object:
-    return launch.peer, launch.alliance.get_groups(launch.name)
 
 
 def check_edits(directory: Path, edits: dict[str, Edit], running_nodes: Container[str]) -> None:

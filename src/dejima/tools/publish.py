@@ -12,7 +12,7 @@ from dejima.config.alliance import ALLIANCE_FILE_NAME, load_alliance
 from dejima.config.document import read_text
 from dejima.config.launch import NodeLaunch
 from dejima.config.model import Alliance
-from dejima.config.publication import PUBLISHER_NAME, Publication, describe_nodes
+from dejima.config.publication import PUBLISHER_NAME, Publication, describe_nodes, list_partners
 from dejima.runtime.connection import Connection
 from dejima.runtime.framing import NODE_GREETING
 from dejima.runtime.gossip import Announcement, decode_announcement, send_announcement
@@ -43,7 +43,9 @@ def publish_alliance(directory: Path, key_file: Path) -> dict[str, str]:
         )
         identity = TlsIdentity(launch)
     version, text = time.time_ns() // 1_000_000, read_text(directory / ALLIANCE_FILE_NAME)
-    content = msgpack.encode(Publication(alliance.name, version, describe_nodes(alliance), text))
+    content = msgpack.encode(
+        Publication(alliance.name, version, describe_nodes(alliance), text, list_partners(alliance))
+    )
     announcement = Announcement(version, certificates.sign_document(authority, content))
     return asyncio.run(_send_to_nodes(alliance, identity, announcement))
 

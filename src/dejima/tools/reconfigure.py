@@ -8,6 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from dejima.config.alliance import list_nodes, load_alliance
+from dejima.config.launch import RELOAD_MODE_FILE_NAME, ReloadMode
 from dejima.errors import DejimaError
 from dejima.protocol.interface import PeerStatus
 from dejima.tools import cluster
@@ -47,7 +48,7 @@ def reload_nodes(
         # The host of a mirror process has the peer's files without its data.
         peers = [name for name in peers if f"{name}.mirror" not in mirrors or nodes[name].exists()]
         others = {name: path for name, path in nodes.items() if name not in alliance.peers} | mirrors
-        _signal_nodes({name: nodes[name] for name in peers}, deadline)
+        _signal_nodes({name: nodes[name] for name in peers}, deadline, ReloadMode.REPAIR)
         _signal_nodes(others, deadline)
         return peers
     manifest = _reload_cluster(directory, host, deadline)
@@ -71,8 +72,8 @@ def _reload_cluster(directory: Path, host: str | None, deadline: float) -> Manif
         check_edits(directory, {name: edits[name] for name in edits.keys() - unchecked.keys()}, running)
         checked = {name: path for name, path in running.items() if name not in unchecked}
         edited = {name: path for name, path in running.items() if name in edits}
-        _signal_nodes(checked, deadline, is_dry_run=True)
-        _signal_nodes(edited, deadline)
+        _signal_nodes(checked, deadline, ReloadMode.DRY_RUN)
+        _signal_nodes(edited, deadline, ReloadMode.REPAIR)
     except ReloadPendingError:
         raise
     except DejimaError:
@@ -81,24 +82,27 @@ def _reload_cluster(directory: Path, host: str | None, deadline: float) -> Manif
         with suppress(DejimaError):
             _signal_nodes(edited, deadline)
         raise
-    _signal_nodes({name: path for name, path in running.items() if name not in edited}, deadline)
+    launch_files = map(run_directory.get_launch_file, running)
+    is_unchanged = all(previous.get(file) == file.read_bytes() for file in launch_files)
+    others = {name: path for name, path in running.items() if name not in edited}
+    _signal_nodes(others, deadline, ReloadMode.REPAIR if is_unchanged else ReloadMode.INSTALL)
     return manifest
 
 
-def _signal_nodes(data_directories: dict[str, Path], deadline: float, *, is_dry_run: bool = False) -> None:
+def _signal_nodes(
+    data_directories: dict[str, Path], deadline: float, mode: ReloadMode = ReloadMode.INSTALL
+) -> None:
     """Return once all nodes have accepted their files, and raise `ClusterError` once all have answered."""
     pids = {name: _require_ready_pid(name, path) for name, path in data_directories.items()}
     for name, path in data_directories.items():
         (path / "reloaded").unlink(missing_ok=True)
-        (path / "dry_run").unlink(missing_ok=True)
-        if is_dry_run:
-            (path / "dry_run").touch()
+        (path / RELOAD_MODE_FILE_NAME).write_text(mode)
         os.kill(pids[name], signal.SIGHUP)
     causes: dict[str, str] = {}
     while remaining := [name for name in data_directories if name not in causes]:
         if time.monotonic() > deadline and any(causes.values()):
             break
-        if time.monotonic() > deadline and is_dry_run:
+        if time.monotonic() > deadline and mode is ReloadMode.DRY_RUN:
             raise ClusterError(f"{remaining[0]} has not finished the check of its files, so nothing changed")
         if time.monotonic() > deadline:
             raise ReloadPendingError(f"{remaining[0]} is still installing its files")

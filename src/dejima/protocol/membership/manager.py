@@ -1,6 +1,6 @@
 """Brings the configuration in effect in line with a member's files. Without a difference it is inactive."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from functools import partial
 from random import Random
 from typing import Any
@@ -163,6 +163,10 @@ class Reconfiguration:
         self.is_active = True
         self._activate_if_stalled()
 
+    def allow_repairs(self, groups: Container[str]) -> None:
+        """Let the current installation turn a first start of `groups` with differing copies into a join."""
+        self._negotiator.repairable_groups = groups
+
     def record_comparison(self, name: str, *, are_copies_equal: bool) -> None:
         """Suspend the group `name` if its copies differ, and otherwise repeat the switch that resumes it."""
         stage, proposal = self.records[name].stage, self.proposals.get(name)
@@ -267,6 +271,7 @@ class Reconfiguration:
         for name in self._groups.records | self.proposals:
             self._source.end_sessions(name)
             self._negotiator.restart_proposal(name)
+        self._negotiator.repairable_groups = ()
         self._groups.notify_listeners()
 
     def observe_commits(self, entries: list[QueuedCommit], position: int) -> Procedure[None]:
@@ -322,7 +327,9 @@ class Reconfiguration:
 
     def add_progress(self, status: PeerStatus) -> PeerStatus:
         installer = self._installer
-        status.groups = dict.fromkeys(self._groups.states, "")
+        for name in self._groups.states:
+            members = ", ".join(self._negotiator.list_suspended_members(name))
+            status.groups[name] = members and f"it is stopped at {members}, whose status gives the cause"
         if installer.pending or installer.error:
             status.changes["peer.toml"] = installer.error or (
                 "migrating" if self._runner.is_paused else "installing"

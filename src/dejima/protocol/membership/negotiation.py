@@ -4,6 +4,7 @@ Offers only trigger a switch, which checks everything again. The exception is a 
 can change before it, so equal checksums in the offers are enough.
 """
 
+from collections.abc import Container
 from dataclasses import dataclass
 from random import Random
 
@@ -48,13 +49,18 @@ class Negotiator:
         self.proposals: dict[str, Proposal] = {}
         self._finished_nonces: RecentMap[int, float] = RecentMap(4096)
         """Until when the late offers of each finished proposal must not start another scan."""
+        self._suspension_times: dict[tuple[str, str], float] = {}
+        """By group and member, when that member last reported that it has stopped the group."""
+        self.repairable_groups: Container[str] = ()
 
     def restart_proposal(self, name: str) -> None:
         """Drop the proposal for group `name`, and make a new one if the files ask for a change.
 
-        A first start with differing copies continues as a join, during which members can repair their rows.
+        For `repairable_groups`, a first start with differing copies continues as a join, during which
+        members can repair their rows.
         """
-        if (proposal := self.proposals.pop(name, None)) and proposal.has_other_initial_rows():
+        proposal = self.proposals.pop(name, None)
+        if name in self.repairable_groups and proposal and proposal.has_other_initial_rows():
             self._begin_join(name)
         self._receivers.stop_copy(name)
         if not self._switches.is_switching(name):
@@ -69,7 +75,14 @@ class Negotiator:
         if self._groups.records[name].stage is Stage.INITIAL:
             self._groups.set_stage(name, Stage.JOINING)
 
+    def list_suspended_members(self, name: str) -> list[str]:
+        """Return the other members that have stopped group `name`."""
+        min_time = self._clock.now - _OFFER_LIFETIME_TICKS * TICK_SECONDS
+        times = self._suspension_times
+        return sorted(member for group, member in times if group == name and times[group, member] > min_time)
+
     def finish_proposal(self, name: str) -> None:
+        self._suspension_times = {key: time for key, time in self._suspension_times.items() if key[0] != name}
         if name in self.proposals:
             for nonce in self.proposals[name].collect_nonces().values():
                 self._finished_nonces.put(nonce, self._clock.now + _OFFER_LIFETIME_TICKS * TICK_SECONDS)
@@ -81,6 +94,9 @@ class Negotiator:
             expiry_time = self._finished_nonces.get(offer.nonce) or 0.0  # An idle peer counts no ticks.
             if not offer.is_requested or self._clock.now < expiry_time:
                 return
+        if offer.stage is Stage.SUSPENDED and self._groups.has_member(name, sender):
+            self._suspension_times[name, sender] = self._clock.now
+        if name not in self.proposals:
             if not self._answer_offer(sender, offer):
                 return
             self._create_proposal(name, is_requested=False)

@@ -18,6 +18,7 @@ from dejima.database.scans import GroupSummary, Scan, ScanError, ScanRunner, Tab
 from dejima.protocol.apply.queue import QueuedCommit, ViewChanges
 from dejima.protocol.clock import Clock
 from dejima.protocol.membership.groups import Groups
+from dejima.protocol.membership.plan import PROPOSED_SUFFIX
 from dejima.protocol.messages import Stage
 from dejima.transactions import Refusal
 
@@ -36,6 +37,16 @@ def _is_relayed(step: Step, changes: dict[str, list[RowChange]], view: str, grou
         return False
     keys = {change[:2] for group in groups for change in expand_changes(changes.get(group, []))}
     return all(change[:2] in keys for change in expand_changes(changes.get(view, [])))
+
+
+def _merge_awaited_groups(awaited_groups: dict[str, tuple[str, ...]]) -> dict[str, tuple[str, ...]]:
+    """An input that can hide a row from a proposed view withdraws it, so the group waits for that too."""
+    merged: dict[str, tuple[str, ...]] = {}
+    for view, inputs in awaited_groups.items():
+        group = view.removesuffix(PROPOSED_SUFFIX)
+        if others := {*merged.get(group, ()), *inputs} - ({group} if view != group else set()):
+            merged[group] = tuple(sorted(others))
+    return merged
 
 
 class TrackedCopy:
@@ -165,6 +176,8 @@ class Tracker:
                 if not _is_relayed(step, result.get_net_changes(), view, visible):
                     visible = visible | {view: result.changes[view]}
             result.changes = visible
+            if result.awaited_groups:
+                result.awaited_groups = _merge_awaited_groups(result.awaited_groups)
         return view_changes
 
     def _is_reserved(self, view: str) -> bool:

@@ -1,6 +1,8 @@
 """Keeps a member from sending what its files no longer share, while a group's old definition is in effect."""
 
+from contextlib import suppress
 from dataclasses import dataclass
+from decimal import Decimal, InvalidOperation
 
 from dejima.changes import Row, RowChange
 from dejima.config.model import SharedTable
@@ -70,23 +72,35 @@ def _is_still_shared(
     """Return whether the same step writes each new value of `changes` to the `proposed` table too."""
     if proposed is None:
         return not changes
-    kept = {name for name, kind in table.columns.items() if proposed.columns.get(name) is kind}
+    kept = table.columns.keys() & proposed.columns.keys()
     added = proposed.columns.keys() - table.columns.keys()
+    retyped = {name for name in kept if table.columns[name] is not proposed.columns[name]}
     common_key = [name for name in table.key if name in kept]
     shared_values = set()
     for row in proposed_rows:
-        values = dict(zip(proposed.columns, row, strict=True))
+        values = _convert_row(row, proposed, retyped)
         key = tuple(values[name] for name in common_key)
         # An added column may be a dropped one under a new name.
         shared_values |= {(key, name if name in kept else "", values[name]) for name in kept | added}
     for _, _, before, after in changes:
         if after is None:
             continue
-        values = dict(zip(table.columns, after, strict=True))
+        values = _convert_row(after, table, retyped)
+        old_values = _convert_row(before, table, retyped) if before else {}
         key = tuple(values[name] for name in common_key)
-        for (name, value), old_value in zip(values.items(), before or [None] * len(after), strict=True):
-            has_new_type = name in proposed.columns and name not in kept
-            is_shared = has_new_type or (key, name if name in kept else "", value) in shared_values
-            if value is not None and value != old_value and not is_shared:
+        for name, value in values.items():
+            is_shared = (key, name if name in kept else "", value) in shared_values
+            if value is not None and value != old_values.get(name) and not is_shared:
                 return False
     return True
+
+
+def _convert_row(row: Row, table: SharedTable, retyped_columns: set[str]) -> dict[str, object]:
+    """Return the values of `row` by column. Those of `retyped_columns` compare as numbers or as text."""
+    values: dict[str, object] = dict(zip(table.columns, row, strict=True))
+    for name in retyped_columns:
+        if values[name] is not None and not isinstance(values[name], int | bytes):
+            values[name] = text = str(values[name])
+            with suppress(InvalidOperation):
+                values[name] = number if (number := Decimal(text)).is_finite() else text
+    return values

@@ -18,6 +18,7 @@ from dejima.protocol.interface import ProtocolViolationError
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.groups import Groups
+from dejima.protocol.membership.plan import needs_switch
 from dejima.protocol.membership.roster import Roster, compute_distances
 from dejima.protocol.messages import Delegate, DelegateReply, TurnGrant
 from dejima.protocol.outbox import Outbox
@@ -131,14 +132,17 @@ class ContentionRouter:
         return self.queues[host]
 
     def _get_next_hops(self, host: str) -> dict[str, str]:
-        """Return, for each group that has one, a member that is nearer to `host` than this peer is."""
+        """Return, for each group that has one, a member that is nearer to `host` than this peer is.
+
+        A group with a pending change has none: only a trial here shows whether a write is still shared.
+        """
         if host not in self._next_hops:
             distances = compute_distances(self._roster.alliance.groups.values(), host)
             self._next_hops[host] = {
                 name: member
                 for name, group in self._groups.states.items()
                 for member in group.others
-                if group.is_started
+                if not needs_switch(self._groups.records[name], self._groups.targets[name])
                 and member in distances
                 and distances[member] < distances[self._roster.name]
             }
