@@ -3,6 +3,7 @@
 import logging
 from collections.abc import Callable, Collection
 from functools import partial
+from typing import NamedTuple
 
 from dejima.config.launch import Launch, PeerLaunch
 from dejima.errors import DejimaError
@@ -14,10 +15,18 @@ Activation = Callable[[], None]
 logger = logging.getLogger(__name__)
 
 
+class _Reload(NamedTuple):
+    launch: Launch
+    activation: Activation
+    report: Callable[[str], object]
+
+
 class Reloader:
     def __init__(self, launch: Launch, publications: PublicationStore) -> None:
         """Every `launch` parameter comes from the node's own files."""
-        self._launch = self._accepted_launch = self._active_launch = launch
+        self._accepted_launch = self._active_launch = launch
+        self._latest: _Reload | None = None
+        """The last reload, until it has finished."""
         self._credentials_launch = publications.raise_generations(launch)
         self._publications = publications
         self.loaders: list[Callable[[Launch], Activation]] = []
@@ -31,6 +40,10 @@ class Reloader:
         """Reports why `install_launch` would refuse the launch's migration, or ""."""
         self._active: Activation | None = None
         self._accepted: Activation | None = None
+
+    @property
+    def _launch(self) -> Launch:
+        return self._latest.launch if self._latest else self._accepted_launch
 
     def get_accepted_launch(self) -> Launch:
         """Return the launch whose credentials this node accepts. Of a publication, it has the generations."""
@@ -52,12 +65,16 @@ class Reloader:
     def reload_files(self, launch: Launch, report: Callable[[str], object] = lambda _: None) -> None:
         """Raise `DejimaError`, or call `report` with "" at the activation and with the cause at a refusal."""
         activation = self._prepare_activation(launch)
-        self.install_launch(
-            self._publications.merge_into(launch),
-            partial(self._activate, activation, report),
-            partial(self._finish_reload, activation, report),
-        )
-        self._launch = launch
+        previous, self._latest = self._latest, _Reload(launch, activation, report)
+        try:
+            self.install_launch(
+                self._publications.merge_into(launch),
+                partial(self._activate, self._latest),
+                partial(self._finish_reload, self._latest),
+            )
+        except DejimaError:
+            self._latest = previous
+            raise
 
     def check_files(self, launch: Launch, report: Callable[[str], None]) -> None:
         """Like `reload_files` without any effect. Rules are compiled only together with a new migration."""
@@ -78,7 +95,7 @@ class Reloader:
     def _reload_published_nodes(self) -> None:
         """A revocation takes effect at once, even if the installation waits or is refused."""
         self._run_hooks()
-        self.reload_files(self._launch)
+        self.reload_files(self._launch, self._latest.report if self._latest else lambda _: None)
 
     def _run_hooks(self) -> None:
         merged = self._publications.merge_into(self._active_launch)
@@ -86,22 +103,26 @@ class Reloader:
         for hook in self.hooks:
             hook(merged)
 
-    def _activate(self, activation: Activation, report: Callable[[str], object]) -> None:
-        self._active = activation
-        activation()
-        report("")
+    def _activate(self, reload: _Reload) -> None:
+        self._active = reload.activation
+        reload.activation()
+        reload.report("")
 
-    def _finish_reload(self, activation: Activation, report: Callable[[str], object], cause: str) -> None:
+    def _finish_reload(self, reload: _Reload, cause: str) -> None:
+        """If a newer reload has replaced a refused one, only the newer one rolls back and reports."""
+        if is_latest := reload is self._latest:
+            self._latest = None
         if not cause:
-            self._accepted, self._accepted_launch = activation, self._launch
+            self._accepted, self._accepted_launch = reload.activation, reload.launch
             self.record_nodes()
             return logger.info("credentials_reloaded")
         logger.error("reload_failed", extra={"cause": cause.partition("\n")[0]})  # Later lines show rows.
-        self._launch = self._accepted_launch
-        if self._active is activation and self._accepted is not None:
+        if not is_latest:
+            return
+        if self._accepted is not None and self._active is not self._accepted:
             self._active = self._accepted
             self._accepted()
-        report(cause)
+        reload.report(cause)
 
     def _prepare_activation(self, launch: Launch) -> Activation:
         running, reloaded = _get_fixed_values(self._launch), _get_fixed_values(launch)
@@ -112,7 +133,7 @@ class Reloader:
         activations = [load(merged) for load in self.loaders]
 
         def activate_launch() -> None:
-            self._launch = self._active_launch = launch
+            self._active_launch = launch
             for activate in activations:
                 activate()
             self._run_hooks()
