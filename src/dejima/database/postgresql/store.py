@@ -32,10 +32,12 @@ from dejima.database.postgresql.sequences import SequenceTracker
 from dejima.database.postgresql.tables import StoredTable
 from dejima.database.postgresql.triggers import REPLAY_SETTINGS
 from dejima.database.postgresql.values import encode_parameters
-from dejima.errors import DatabaseUnavailableError, StorageError
+from dejima.errors import DatabaseUnavailableError, LogGapError, StorageError
 from dejima.sql.catalog import NOTIFICATION_TABLE, Table
 
 RETRY_INTERVAL_SECONDS = 0.2
+_REFUSAL_CLASSES = ("22", "23", "42", "55")
+"""The SQLSTATE classes of an apply that fails because of the member's rows or schema."""
 _SETTINGS = {
     **REPLAY_SETTINGS,
     # Every statement finds its rows by key, so its plan must not depend on the size that a table once had.
@@ -146,9 +148,7 @@ class PostgresqlStore:
         prepared_ids = self.prepared.transaction_ids
         is_prepared = bool(prepared_ids) and any(commit.transaction_id in prepared_ids for commit in commits)
         if is_prepared and len(commits) > 1:
-            for commit_position, commit in enumerate(commits, position - len(commits) + 1):
-                self.apply_commits([commit], commit_position, now)
-            return
+            return self._apply_separately(commits, position, now)
         for operations in _group_operations(commits) if self.is_recovering else ():
             self.reserve_keys(operations)
         results = {_digest_key(key): result for commit in commits for key, result in commit.results}
@@ -170,11 +170,20 @@ class PostgresqlStore:
         if is_prepared:
             self._store_state(partial(self._try_prepared, commits[0], statements, replay), state)
             prepared_ids.discard(commits[0].transaction_id)
-        else:
+            return
+        try:
             self._store_state(partial(self._try_statements, statements + replay), state)
-            if replay and replay[0][0] == SEND_SQL:
-                for sql, rows in list_repetitions(commits):
-                    self._try_statements([(sql, [rows])])
+        except LogGapError:
+            if len(commits) < 2:
+                raise
+            return self._apply_separately(commits, position, now)  # Keeps those before the refused one.
+        if replay and replay[0][0] == SEND_SQL:
+            for sql, rows in list_repetitions(commits):
+                self._try_statements([(sql, [rows])])
+
+    def _apply_separately(self, commits: Sequence[Commit], position: int, now: float) -> None:
+        for commit_position, commit in enumerate(commits, position - len(commits) + 1):
+            self.apply_commits([commit], commit_position, now)
 
     def _try_prepared(
         self, commit: Commit, statements: list[Statement], replay: list[Statement]
@@ -230,8 +239,11 @@ class PostgresqlStore:
                 if sqlstate in (DEADLOCK_DETECTED, QUERY_CANCELED):
                     continue
                 cause = "one names a missing row" if sqlstate == ROW_COUNT_MISMATCH else describe_cause(error)
+                error_type = StorageError if sqlstate else DatabaseUnavailableError
+                if sqlstate.startswith(_REFUSAL_CLASSES):
+                    error_type = LogGapError
+                    cause += '. See "A commit that cannot be applied" in docs/postgresql.md'
                 if not self.repeats_failures:
-                    error_type = StorageError if sqlstate else DatabaseUnavailableError
                     raise error_type(f"applying commits up to position={state.position} failed: {cause}")
                 self._set_problem(f"decided commits cannot be applied: {cause}")
                 waiting.sleep(RETRY_INTERVAL_SECONDS)
