@@ -38,7 +38,6 @@ def cluster(module_cluster):
     return module_cluster
 
 
-@pytest.mark.xfail(strict=True)
 def test_volatile_function_of_a_read_only_token_sees_one_snapshot(cluster, connect, read_token):
     with cluster.connect_database("a") as direct, ThreadPoolExecutor(1) as pool, ExitStack() as cleanup:
         direct.execute("SELECT pg_advisory_lock(1)")
@@ -49,7 +48,6 @@ def test_volatile_function_of_a_read_only_token_sees_one_snapshot(cluster, conne
     assert result.result() == [([0, 0],)]
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize(
     ("sql", "mode"),
     [("UPDATE cab SET fare = 1", "ShareLock"), ("INSERT INTO ride VALUES (1)", "ExclusiveLock")],

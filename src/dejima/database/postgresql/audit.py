@@ -174,7 +174,7 @@ class Auditor:
         if query.audit_version is not self.version:
             self.refresh_code(connection)
             self._check_trace_settings(query.sql)
-            query.claim_lock = self._find_claim_lock(query.sql)
+            query.claim_lock = self.find_claim_lock(query.sql)
             query.audit_scope, query.audit_version = self.find_scope(query.sql), self.version
         scope: AuditScope | None = query.audit_scope
         return scope
@@ -229,7 +229,7 @@ class Auditor:
         policies = self._code.policies
         return self._find_names(set().union(*(policies[name] for name in names & policies.keys())), policies)
 
-    def _find_claim_lock(self, sql: str) -> ClaimLock | None:
+    def find_claim_lock(self, sql: str) -> ClaimLock | None:
         """Return the lock that keeps a function's SKIP LOCKED from meeting the rows of another trial."""
         if not (claiming_functions := self._code.claiming_functions):
             return None

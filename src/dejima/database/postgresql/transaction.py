@@ -74,7 +74,7 @@ class TrialTransaction:
             statements = self._replayer.list_statements(operations)
             calls = [(self._connection.get_command(sql), [rows]) for sql, rows in statements]
             if (tables := self._auditor.claimed_tables) and any(each[0] in tables for each in operations):
-                self._queue.append(ClaimLock.SHARED.build_call())
+                self._queue.append(ClaimLock.SHARED.build_trial_call())
             if self._replayer.needs_replica_role(operations):
                 self._queue += [
                     _DISABLE_TRIGGERS,

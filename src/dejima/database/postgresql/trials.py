@@ -254,7 +254,7 @@ class TrialRunner(TrialState):
         """Call this after `Auditor.get_scope`."""
         if query.claim_lock is not None:
             self.transaction.queue_begin()
-            self.connection.queue.append(query.claim_lock.build_call())
+            self.connection.queue.append(query.claim_lock.build_trial_call())
 
     def prepare_origin_call(self, origin_setting: bytes) -> Call:
         return self.connection.get_command(SET_ORIGIN_SQL), [origin_setting]

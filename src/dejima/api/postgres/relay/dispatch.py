@@ -219,6 +219,8 @@ class Dispatcher:
             and await self._hot_rows.try_write(execution)
         ):
             return
+        if is_single_write and transaction is None and not self._has_write_token:
+            execution.calls.append(calls.USE_ONE_SNAPSHOT)  # No lock orders the queries of its functions.
         # The peer ends each request with Sync, so a portal that is used later needs a block too.
         needs_block = (command.execution or is_bound) and (statement.may_write or not is_alone)
         if transaction is None and needs_block and not (statement.forbids_block and command.execution):

@@ -455,6 +455,8 @@ class Transaction:
     ) -> tuple[bytes | None, LockSet]:
         """Return the result of `_send_command`, and the locks that the statement has yet to take."""
         command, statement = execution.command, execution.statement
+        if statement.may_write and (claim_lock := self._planner.find_claim_lock(statement.query)):
+            execution.calls.append(self._backend.build_call(claim_lock.build_sql(timeout="0")))
         if query.audit_scope is not None:
             execution.calls += [AVOID_WORKERS, ACTIVITY_CALL]
         locks: LockSet = {}

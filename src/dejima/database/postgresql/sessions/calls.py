@@ -10,6 +10,7 @@ SAVEPOINT, RELEASE, ROLLBACK_TO = (
 )
 RUN_DEFERRED_WORK = build_call(b"SET CONSTRAINTS ALL IMMEDIATE")
 SET_READ_ONLY = build_call(b"SET transaction_read_only = on")
+USE_ONE_SNAPSHOT = build_call(b"SET transaction_isolation = 'repeatable read'")
 SET_READ_WRITE = build_call(b"SET transaction_read_only = off")
 AVOID_WORKERS = build_call(b"SET LOCAL max_parallel_workers_per_gather = 0")
 """The server's report of a statement's activity omits the scans of parallel workers."""

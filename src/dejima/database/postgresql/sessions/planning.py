@@ -11,6 +11,7 @@ from dejima.changes import READ, LockSet
 from dejima.database.execution import SqlExecutor
 from dejima.database.feed import decode_batches, list_schemas
 from dejima.database.postgresql.audit import Auditor, AuditScope
+from dejima.database.postgresql.claim_locks import ClaimLock
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.sequences import SequenceTracker
@@ -156,6 +157,9 @@ class SessionPlanner:
                 self._scopes.clear()
             self._scopes[statement.names] = self._auditor.find_scope(statement.query)
         return self._scopes[statement.names]
+
+    def find_claim_lock(self, sql: str) -> ClaimLock | None:
+        return self._auditor.find_claim_lock(sql)
 
     def add_table_locks(self, names: Iterable[str], locks: LockSet) -> None:
         for name in names:
