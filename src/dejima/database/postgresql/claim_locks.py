@@ -1,7 +1,7 @@
 """The advisory lock that orders trials and sessions around a function of the member that claims rows.
 
-With SKIP LOCKED or NOWAIT, the server treats a row that another transaction has locked as taken, although that one
-may roll back. Such a function therefore runs only while no other can hold a row of its tables.
+With SKIP LOCKED or NOWAIT, the server treats a row that another transaction has locked as taken, although
+that one may roll back. Such a function therefore runs only while no other holds a row of its tables.
 """
 
 from enum import Enum
