@@ -7,7 +7,7 @@ import psycopg
 import pytest
 from msgspec.structs import replace
 
-from dejima.config.model import Alliance, PeerConfig
+from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Share, SharedTable
 from dejima.database import migration_events, migration_steps
 from dejima.database.connect import get_sqlite_path, open_database
 from dejima.database.feed import add_feed_schema, decode_batches, encode_batch, list_schemas
@@ -292,3 +292,25 @@ def test_feed_continues_across_many_migrations():
     entry, _ = encode_batch([Commit("write", [("report", None, ("value",))], [])])
     [commit] = decode_batches([(1, entry)], 0, list_schemas(encoded, []), frozenset())
     assert commit.transactions == {"write": [("report", None, {"column_2": "value"})]}
+
+
+@pytest.mark.xfail(strict=True, reason="the check ignores Datalog constraints")
+@pytest.mark.parametrize("dialect", ["sqlite", "postgres"])
+def test_script_must_satisfy_the_datalog_constraints(request, tmp_path, dialect):
+    url = f"sqlite:///{tmp_path}/a.db" if dialect == "sqlite" else request.getfixturevalue("postgresql_url")
+    rules = """source cab('ID':int). source ban('ID':int). view item('ID':int).
+    item(I) :- cab(I). +cab(I) :- item(I), not cab(I). -cab(I) :- cab(I), not item(I).
+    _|_ :- item(I), ban(I)."""
+    schema = "CREATE TABLE cab (id INT PRIMARY KEY); CREATE TABLE ban (id INT); INSERT INTO cab VALUES (1)"
+    group = Group(("a", "b"), {"item": SharedTable(("id",), {"id": ColumnType.INTEGER})})
+    alliance = replace(ALLIANCE, groups={"g": group})
+    config = PeerConfig(
+        "a", "peer.toml", (Share("g", "item", datalog="item.dl", datalog_text=rules),), schema
+    )
+    open_database(alliance, config, url, durable=False).close()
+
+    scripts = (f"INSERT INTO ban VALUES ({key})" for key in (1, 2))
+    verdicts = [
+        next(check_migration(url, alliance, replace(config, migration_sql=sql), [])) for sql in scripts
+    ]
+    assert [each.refusal for each in verdicts] == ["it would violate the constraint on line 3 of g.item", ""]

@@ -63,7 +63,7 @@ def test_log_has_no_value_of_a_refused_migration(start_alliance, postgresql_peer
     result = run_migration(cluster, "ALTER TABLE note ALTER body TYPE int USING body::int")
     assert result.returncode == 1
     assert "secret" in result.stdout + result.stderr
-    assert "secret" not in cluster.read_log("a")
+    assert "secret" not in str(cluster.read_log("a"))
 
 
 def test_first_start_refuses_a_script_that_it_would_not_run(start_alliance, tmp_path):
