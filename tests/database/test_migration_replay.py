@@ -294,7 +294,6 @@ def test_feed_continues_across_many_migrations():
     assert commit.transactions == {"write": [("report", None, {"column_2": "value"})]}
 
 
-@pytest.mark.xfail(strict=True, reason="the check ignores Datalog constraints")
 @pytest.mark.parametrize("dialect", ["sqlite", "postgres"])
 def test_script_must_satisfy_the_datalog_constraints(request, tmp_path, dialect):
     url = f"sqlite:///{tmp_path}/a.db" if dialect == "sqlite" else request.getfixturevalue("postgresql_url")

@@ -16,6 +16,7 @@ from dejima.database.scans import MigrationVerdict, MigrationView
 from dejima.database.sqlite.migration_check import find_volatile_function
 from dejima.database.sqlite.migration_recording import record_migration
 from dejima.errors import ConfigurationError, DejimaError
+from dejima.sql.catalog import Catalog, Table
 from dejima.sql.text import quote_names
 from dejima.sql.tokens import Tokens, split_statements, split_words
 
@@ -55,11 +56,15 @@ class _Check:
             recorded = migration_check.record_migration(database_url, alliance, config)
         else:
             recorded = record_migration(path, alliance, config)
-        self.logged_script, self.changed_tables = recorded
+        self.logged_script, catalog, self.changed_tables = recorded
+        self._constraints = list(_list_constraints(alliance, config, catalog, self.changed_tables))
 
     def list_edited_views(self, views: list[MigrationView]) -> list[tuple[str, str]]:
         with closing(ReadSnapshot(self._database_url, {}, self.logged_script)) as snapshot:
             views = self._list_affected_views(snapshot, views)
+            for label, sql in self._constraints:
+                if list(snapshot.stream_rows(sql)):
+                    raise DejimaError(f"it would violate {label}")
         self._check_repeatability()
         queries = [self._select_query(view) for view in views]
         before = self._summarize_views("", views, [view.sql for view in views])
@@ -129,6 +134,18 @@ class _Check:
     def _read_rows(self, script: str, sql: str, table: SharedTable) -> Iterator[Row]:
         with closing(ReadSnapshot(self._database_url, {}, script)) as snapshot:
             yield from snapshot.read_rows(sql, table)
+
+
+def _list_constraints(
+    alliance: Alliance, config: PeerConfig, catalog: Catalog, tables: list[Table]
+) -> Iterator[tuple[str, str]]:
+    """Yield the label and the query for violations of each Datalog constraint that reads one of `tables`."""
+    for share in (share for share in config.shares if share.datalog):
+        from dejima.rules.datalog.compile import DatalogShare
+
+        rules = DatalogShare(share, alliance.groups[share.group].tables[share.table], catalog)
+        for line, sql in rules.render_constraints({table.name for table in tables}):
+            yield f"the constraint on line {line} of {share.group}.{share.table}", sql
 
 
 def _find_added_name(tokens: Tokens) -> str | None:

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from dejima.database.interface import Commit
 from dejima.errors import DejimaError
-from dejima.sql.catalog import Table
+from dejima.sql.catalog import Catalog, Table
 
 CONFLICT_CAUSE = "a transaction has changed the unmanaged rows that the migration changes"
 MAX_ROW_COUNT = 1_000_000
@@ -39,6 +39,8 @@ class Requirement(Enum):
 
 class RecordedMigration(NamedTuple):
     logged_sql: str
+    catalog: Catalog
+    """After the migration."""
     changed_tables: list[Table]
     """The managed tables whose rows may have changed, with their new definitions."""
 

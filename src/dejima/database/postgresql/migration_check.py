@@ -90,7 +90,9 @@ def record_migration(url: str, alliance: Alliance, config: PeerConfig) -> Record
     logged_sql = recorder.build_script(roots.keys())
     changed_oids = set(map(roots.get, recorder.list_changed_oids()))
     return RecordedMigration(
-        logged_sql, [table.definition for table in schema.tables.values() if table.oid in changed_oids]
+        logged_sql,
+        schema.catalog,
+        [table.definition for table in schema.tables.values() if table.oid in changed_oids],
     )
 
 

@@ -7,6 +7,7 @@ from itertools import groupby, pairwise
 from typing import NamedTuple
 
 from dejima.database.migration_steps import (
+    MAX_REPEATABLE_ROWS_LENGTH,
     MAX_ROW_COUNT,
     MAX_ROWS_LENGTH,
     RecordedStep,
@@ -26,6 +27,7 @@ _PLANNER_SETTINGS = tuple(f"enable_{name}" for name in ("bitmapscan", "hashjoin"
 """The connection that applies commits has them off."""
 _SETTINGS_SQL = """SELECT 'SELECT pg_catalog.set_config(' || quote_literal(name) || ', '
     || quote_literal(current_setting(name)) || ', true)' FROM unnest(%s::text[]) AS name"""
+_MAX_REPEATABLE_ROW_COUNT = 10_000
 _COUNTER = "pg_temp.dejima_row_count"
 _PREPARATION_SQL = ";".join(
     (
@@ -172,11 +174,13 @@ class Recorder:
     def _run_step(self, statements: list[Tokens]) -> None:
         session, keyword = self._session, statements[0][0]
         sql = "\n;".join(tokens.sql for tokens in statements)
+        words = split_words(sql)
         with self._use_own_settings():
             before = self._read_relations()
             if keyword not in _COMMAND_KEYWORDS and self._add_triggers(before):
                 before = self._read_relations()
-            session.execute(f"SELECT setval('{_COUNTER}', 1)")
+            max_row_count = self._get_max_row_count(statements, words, before)
+            session.execute(f"SELECT setval('{_COUNTER}', {MAX_ROW_COUNT - max_row_count + 1}, false)")
             old_storage, catalog_write_count = self._read_storage(), self._count_catalog_writes()
         session.execute(build_execution(sql))
         with self._use_own_settings():
@@ -189,13 +193,13 @@ class Recorder:
             }
             written.update(recording.list_rewritten_tables(old_storage, storage))
             self.written_oids |= written
-            words = split_words(sql)
             repeats = self._is_repeatable(statements, words, before, written)
             if changes_schema and not repeats:
                 for oid in recording.list_extended_tables(old_storage, storage) - written:
                     fills = session.execute(recording.build_fill_query(oid, old_storage[oid].column_count))
                     sql += "".join(f"\n;{fill}" for (fill,) in fills)
-            rows = self._record_rows(written, before, storage, changes_schema=changes_schema)
+            max_bytes = MAX_ROWS_LENGTH if max_row_count == MAX_ROW_COUNT else MAX_REPEATABLE_ROWS_LENGTH
+            rows = self._record_rows(written, before, storage, max_bytes, changes_schema=changes_schema)
             sets_sequences = bool(written) and may_set_sequences(session, sql)
             sequence_statements = self._take_statements(rows, sets_sequences=sets_sequences)
         # A write without an effect here could have one on a copy with other unmanaged rows.
@@ -210,6 +214,16 @@ class Recorder:
         self._recording.steps.append(
             RecordedStep(sql, repeats, changes_schema, altered_ids, read_ids, rows, sequence_statements)
         )
+
+    def _get_max_row_count(
+        self, statements: list[Tokens], words: list[str], relations: dict[int, _Relation]
+    ) -> int:
+        """Record only a few rows of a statement whose text can be logged in their place."""
+        other_names = {
+            each.name for oid, each in relations.items() if oid not in self._recording.old_managed_ids
+        }
+        is_plain = statements[0][0] != "insert" and is_repeatable(statements[0])
+        return _MAX_REPEATABLE_ROW_COUNT if is_plain and other_names.isdisjoint(words) else MAX_ROW_COUNT
 
     def _is_repeatable(
         self, statements: list[Tokens], words: list[str], relations: dict[int, _Relation], written: set[int]
@@ -232,6 +246,7 @@ class Recorder:
         written: set[int],
         before: dict[int, _Relation],
         storage: dict[int, recording.TableStorage],
+        max_copied_bytes: int,
         *,
         changes_schema: bool,
     ) -> dict[int, list[str] | None]:
@@ -244,7 +259,7 @@ class Recorder:
         for oid in sorted(written):
             if is_complete and oid in before and before[oid].is_recorded:
                 rows[oid] = []
-            elif self._may_be_logged(oid) and oid in storage and storage[oid].byte_count <= MAX_ROWS_LENGTH:
+            elif self._may_be_logged(oid) and oid in storage and storage[oid].byte_count <= max_copied_bytes:
                 self._session.execute(recording.build_copy_command(oid))
                 rows[oid] = []
             else:

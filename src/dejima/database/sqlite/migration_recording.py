@@ -64,6 +64,7 @@ def record_migration(path: Path, alliance: Alliance, config: PeerConfig) -> Reco
     names = {recording.names[table_id] for table_id in recording.list_changed_ids() & recording.final_ids}
     return RecordedMigration(
         "".join(f"{mark_statement(*each)}\n;" for each in recording.list_statements()) or ";",
+        catalog,
         [table for name, table in catalog.tables.items() if name in names],
     )
 

@@ -1,6 +1,6 @@
 """Binds a share's rule file to its shared table and to the member's schema."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -34,6 +34,22 @@ class DatalogShare:
         with self._locate_errors():
             renderer = ViewRenderer(self._program, self._sources, self._dialect)
             return renderer.render_predicate(self._program.view.name, self._columns)
+
+    def render_constraints(self, table_names: Set[str]) -> list[tuple[int, str]]:
+        """Return the line and a query for the violations of each constraint that reads one of the tables."""
+        program = self._program
+        names = [name for name in self._sources if name in table_names]
+        predicates, renderer = (
+            program.find_dependents(names),
+            ViewRenderer(program, self._sources, self._dialect),
+        )
+        with self._locate_errors():
+            return [
+                (rule.head.position[0], sql)
+                for rule in program.constraints
+                if any(atom.predicate in predicates for atom in rule.atoms)
+                for sql in renderer.render_constraint(rule)
+            ]
 
     def compile_putback(self) -> Putback:
         with self._locate_errors():

@@ -88,6 +88,13 @@ class ViewRenderer:
         empty = f"SELECT {', '.join(f'NULL AS {quote_name(name)}' for name in column_names)} WHERE FALSE"
         return ("\nUNION ALL\n" if is_disjoint else "\nUNION\n").join(blocks) or empty
 
+    def render_constraint(self, constraint: Rule) -> list[str]:
+        """Return queries of which one has a row if the stored rows violate `constraint`."""
+        return [
+            f"SELECT 1{self._render_body(body, _Scope(self._dialect, None))} LIMIT 1"
+            for body in self._unfolder.unfold_body(constraint.body)
+        ]
+
     def _has_distinct_rows(self, rule: Rule) -> bool:
         """Return whether the head determines a unique key of every joined table."""
         known = set(rule.head.arguments)

@@ -57,7 +57,7 @@ class Migration:
         self._may_set_sequences = False
         self._new_oids: set[int] = set()
         self._has_unrecorded_rows = False
-        """DDL has computed rows of an unmanaged table, which only the backend can commit."""
+        """It has changed rows of an unmanaged table that only the backend can commit."""
 
     async def execute_ddl(self, execution: Execution, modes: Modes, setting_names: Iterable[str]) -> None:
         """`setting_names` are those that the client has set."""
@@ -86,6 +86,8 @@ class Migration:
                 self._backend.build_call(recording.APPEND_SQL, sql, names)
             ) == [[b"t"]]
             await self._record_computed_rows(execution.prepared.sql, recording.decode_storage(old_storage))
+        if self._has_writes or self._first_statements:  # Their deferred triggers may write any table.
+            await self._channel.run_calls(*self._backend.wrap_in_peer_role(recording.TRIGGERS_CALL))
         if has_rows:  # The script would repeat the writes without their triggers and foreign-key actions.
             raise build_unsupported_error(
                 "a DDL statement cannot also write tables; send the writes separately"
@@ -138,6 +140,11 @@ class Migration:
         self._may_set_sequences |= "setval" in statement.names or statement.calls_writer or self._has_new_code
         if self.is_unmanaged and await self._record_unmanaged_writes(execution):
             await self._send_command(execution)
+            if statement.targets:
+                write_counts = self._backend.rows
+                self._has_unrecorded_rows |= (
+                    await self._channel.run_calls(recording.UNRECORDED_WRITES_CALL) != write_counts
+                )
             return
         await self._lock_peer()
         tables = planner.table_names if self._has_new_code else planner.list_reachable_tables(statement)
@@ -153,19 +160,18 @@ class Migration:
         execution.calls += [
             *recording.PREPARATION_CALLS,
             *self._backend.wrap_in_peer_role(recording.TRIGGERS_CALL),
-            recording.CATALOG_WRITES_CALL,
+            recording.UNRECORDED_WRITES_CALL,
         ]
         self._has_writes = True
         await self._send_command(execution)
         await self._check_unrecorded_effects(self._backend.rows, statement.names)
 
-    async def _check_unrecorded_effects(
-        self, catalog_writes: list[wire.RawRow], names: Iterable[str]
-    ) -> None:
+    async def _check_unrecorded_effects(self, write_counts: list[wire.RawRow], names: Iterable[str]) -> None:
         """Refuse what the statement with `names` has done apart from changing rows."""
-        if await self._channel.run_calls(recording.CATALOG_WRITES_CALL) != catalog_writes:
+        if await self._channel.run_calls(recording.UNRECORDED_WRITES_CALL) != write_counts:
             raise build_unsupported_error(
-                "a transaction with DDL cannot create temporary objects or run DDL in a function"
+                "a transaction with DDL cannot create temporary objects, run DDL in a function, or write a "
+                "table on which the peer lacks TRIGGER or that has ALWAYS or REPLICA triggers or rules"
             )
         call = self._backend.build_call(recording.FIND_NOTIFICATION_SQL, json.dumps(sorted(names)))
         if await self._channel.run_calls(*self._backend.wrap_in_peer_role(call)):
@@ -186,6 +192,7 @@ class Migration:
             execution.calls += [
                 *recording.PREPARATION_CALLS,
                 *backend.wrap_in_peer_role(recording.LISTED_TRIGGERS_CALL),
+                recording.UNRECORDED_WRITES_CALL,
             ]
         return True
 
@@ -202,13 +209,13 @@ class Migration:
         """Run the deferred work, and return SQL that has the transaction's effect, or "" if it has none."""
         if self._has_unrecorded_rows:
             raise build_unsupported_error(
-                "DDL that computes the rows of an unmanaged table needs a transaction without managed tables"
+                "the peer cannot repeat the changes of an unmanaged table; commit them without managed tables"
             )
         await self._clear_capture_events()
-        catalog_writes = await self._channel.run_calls(
-            *recording.PREPARATION_CALLS, recording.CATALOG_WRITES_CALL, RUN_DEFERRED_WORK
+        write_counts = await self._channel.run_calls(
+            *recording.PREPARATION_CALLS, recording.UNRECORDED_WRITES_CALL, RUN_DEFERRED_WORK
         )
-        await self._check_unrecorded_effects(catalog_writes, ())
+        await self._check_unrecorded_effects(write_counts, ())
         rows = await self._channel.run_calls(
             *self._list_flush_calls(), *self._backend.wrap_in_peer_role(_TAKE_CALL)
         )

@@ -58,7 +58,7 @@ BEGIN
             string_agg(quote_ident(attname), ', ') FILTER (WHERE attnum = ANY (indkey)) AS key,
             EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND {IS_GUARD}) AS is_guarded
         FROM pg_attribute LEFT JOIN pg_index ON indrelid = attrelid
-            AND indisprimary AND indnatts = indnkeyatts
+            AND indisprimary AND indimmediate AND indnatts = indnkeyatts
         WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped) AS names, format(CASE
         WHEN is_insert THEN 'INSERT INTO %1$s (%3$s) OVERRIDING SYSTEM VALUE SELECT %3$s FROM %2$s'
         WHEN key IS NOT NULL AND is_guarded THEN 'DELETE FROM ONLY %1$s
@@ -120,7 +120,7 @@ LIST_TABLES_SQL = "SELECT WHERE set_config('dejima.recorded_tables', $1, true) I
 LISTED_TRIGGERS_CALL = wire.build_call(_TRIGGERS_SQL.format(condition=_IS_LISTED).encode())
 FIND_CASCADE_CALL = wire.build_call(
     f"""SELECT FROM pg_catalog.pg_class AS c WHERE {_IS_LISTED}
-AND (relkind <> 'r' OR relhassubclass
+AND (relkind <> 'r' OR relhassubclass OR relhasrules
     OR EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = c.oid AND tgname <> '{OWN_SCHEMA}'))
 """.encode()
 )
@@ -137,6 +137,18 @@ CATALOG_WRITES_SQL = """SELECT sum(n_tup_ins + n_tup_upd + n_tup_del) FROM pg_ca
 WHERE relname !~ '^pg_(statistic$|statistic_ext_data|toast_)'"""
 """DDL that leaves this count unchanged, as IF NOT EXISTS may, needs no migration."""
 CATALOG_WRITES_CALL = wire.build_call(CATALOG_WRITES_SQL.encode())
+UNRECORDED_WRITES_CALL = wire.build_call(
+    f"""SELECT ({CATALOG_WRITES_SQL}), sum(n_tup_ins + n_tup_upd + n_tup_del), (
+    SELECT count(*) FROM pg_catalog.pg_locks JOIN pg_catalog.pg_foreign_table ON ftrelid = relation
+    WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock')
+FROM pg_catalog.pg_stat_xact_user_tables WHERE '{OWN_SCHEMA}' NOT IN (schemaname, relname) AND (
+    NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = relid AND tgname = '{OWN_SCHEMA}')
+    OR EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = relid AND tgenabled IN ('A', 'R')
+        AND tgname !~ '^dejima_')
+    OR EXISTS (SELECT FROM pg_catalog.pg_rewrite WHERE ev_class = relid AND ev_enabled IN ('A', 'R')))
+""".encode()
+)
+"""Its result changes with a write that the script would lack, or whose triggers it would fire again."""
 STORAGE_SQL = f"""SELECT oid, relfilenode, relnatts,
     CASE WHEN age(xmin) <= 0 OR pg_stat_get_xact_numscans(oid) + pg_stat_get_xact_tuples_inserted(oid)
         + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid) > 0 THEN
