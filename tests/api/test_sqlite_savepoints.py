@@ -1,4 +1,4 @@
-"""Cancellations and the idempotency key across the savepoints of a SQLite member's sessions."""
+"""Cancellations, read locks and the idempotency key in the sessions of a SQLite member."""
 
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
@@ -58,6 +58,30 @@ def test_key_reaches_the_next_write(connect, statements):
             connection.execute(sql.format(key))
     assert get_result(connection, f"SELECT dejima_outcome('{key}')") == [("committed",)]
     assert get_result(connection, "SELECT value FROM item WHERE id = 1") == [(1,)]
+
+
+@pytest.mark.parametrize(("changed_id", "expected"), [(1, "40001"), (2, None)])
+def test_write_in_a_pipeline_commits_only_if_its_earlier_read_is_current(
+    cluster, connect, changed_id, expected
+):
+    connection, sqlstate = connect(), None
+    try:
+        with connection.pipeline():
+            [value] = connection.execute("SELECT value FROM item WHERE id = 1").fetchone()
+            cluster.commit_transaction("b", f"UPDATE item SET value = 7 WHERE id = {changed_id}")
+            connection.execute("UPDATE item SET value = %s WHERE id = 1", [value + 1])
+    except psycopg.Error as error:
+        sqlstate = error.sqlstate
+    assert sqlstate == expected
+    assert get_result(connection, "SELECT value FROM item WHERE id = 1") == [(7 if expected else 1,)]
+
+
+def test_read_in_a_read_only_savepoint_takes_locks(cluster, connect):
+    connection = connect()
+    for sql in ("BEGIN; SAVEPOINT a; SET TRANSACTION READ ONLY", "SELECT * FROM item", "ROLLBACK TO a"):
+        connection.execute(sql)
+    cluster.commit_transaction("b", "UPDATE item SET value = 7 WHERE id = 1")
+    assert get_result(connection, "UPDATE item SET value = 1 WHERE id = 1; COMMIT") == "40001"
 
 
 def test_block_that_only_reads_does_not_commit_the_key(connect):

@@ -14,6 +14,15 @@ CREATE TABLE audit (count int PRIMARY KEY, source text);
 CREATE FUNCTION add_audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
     INSERT INTO audit VALUES (NEW.count, current_setting('application_name')); RETURN NULL; END $$;
 CREATE TRIGGER add_audit AFTER UPDATE ON counter FOR EACH ROW EXECUTE FUNCTION add_audit();
+CREATE TABLE meter (id int PRIMARY KEY, count int UNIQUE); INSERT INTO meter VALUES (1, 100);
+CREATE TABLE reading (count int REFERENCES meter (count) ON UPDATE CASCADE); INSERT INTO reading VALUES (100);
+CREATE TRIGGER add_audit AFTER UPDATE ON reading FOR EACH ROW EXECUTE FUNCTION add_audit();
+CREATE TABLE fleet (id int PRIMARY KEY); INSERT INTO fleet VALUES (1), (2);
+CREATE TABLE car (id int PRIMARY KEY, fleet_id int REFERENCES fleet ON DELETE CASCADE);
+INSERT INTO car VALUES (1, 2);
+CREATE TABLE seat (car_id int REFERENCES car ON DELETE CASCADE);
+CREATE FUNCTION announce_seats() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NOTIFY seats; RETURN NULL; END';
+CREATE TRIGGER announce_seats AFTER DELETE ON seat EXECUTE FUNCTION announce_seats();
 """
 
 
@@ -87,11 +96,22 @@ def test_write_to_a_table_without_columns_is_refused(connect):
     assert get_result(connect(), "INSERT INTO tick DEFAULT VALUES") == "0A000"
 
 
-def test_contended_write_sees_the_application_name_of_its_session(connect):
-    connection, sql = connect(application_name="billing"), "UPDATE counter SET count = count + 1 WHERE id = 1"
+def test_cascade_that_changes_no_row_delivers_its_notification(connect):
+    connection = connect()
+    connection.execute("LISTEN seats")
+    connection.execute("DELETE FROM fleet WHERE id = 2")
+    assert [each.channel for each in connection.notifies(timeout=10, stop_after=1)] == ["seats"]
+
+
+@pytest.mark.parametrize(("table", "count"), [("counter", 3), ("meter", 103)])
+def test_contended_write_sees_the_application_name_of_its_session(connect, table, count):
+    connection, sql = (
+        connect(application_name="billing"),
+        f"UPDATE {table} SET count = count + 1 WHERE id = 1",
+    )
     make_contended(connect, connection, sql)
     connection.execute(sql)
-    assert get_result(connection, "SELECT source FROM audit WHERE count = 3") == [("billing",)]
+    assert get_result(connection, f"SELECT source FROM audit WHERE count = {count}") == [("billing",)]
 
 
 def test_contended_write_sees_the_float_precision_of_its_session(connect):

@@ -38,6 +38,9 @@ from dejima.transactions import (
 
 SUMMARY_COLUMNS = ["dejima_result_digest"]
 
+MAX_UNLOCKED_READ_COUNT = 100
+"""Outside a block, a write can follow this many queries whose results the client already has."""
+
 T = TypeVar("T")
 
 
@@ -57,6 +60,13 @@ class Savepoint(NamedTuple):
     statement_count: int
     result_count: int
     setting_values: SettingValues
+
+
+class UnlockedRead(NamedTuple):
+    statement: Statement
+    position: int
+    """Its snapshot included the commits up to this position."""
+    summary: StatementResult
 
 
 class TransactionManager:
@@ -89,6 +99,8 @@ class TransactionManager:
         self._has_statements = self._has_write = self._has_table_read = False
         self._takes_locks = False
         self._has_unlocked_reads = False
+        self._unlocked_reads: list[UnlockedRead] = []
+        """Those of an implicit transaction that may still write."""
 
     def begin(self) -> None:
         """The statements of the implicit transaction become part of the block."""
@@ -125,29 +137,49 @@ class TransactionManager:
         self._has_write |= execution.is_write
         if not self._has_table_read and not self._has_write:
             self._has_table_read = "from" in split_words(execution.statement.sql, "sqlite")
-        is_writable_block = self.status is not TransactionStatus.IDLE and not self._is_read_only()
+        is_writable_block = self.status is not TransactionStatus.IDLE and self._may_write_later()
         self._takes_locks |= execution.is_write or is_writable_block or self._repeats_reads()
         self._queue.append(execution)
 
-    async def run_queue(self) -> None:
-        """Give every queued execution its result, without committing."""
+    async def run_queue(self, *, is_last: bool = False) -> None:
+        """Give every queued execution its result, without committing. With `is_last`, no other follows."""
         queue, self._queue = self._queue, []
+        if queue and self._takes_locks and self._unlocked_reads:
+            await self._lock_earlier_reads()
         for execution in queue:
             if execution is not queue[0]:
                 await asyncio.sleep(0)  # An inline query does not yield to the event loop.
             if execution.reads_client_state():
                 execution.statement.parameters |= self._client_state
             result = await self._execute_in_session(execution) if self._takes_locks else None
-            self._set_result(execution, result or await self._execute_query(execution.statement))
+            position = self._service.get_position()
+            self._set_result(execution, result := result or await self._execute_query(execution.statement))
+            needs_record = not (is_last or self._takes_locks) and self._may_write_later()
+            if needs_record and len(self._unlocked_reads) <= MAX_UNLOCKED_READ_COUNT:
+                self._unlocked_reads.append(
+                    UnlockedRead(execution.statement, position, _summarize_result(result))
+                )
+
+    async def _lock_earlier_reads(self) -> None:
+        """Repeat the unlocked reads under locks. Raise a conflict if a commit has changed a result."""
+        check_limit("unlocked_read_count", len(self._unlocked_reads), MAX_UNLOCKED_READ_COUNT)
+        for statement, position, summary in self._unlocked_reads:
+            result = await self._execute_in_session(Execution(statement, False, "SELECT"))
+            result = result or await self._execute_query(statement)
+            if _summarize_result(result) != summary and self._service.get_position() != position:
+                message = "another transaction has changed the result of an earlier query"
+                raise convert_refusal(Refusal(Status.OVERLOADED, "conflict", message, self._service.name))
+        self._unlocked_reads, self._has_unlocked_reads = [], False
 
     async def commit(self) -> None:
         """End the transaction, also when this raises."""
         try:
             may_wait = all(self._get_lock_timeout(execution) is None for execution in self._queue)
-            if self._queue and self._session_id is None and self._takes_locks and may_wait:
+            is_one_shot = self._session_id is None and not self._unlocked_reads
+            if self._queue and is_one_shot and self._takes_locks and may_wait:
                 await self._submit_queue()
             else:
-                await self.run_queue()
+                await self.run_queue(is_last=True)
                 if self._session_id is not None:
                     await self._commit_session(self._session_id)
         except BaseException:
@@ -226,6 +258,14 @@ class TransactionManager:
 
     def _is_read_only(self) -> bool:
         return not self._has_write_access or self.settings.get_mode("transaction_read_only") == "on"
+
+    def _may_write_later(self) -> bool:
+        """A rollback to a savepoint restores the access mode from before it."""
+        if not self._savepoints or not self._has_write_access:
+            return not self._is_read_only()
+        values = self._savepoints[0].setting_values.current
+        mode = values["transaction_read_only"] or values["default_transaction_read_only"]
+        return mode != "on" or not self._is_read_only()
 
     def _repeats_reads(self) -> bool:
         return not self.settings.get_mode("transaction_isolation").endswith("committed")

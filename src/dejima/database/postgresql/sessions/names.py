@@ -35,6 +35,11 @@ FROM pg_class WHERE oid >= 16384 AND relkind = 'v' AND relpersistence <> 't'
 UNION ALL SELECT 'table', relname, text, false, true FROM pg_class JOIN (
     SELECT tgrelid, concat(tgfoid::regproc, ' ', substring(pg_get_triggerdef(oid) FROM ' WHEN (.*) EXECUTE '))
     FROM pg_trigger WHERE NOT tgisinternal AND tgname !~ '^dejima_'
+    UNION ALL (WITH RECURSIVE fired (table_oid, function_oid) AS (
+            SELECT tgrelid, tgfoid FROM pg_trigger WHERE tgtype & 1 = 0 AND tgname !~ '^dejima_'
+            UNION SELECT confrelid, function_oid FROM fired JOIN pg_constraint ON conrelid = table_oid
+            WHERE concat(confupdtype, confdeltype) ~ '[cnd]')
+        SELECT table_oid, function_oid::regproc::text FROM fired)
     UNION ALL SELECT adrelid, pg_get_expr(adbin, adrelid) FROM pg_attrdef
     UNION ALL SELECT conrelid, pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE conbin IS NOT NULL
     UNION ALL SELECT attrelid, typdefault FROM pg_attribute JOIN pg_type AS t ON t.oid = atttypid
@@ -46,7 +51,8 @@ WHERE relpersistence <> 't'"""
 """The kind, name and text of each definition, whether it is volatile, and whether the text is its code.
 
 A volatile function of an extension counts as a write. Functions that run without being named belong to ";",
-which is a word of every statement.
+which is a word of every statement. A statement trigger also belongs to each table whose foreign-key actions
+fire it, because it runs even if they change no row.
 """
 
 
