@@ -9,8 +9,7 @@ from dejima.config.model import Alliance, PeerConfig, Retention
 from dejima.database.connect import open_database
 
 
-@pytest.mark.xfail(strict=True, reason="a sweep hides a direct commit")
-@pytest.mark.parametrize("has_direct_commit", [True])
+@pytest.mark.parametrize("has_direct_commit", [False, True])
 def test_sweep_neither_hides_nor_imitates_a_direct_commit(tmp_path, has_direct_commit):
     alliance, path = Alliance("test", {"a": "main"}, {"main": ("w",)}, {}), tmp_path / "database.db"
     config = PeerConfig("a", "peer.toml", (), "CREATE TABLE login (name)", exempt_tables=("login",))

@@ -9,7 +9,6 @@ from tests.support.alliances import create_note_alliance
 from tests.support.deployments import allocate_address, invoke_command
 from tests.support.storage import list_storage_parts
 
-LACKS_IMAGE = pytest.mark.xfail(strict=True, reason="no table image is logged")
 SELECT_NOTES = "SELECT id, body FROM note ORDER BY id"
 
 
@@ -30,7 +29,6 @@ def lose_disk(cluster):
 
 
 @pytest.mark.parametrize("has_mirror_process", [False, True])
-@LACKS_IMAGE
 def test_mirror_restores_a_table_that_was_exempt_for_a_direct_load(start_alliance, has_mirror_process):
     alliance = create_note_alliance("ab", **({"mirror": allocate_address()} if has_mirror_process else {}))
     cluster = start_alliance(alliance)
@@ -46,7 +44,6 @@ def test_mirror_restores_a_table_that_was_exempt_for_a_direct_load(start_allianc
     assert cluster.query_rows("a", SELECT_NOTES) == [(1, "logged"), (3, "direct!")]
 
 
-@LACKS_IMAGE
 def test_mirror_restores_a_directly_created_table_with_its_full_text_index(start_alliance):
     alliance = create_note_alliance("ab", managed_tables=["note"])
     cluster = start_alliance(alliance)
@@ -90,7 +87,6 @@ def test_mirror_marks_a_table_that_is_no_longer_managed(start_alliance):
 
 @pytest.mark.parametrize("is_offline", [False, True])
 @pytest.mark.parametrize("postgresql_peers", [(), ("a",)], ids=["sqlite", "postgresql"], indirect=True)
-@LACKS_IMAGE
 def test_backup_from_before_the_change_is_replayed_with_the_direct_writes(
     start_alliance, tmp_path, is_offline
 ):

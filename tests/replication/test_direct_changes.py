@@ -82,7 +82,6 @@ def test_standby_that_missed_a_direct_table_and_a_migration_is_in_sync_only_with
     assert cluster.query_database(standby, "SELECT name FROM login") == [("while down",)]
 
 
-@pytest.mark.xfail(reason="no table image is logged")
 def test_standby_that_was_down_gets_the_rows_of_a_newly_managed_table(cluster, alliance):
     primary, standby = stop_standby(cluster)
     cluster.query_database(primary, "INSERT INTO note VALUES (1, 'direct')")

@@ -1,10 +1,14 @@
 """A primary that has lost data leaves the best remaining replica alone."""
 
+import itertools
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 from tests.support.clusters import wait_until
-from tests.support.replicas import REPLICAS, create_replicated_alliance, wait_until_in_sync
+from tests.support.deployments import invoke_command
+from tests.support.replicas import REPLICAS, create_replicated_alliance, find_primary, wait_until_in_sync
+from tests.support.storage import list_storage_parts
 
 SELECT_NOTES = "SELECT body FROM note"
 
@@ -47,3 +51,50 @@ def test_standby_deletes_its_replaced_file_after_the_retention(start_alliance):
 
     wait_until(lambda: "database_replaced" in [entry["event"] for entry in cluster.read_log(standby)])
     wait_until(lambda: not any(Path(cluster.manifest.nodes[standby].data_directory).glob("*.replaced*")))
+
+
+def test_former_primary_keeps_the_direct_rows_that_it_had_not_copied(start_alliance):
+    cluster = start_alliance(create_replicated_alliance(exempt_tables=["note"]))
+    primary = wait_until_in_sync(cluster)
+    cluster.kill_node(primary)
+    cluster.query_database(primary, "INSERT INTO note VALUES (1, 'not copied')")
+    find_primary(cluster)
+
+    cluster.start_node(primary)
+    wait_until_in_sync(cluster)
+
+    assert cluster.query_database(primary, SELECT_NOTES) == []
+    directory = Path(cluster.manifest.nodes[primary].data_directory)
+    assert [path for path in directory.glob("*.replaced*") if b"not copied" in path.read_bytes()]
+
+
+def test_rebuilt_replica_replays_a_backup_from_the_archive_of_another(
+    start_alliance, postgresql_url, tmp_path
+):
+    cluster = start_alliance(create_replicated_alliance(database=postgresql_url, feed_retention_seconds=1))
+    directories = {name: Path(cluster.manifest.nodes[name].data_directory) for name in REPLICAS}
+    database = list_storage_parts(cluster, "a")["database"]
+    dump = database.save_copy(tmp_path / "dump")
+    primary = wait_until_in_sync(cluster)
+    cluster.commit_transaction(primary, "INSERT INTO note VALUES (1, 'archived')")
+
+    def is_archived():
+        with suppress(FileNotFoundError):
+            paths = [path for directory in directories.values() for path in directory.glob("log/*.log")]
+            return not any(b"archived" in path.read_bytes() for path in paths)
+
+    wait_until(is_archived)
+    for name in set(REPLICAS) - {primary}:
+        cluster.stop_node(name)
+        shutil.rmtree(directories[name])
+        cluster.start_node(name)
+        wait_until_in_sync(cluster)
+    invoke_command("peer", "switchover", cluster.directory, "a")
+    wait_until_in_sync(cluster)
+    for stop_node, name in itertools.product((cluster.pause_node, cluster.kill_node), REPLICAS):
+        stop_node(name)
+
+    database.restore_copy(dump)
+    cluster.start_all_nodes()
+
+    assert cluster.query_rows(find_primary(cluster), SELECT_NOTES) == [("archived",)]

@@ -148,7 +148,8 @@ class ManagedDatabase:
                         self.reserve_keys(operations)
             case jobs.InstallShares():
                 try:
-                    return self.install_shares(job.alliance, job.config)
+                    self.install_shares(job.alliance, job.config)
+                    return self._create_image_commit()
                 except ConfigurationError as error:
                     return error
 

@@ -100,7 +100,17 @@ class PeerAssembly:
         self.barrier = SnapshotBarrier(roster, outbox, fencing, groups, order, apply_queue)
 
         digester = KeyDigester(idempotency_secret)
-        self._digest_store = KeyDigestStore(outbox, jobs, fencing, apply_queue, recovered.key_digests)
+        self._digest_store = KeyDigestStore(
+            roster,
+            clock,
+            outbox,
+            jobs,
+            fencing,
+            groups,
+            apply_queue,
+            recovered.key_digests,
+            recovered.key_digest_gaps,
+        )
         self._key_recovery = KeyRecovery(clock, outbox, random, fencing, apply_queue, digester)
         self._lookup = lookup = ResultLookup(jobs, digester if fencing.first_identifier else None)
         self._transactions = transactions = TransactionTable(

@@ -141,6 +141,15 @@ class KeyDigestsSaved(_Record, tag=18):
     digests: bytes = b""
 
 
+class KeyDigestGaps(_Record, tag=19):
+    """When this peer began to keep the digests of its neighbors' keys. The latest one counts."""
+
+    join_times: dict[str, float] = {}
+    """By group that it has joined. Infinite while it joins."""
+    loss_time: float = 0.0
+    """Of the last resynchronization that followed the loss of its log."""
+
+
 class PeerCheckpoint(_Record, tag=9):
     """Replaces all earlier records, together with the records that `create_checkpoint` puts after it."""
 
@@ -212,6 +221,7 @@ Record = (
     | Installed
     | RecentCommitsSaved
     | KeyDigestsSaved
+    | KeyDigestGaps
     | PeerCheckpoint
     | BallotCast
     | LogTrimmed

@@ -16,6 +16,7 @@ from dejima.protocol.records import (
     GroupRecord,
     Identity,
     Installed,
+    KeyDigestGaps,
     KeyDigestsSaved,
     LogHeader,
     PeerCheckpoint,
@@ -71,6 +72,7 @@ class RecoveredState:
     installed: Installed | None = None
     recent_commits: RecentCommits = field(default_factory=RecentCommits)
     key_digests: dict[str, KeyDigestsSaved] = field(default_factory=dict)
+    key_digest_gaps: KeyDigestGaps = field(default_factory=KeyDigestGaps)
     is_log_stale: bool = False
     """The database holds commits that the log cannot account for."""
     is_vouched_by_mirror: bool = False
@@ -116,6 +118,8 @@ class RecoveredState:
                 self.recent_commits.load_record(record)
             case KeyDigestsSaved():
                 self.key_digests[record.origin] = record
+            case KeyDigestGaps():
+                self.key_digest_gaps = record
             case LogHeader():
                 self.header = record
             case Installed():

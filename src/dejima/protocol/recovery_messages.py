@@ -38,6 +38,10 @@ class KeyDigestReply(_Message, tag=103):
     digests: bytes
     end_block: int
     """The number of blocks that remain to be requested."""
+    joined_groups: tuple[str, ...] = ()
+    """The common groups that the sender has joined within the retention, so that it may lack digests."""
+    has_lost_digests: bool = False
+    """The sender has lost its log within the retention."""
 
 
 RecoveryMessage = VouchRequest | VouchReply | KeyDigestRequest | KeyDigestReply

@@ -8,7 +8,11 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 from dejima.database.managed import ManagedDatabase
-from dejima.database.sqlite.direct_changes import export_unmanaged_tables, read_schema_version
+from dejima.database.sqlite.direct_changes import (
+    export_unmanaged_tables,
+    get_digest_path,
+    read_schema_version,
+)
 from dejima.errors import StorageError
 from dejima.replication.messages import REQUEST_TIMEOUT_SECONDS, BeginUpload, StandbyClient
 from dejima.replication.primary import Primary
@@ -30,6 +34,8 @@ class DirectChangeCopier:
         self._path = path
         self._export_path = Path(f"{path}.exempt")
         self._database = database
+        self._copied_digest = b""
+        get_digest_path(path).touch()
         self._lock = asyncio.Lock()
         self._export_seconds = 0.0
         self._checked_stamps: dict[StandbyLink, object] = {}
@@ -96,6 +102,10 @@ class DirectChangeCopier:
             ):
                 self._copied_rows[link], self._checked_stamps[link] = version, stamps.pop(link)
                 self._primary.review_standbys()
+        if links and not stamps and digest != self._copied_digest:
+            with suppress(OSError):  # Without it, this replica keeps its file once it is a standby.
+                get_digest_path(self._path).write_bytes(digest)
+                self._copied_digest = digest
         return not stamps
 
     async def _run_upload(self, link: StandbyLink, upload: Callable[[StandbyClient], None]) -> bool:

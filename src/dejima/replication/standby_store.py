@@ -17,7 +17,13 @@ from dejima.database.jobs import CheckServer
 from dejima.database.managed import ManagedDatabase
 from dejima.database.sqlite.connection import open_connection
 from dejima.database.sqlite.damage import check_marked_database, check_structure
-from dejima.database.sqlite.direct_changes import SchemaVersion, import_tables, read_schema_version
+from dejima.database.sqlite.direct_changes import (
+    SchemaVersion,
+    export_unmanaged_tables,
+    get_digest_path,
+    import_tables,
+    read_schema_version,
+)
 from dejima.database.sqlite.snapshots import open_snapshot
 from dejima.database.timelines import read_history
 from dejima.database.unlogged_tables import update_unlogged_tables
@@ -27,7 +33,7 @@ from dejima.storage.files import sync_path
 from dejima.storage.follower import LogFollower, read_needed_frames
 from dejima.storage.interface import LogFrame
 from dejima.storage.mirror import CompactionError, compute_schema_digest, is_snapshot_usable
-from dejima.storage.replacement import install_database, replace_database
+from dejima.storage.replacement import install_database, keep_database, replace_database
 from dejima.storage.retention_clock import RetentionClock
 
 APPLY_INTERVAL_SECONDS = 0.025
@@ -59,6 +65,7 @@ class StandbyStore:
     ) -> None:
         self.log = log
         self.describe_log, self.get_segment_path = log.describe_log, log.get_segment_path
+        self.archive, self.list_archived_segments = log.archive, log.list_archived_segments
         self.on_failure: Callable[[Exception], object] = lambda error: None
         """Called on another thread. After a `DejimaError`, the database has to be stored again."""
         self.is_warm = False
@@ -143,10 +150,12 @@ class StandbyStore:
             self._close_database()
             try:
                 if self._clock is not None or _is_continued(self.snapshot_path, self.staging_path):
+                    self._keep_uncopied_rows()
                     install_database(self.staging_path, self.snapshot_path)
                 elif path := replace_database(self.snapshot_path, self.staging_path.replace):
                     cause = f"it is corrupt, or differs from the primary's in schema or history; see {path}"
                     logger.warning("database_replaced", extra={"cause": cause})
+                get_digest_path(self.snapshot_path).unlink(missing_ok=True)
             except StorageError as error:  # Such as the write lock of a direct connection.
                 raise CompactionError(str(error)) from error
             self._is_damaged, self._is_scanned = False, True
@@ -158,9 +167,24 @@ class StandbyStore:
             try:
                 if position < self._database.schema_position:
                     raise StorageError(f"the managed tables may have changed since {position=}")
+                self._keep_uncopied_rows()
                 import_tables(self.snapshot_path, self.staging_path)
             finally:
                 self.staging_path.unlink()
+
+    def _keep_uncopied_rows(self) -> None:
+        """The file of a former primary may have unmanaged rows that no standby has received."""
+        digest_path, export_path = get_digest_path(self.snapshot_path), Path(f"{self._path}.exempt")
+        if not digest_path.exists():
+            return
+        try:
+            digest = export_unmanaged_tables(self.snapshot_path, export_path).digest
+        finally:
+            export_path.unlink(missing_ok=True)
+        if digest and digest != digest_path.read_bytes():
+            cause = f"it has direct changes that no standby received; see {keep_database(self.snapshot_path)}"
+            logger.warning("database_replaced", extra={"cause": cause})
+        digest_path.unlink()
 
     def _wait_for_position(self, position: int) -> None:
         """Raise `StorageError` unless the database can reach `position` with the frames that are here."""

@@ -118,6 +118,10 @@ MirrorRequest = (
 )
 
 
+class BeginSnapshotUpload(_Request, tag=15):
+    """The first request of a connection that stores a snapshot beside the connection of the log."""
+
+
 class RequestChunk(_Request, tag=11):
     """Part of an encoded request. The reply to the last chunk is that of the request."""
 

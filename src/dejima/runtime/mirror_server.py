@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from concurrent.futures import Future
 from typing import Any
 
 from msgspec import msgpack
@@ -9,9 +10,15 @@ from msgspec import msgpack
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.runtime.connection import Connection
 from dejima.runtime.framing import MIRROR_GREETING, decode_payload
-from dejima.runtime.mirror_protocol import MirrorRequest, RequestChunk
+from dejima.runtime.mirror_protocol import (
+    BeginSnapshotUpload,
+    InstallStagedSnapshot,
+    MirrorRequest,
+    RequestChunk,
+    StageSnapshotChunk,
+)
 from dejima.runtime.tls import TlsIdentity
-from dejima.storage.mirror import CompactionError
+from dejima.storage.mirror import CompactionError, DirectoryMirror
 
 logger = logging.getLogger(__name__)
 
@@ -65,3 +72,81 @@ class MirrorServer:
     def handle_closed(self, connection: Connection) -> None:
         if connection.violation:
             logger.warning("connection_closed", extra={"cause": connection.violation})
+
+
+class DirectoryMirrorServer(MirrorServer):
+    """Also serves one connection that begins with `BeginSnapshotUpload`, until the peer reconnects."""
+
+    def __init__(
+        self, mirror: DirectoryMirror, identity: TlsIdentity, failure: asyncio.Future[BaseException]
+    ) -> None:
+        super().__init__(mirror, identity, failure)
+        self._directory = mirror
+        self._decoder = msgpack.Decoder(MirrorRequest | RequestChunk | BeginSnapshotUpload)
+        self._new_connections: list[Connection] = []
+        """Newer than the served one, oldest first, and still without a request."""
+        self._upload_connection: Connection | None = None
+        self._installation: Future[None] = Future()
+        self._installation.set_result(None)
+        self._is_staging = False
+        """The connection of the log is storing a snapshot."""
+
+    def close_connection(self) -> None:
+        super().close_connection()
+        self._end_upload()
+
+    def handle_established(self, connection: Connection) -> None:
+        self._new_connections.append(connection)
+
+    def handle_closed(self, connection: Connection) -> None:
+        super().handle_closed(connection)
+        if connection in self._new_connections:
+            self._new_connections.remove(connection)
+        if connection is self._upload_connection:
+            self._end_upload()
+
+    def _end_upload(self) -> None:
+        connection, self._upload_connection = self._upload_connection, None
+        self._directory.is_receiving_snapshot = False
+        if connection is not None:
+            connection.abort()
+
+    def _handle_request(self, connection: Connection, request: Any) -> None:
+        is_new = connection in self._new_connections
+        if isinstance(request, BeginSnapshotUpload):
+            is_busy = self._is_staging or self._upload_connection is not None or not self._installation.done()
+            if is_busy or not is_new:
+                raise ProtocolViolationError("another upload is using the staging file")
+            self._new_connections.remove(connection)
+            self._upload_connection, self._directory.is_receiving_snapshot = connection, True
+            return connection.send_frame(msgpack.encode(None))
+        if connection is self._upload_connection:
+            return self._handle_upload(connection, request)
+        if is_new:
+            del self._new_connections[: self._new_connections.index(connection) + 1]
+            super().handle_established(connection)
+        if connection is self._connection:
+            self._is_staging = isinstance(request, StageSnapshotChunk)
+            if self._is_staging:
+                self._end_upload()
+                self._directory.wait_for_compaction()
+        return super()._handle_request(connection, request)
+
+    def _handle_upload(self, connection: Connection, request: Any) -> None:
+        def send_reply(installation: asyncio.Future[None]) -> None:
+            if error := installation.exception():
+                connection.abort(str(error))
+            else:
+                connection.send_frame(msgpack.encode(None))
+
+        if isinstance(request, InstallStagedSnapshot):
+            self._installation = self._directory.start_installation()
+            return asyncio.wrap_future(self._installation).add_done_callback(send_reply)
+        if not isinstance(request, StageSnapshotChunk):
+            raise ProtocolViolationError("this connection only stores a snapshot")
+        try:
+            request.execute(self._directory)
+        except OSError as error:
+            self._directory.staging_path.unlink(missing_ok=True)
+            return connection.abort(str(error))
+        return connection.send_frame(msgpack.encode(None))

@@ -24,7 +24,7 @@ from dejima.protocol.membership.installation import check_no_new_migration, get_
 from dejima.protocol.membership.plan import Files
 from dejima.protocol.membership.resynchronization import create_resynchronization_log
 from dejima.protocol.messages import Stage
-from dejima.protocol.records import Installed, decode_configuration
+from dejima.protocol.records import Installed, KeyDigestGaps, decode_configuration
 from dejima.protocol.recovery import RecoveredState
 from dejima.runtime.mirror_client import RemoteMirror
 from dejima.runtime.tls import TlsIdentity
@@ -82,7 +82,8 @@ def prepare_resynchronization(
     """Replace the log of a stopped peer that has lost data, so that its next start repairs its copies."""
     with ExitStack() as resources:
         storage = resources.enter_context(closing(PeerStorage(launch, TlsIdentity(launch))))
-        database, is_complete, installed = _open_surviving_database(launch, storage, resources, discards_log)
+        database, is_complete, state = _open_surviving_database(launch, storage, resources, discards_log)
+        installed = state.installed
         migration_digests = _list_applied_migrations(database, installed)
         # The launch is that of the last start, and keeps a script whose file was removed since.
         if installed is None and Path(get_migration_file(launch.peer)).exists():
@@ -99,7 +100,13 @@ def prepare_resynchronization(
         first_sequence = max(next_position, *(copy.describe_log().next_sequence + 1 for copy in copies))
         records = [
             storage.create_header(lambda: applied_time),
-            *create_resynchronization_log(next_position, may_lose_keys=may_lose_keys),
+            *create_resynchronization_log(
+                next_position,
+                may_lose_keys=may_lose_keys or is_complete,
+                position_key=state.identity.position_key,
+            ),
+            *state.key_digests.values(),
+            state.key_digest_gaps,
             Installed({}, {}, migration_digests),
         ]
         for copy in copies:
@@ -112,20 +119,21 @@ def prepare_resynchronization(
 
 def _open_surviving_database(
     launch: PeerLaunch, storage: PeerStorage, resources: ExitStack, discards_log: bool
-) -> tuple[CommitStore, bool, Installed | None]:
-    """Return the recovered database, whether it has all commits, and the record of a log that describes it.
+) -> tuple[CommitStore, bool, RecoveredState]:
+    """Return the recovered database, whether it has all commits, and what the new log takes over.
 
     Refuse a peer that needs no repair.
     """
     resources.callback(storage.managed_database.close)
-    cause, is_complete, installed = _OTHER_HISTORY_CAUSE, False, None
+    cause, is_complete = _OTHER_HISTORY_CAUSE, False
+    kept_state = RecoveredState(key_digest_gaps=KeyDigestGaps(loss_time=time.time()))
     try:
         state = storage.recover_database().state
     except (LogGapError, CorruptLogError) as error:
         cause = str(error)
     else:
         is_complete = not (state.identity.fence_reason or state.is_log_stale)
-        installed = state.installed if is_complete else None
+        kept_state = state if is_complete else kept_state
         if is_complete and all(each.stage is not Stage.SUSPENDED for each in state.groups.values()):
             raise DejimaError(
                 f"{launch.name} is not fenced, and resynchronizing would discard its log; "
@@ -138,7 +146,7 @@ def _open_surviving_database(
     if coverage > Coverage.TOO_OLD and not discards_log:
         raise _create_unapplied_error(launch, cause)
     database = storage.managed_database
-    return database if database.is_open else database.open_handle(), is_complete, installed
+    return database if database.is_open else database.open_handle(), is_complete, kept_state
 
 
 def _list_applied_migrations(database: CommitStore, installed: Installed | None) -> tuple[bytes, ...]:

@@ -30,6 +30,7 @@ from dejima.runtime.mirror_client import RemoteMirror
 from dejima.runtime.tls import TlsIdentity
 from dejima.runtime.writer import LogWriter
 from dejima.server.process import get_directory_owner
+from dejima.server.snapshot_refreshes import run_snapshot_refreshes
 from dejima.storage.directory import LogDirectory
 from dejima.storage.follower import LogFollower
 from dejima.storage.interface import Expiry, Mirror, MirrorUnavailableError
@@ -45,6 +46,7 @@ from dejima.storage.replay import (
 from dejima.storage.unmanaged_tables import mark_outdated_tables
 
 RETRY_SECONDS = 0.2
+STANDBY_TIMEOUT_SECONDS = 5.0
 
 _Result = TypeVar("_Result")
 
@@ -56,8 +58,10 @@ class PeerStorage:
 
     def __init__(self, launch: PeerLaunch, identity: TlsIdentity, *, is_standby: bool = False) -> None:
         self._launch = launch
+        self._identity = identity
         self._is_standby = is_standby
         self._ends_other_writers = False
+        self._gap_deadline = 0.0
         self._follower: LogFollower | None = None
         self._database_path = get_sqlite_path(launch.database_url)
         self._log: Log | None = None
@@ -98,6 +102,16 @@ class PeerStorage:
 
     def recover_database(self, primary: Primary | None = None) -> Recovery:
         """See `dejima.storage.recovery.recover_database`. `primary` is given for a promoted standby."""
+        try:
+            return self._recover_database(primary)
+        except LogGapError as error:
+            self._gap_deadline = self._gap_deadline or time.monotonic() + STANDBY_TIMEOUT_SECONDS
+            lacks_standby = primary and len(primary.list_snapshot_sources()) < len(primary.links)
+            if lacks_standby and time.monotonic() < self._gap_deadline:
+                raise MirrorUnavailableError(f"{error}; waiting for the other replicas' files") from error
+            raise
+
+    def _recover_database(self, primary: Primary | None) -> Recovery:
         if isinstance(self.mirror, RemoteMirror):
             self.mirror.connect()
         follower, self._follower = self._follower, None
@@ -152,6 +166,10 @@ class PeerStorage:
         if not isinstance(self.mirror, RemoteMirror):
             return None
         return MirrorReplicator(self.local, self.mirror, self._database_path, report_failure)
+
+    async def refresh_snapshots(self) -> None:
+        if self.mirror is not None and self._database_path is not None:
+            await run_snapshot_refreshes(self._launch, self.mirror, self._identity, self._database_path)
 
     async def start_writer(self, recovery: Recovery, replicator: Replicator[Any] | None = None) -> LogWriter:
         """Begin a timeline in the log and then in the database, whose state thus stays one of the log."""

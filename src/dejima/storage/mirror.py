@@ -47,6 +47,8 @@ class DirectoryMirror(LogDirectory):
         self._compaction: Future[None] | None = None
         self._fold_process: subprocess.Popen[str] | None = None
         self._is_closing = False
+        self.is_receiving_snapshot = False
+        """While set, no segment is released: the new snapshot may need it."""
 
     def describe_log(self) -> LogSummary:
         self.wait_for_compaction()
@@ -66,6 +68,15 @@ class DirectoryMirror(LogDirectory):
         self.staging_path.unlink(missing_ok=True)
         copy_database(database_path, self.staging_path)
         self.install_staged_snapshot()
+
+    def start_snapshot(self, database_path: Path) -> Future[None]:
+        """Run `store_snapshot` between two compactions, while frames are written."""
+        return self._executor.submit(self.store_snapshot, database_path)
+
+    def start_installation(self) -> Future[None]:
+        """Like `start_snapshot`, for `install_staged_snapshot`."""
+        self._compaction = self._executor.submit(self.install_staged_snapshot)
+        return self._compaction
 
     def install_staged_snapshot(self) -> None:
         install_snapshot(self.staging_path, self.snapshot_path)
@@ -93,6 +104,8 @@ class DirectoryMirror(LogDirectory):
         super().close()
 
     def _apply_retention(self) -> None:
+        if self.is_receiving_snapshot:
+            return
         previous = self._compaction
         if previous is not None and not previous.done():
             if not self._is_sweep():

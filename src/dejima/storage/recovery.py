@@ -2,7 +2,7 @@
 
 import logging
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -21,6 +21,7 @@ from dejima.storage.mirror import compute_schema_digest
 from dejima.storage.replacement import replace_database
 from dejima.storage.replay import adopt_header, check_ancestor, read_current_records, replay_segments
 from dejima.storage.retention_clock import RetentionClock
+from dejima.storage.segments import CorruptLogError
 from dejima.storage.unmanaged_tables import refuse_outdated_tables
 
 logger = logging.getLogger(__name__)
@@ -63,6 +64,8 @@ def recover_database(
             raise LogGapError(f"the database {database_path} is missing, empty or corrupt")
         recovery = _open_and_replay(open_database, mirror or local, state, follower)
     except (LogGapError, CorruptDatabaseError) as error:
+        if not is_missing and (recovery_from_archive := _replay_archives(open_database, standbys, state)):
+            return recovery_from_archive
         # The operator of a fenced peer restores a backup on purpose, before resynchronizing.
         if database_path is None or (state.identity.fence_reason and not (is_missing or state.position)):
             raise
@@ -126,6 +129,16 @@ def _open_and_replay(
         state.set_database_position(database.get_applied_position())
         cleanup.pop_all()
     return Recovery(database, state, clock)
+
+
+def _replay_archives(
+    open_database: Callable[[], CommitStore], standbys: Sequence[LogCopy], state: RecoveredState
+) -> Recovery | None:
+    """A replica that was rebuilt lacks the older segments, which a standby may still have."""
+    for standby in standbys:
+        with suppress(LogGapError, CorruptDatabaseError, CorruptLogError):
+            return _open_and_replay(open_database, standby, state)
+    return None
 
 
 def _restore_database(

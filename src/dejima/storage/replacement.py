@@ -18,18 +18,28 @@ def replace_database(database_path: Path, write_copy: Callable[[Path], object]) 
     staging_path = Path(f"{database_path}.restoring")
     remove_database(staging_path)
     write_copy(staging_path)
-    replaced_path = _choose_replaced_path(database_path)
-    if read_definitions(database_path):
-        replaced_path.touch(0o600)
-        if not overwrite_database(database_path, replaced_path):
-            remove_database(replaced_path)
-        sync_path(database_path.parent)
+    replaced_path = keep_database(database_path)
     if replaced_path.exists():
         install_database(staging_path, database_path)
     else:
         _rename_database(database_path, replaced_path)
         replace_file(staging_path, database_path)
     return replaced_path if replaced_path.exists() else None
+
+
+def keep_database(database_path: Path) -> Path:
+    """Copy the file to a new path with `.replaced`, and return that. A damaged file is not copied."""
+    replaced_path = _choose_replaced_path(database_path)
+    if read_definitions(database_path):
+        replaced_path.touch(0o600)
+        is_copied = False
+        try:
+            is_copied = overwrite_database(database_path, replaced_path)
+        finally:
+            if not is_copied:
+                remove_database(replaced_path)
+        sync_path(database_path.parent)
+    return replaced_path
 
 
 def install_database(staging_path: Path, database_path: Path) -> None:

@@ -9,6 +9,7 @@ pin, prevents the restart.
 """
 
 import time
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing, suppress
 
@@ -31,8 +32,9 @@ _TRUNCATION_TIMEOUT_MS = 10
 class Checkpointer:
     """`connection` is the writer of a database in WAL mode. No method may be called in its transaction."""
 
-    def __init__(self, connection: apsw.Connection) -> None:
+    def __init__(self, connection: apsw.Connection, busy_handler: Callable[[int], bool]) -> None:
         self._connection = connection
+        self._busy_handler = busy_handler
         self._filename = connection.filename
         self._synchronous = connection.pragma("synchronous")
         self._index = WalIndex(connection.filename)
@@ -47,7 +49,6 @@ class Checkpointer:
         self._next_time = 0.0
         self.needs_truncation = False
         """Whether to checkpoint a log of any length, until the file could be emptied of its old pages."""
-        self.has_truncated = False
         self._has_lock = self._index.lock_checkpoints()
         connection.wal_autocheckpoint(0)
 
@@ -124,10 +125,13 @@ class Checkpointer:
         self._acquire_lock()
 
     def _truncate_log(self) -> None:
-        with closing(open_connection(self._filename, apsw.SQLITE_OPEN_READWRITE)) as connection:
-            connection.set_busy_timeout(_TRUNCATION_TIMEOUT_MS)
-            is_blocked, *_ = connection.pragma("wal_checkpoint", "TRUNCATE", schema="main")
-        self.needs_truncation, self.has_truncated = bool(is_blocked), not is_blocked
+        """On another connection, this would change the writer's `data_version` as a direct commit does."""
+        self._connection.set_busy_timeout(_TRUNCATION_TIMEOUT_MS)
+        try:
+            is_blocked, *_ = self._connection.pragma("wal_checkpoint", "TRUNCATE", schema="main")
+        finally:
+            self._connection.set_busy_handler(self._busy_handler)
+        self.needs_truncation = bool(is_blocked)
 
     def _copy_last_pages(self) -> None:
         self._has_lock = False

@@ -58,6 +58,11 @@ def read_schema_version(path: Path) -> SchemaVersion:
     return SchemaVersion(*(hashlib.sha256(repr(each).encode()).digest() for each in (schemas, definitions)))
 
 
+def get_digest_path(path: Path) -> Path:
+    """Return the file in which a primary notes the `Export.digest` that its standbys have."""
+    return Path(f"{path}.copied")
+
+
 def read_position(path: Path) -> int:
     with _open_file(path) as connection:
         return int(connection.execute(_POSITION_SQL).get)

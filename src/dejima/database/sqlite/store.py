@@ -86,7 +86,7 @@ class SqliteStore:
         self._checkpointer: Checkpointer | None = None
         self._syncer: WalSyncer | None = None
         if connection.pragma("journal_mode") == "wal":
-            self._checkpointer = Checkpointer(connection)
+            self._checkpointer = Checkpointer(connection, self._wait_while_busy)
             self._syncer = WalSyncer(connection.filename_wal) if connection.pragma("synchronous") else None
         self.is_suspended = False
         """A statement waits in a callback while the event loop runs."""
@@ -226,11 +226,7 @@ class SqliteStore:
                 self._execute("ROLLBACK")
 
     def take_truncation(self) -> bool:
-        """Return whether the log was truncated since the last call. That changes `data_version` too."""
-        if self._checkpointer is None:
-            return False
-        has_truncated, self._checkpointer.has_truncated = self._checkpointer.has_truncated, False
-        return has_truncated
+        return False
 
     def advance_checkpoint(self) -> None:
         try:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from dejima.changes import LockSet
 from dejima.config.alliance import ALLIANCE_FILE_NAME
 from dejima.config.model import Alliance, PeerConfig
+from dejima.database.interface import Commit
 from dejima.database.jobs import InstallShares, Procedure
 from dejima.database.migration_steps import NewMigration
 from dejima.database.scans import MigrationVerdict, MigrationView, Scan, ScanError
@@ -159,12 +160,16 @@ class Installer:
     def install_files(self, files: Files, new_stage: Stage = Stage.JOINING) -> Procedure[None]:
         """Compile the shares in effect and the proposed ones. No transaction may hold a lock."""
         records = plan.plan_records(self._groups.records, files, new_stage)
-        error: ConfigurationError | None = yield InstallShares(*plan.combine_shares(records, files))
-        if error is not None and (yield InstallShares(*plan.describe_records(records, files))) is not None:
+        result: ConfigurationError | Commit | None = yield InstallShares(*plan.combine_shares(records, files))
+        if isinstance(result, ConfigurationError) and isinstance(
+            (yield InstallShares(*plan.describe_records(records, files))), ConfigurationError
+        ):
             records = plan.suspend_changed_groups(records, files)
-            error = yield InstallShares(*plan.combine_shares(records, files))
-        if error is not None:
-            raise error
+            result = yield InstallShares(*plan.combine_shares(records, files))
+        if isinstance(result, ConfigurationError):
+            raise result
+        if result is not None:
+            self._apply_queue.enqueue_local(QueuedCommit(result, {}, view_changes={}))
         for name, record in records.items():
             if record != self._groups.records.get(name):
                 self._groups.set_record(record)
@@ -229,7 +234,10 @@ class Installer:
         if not request.is_dry_run:
             self._on_installed()
         self._locks.release(self._owner)
-        request.on_finished(error)
+        if any(entry.commit.table_image for entry in self._apply_queue.queue):
+            self._outbox.call_when_durable(request.on_finished, error)
+        else:
+            request.on_finished(error)
 
     def _needs_migration(self, files: Files) -> bool:
         return not set(_list_migration_digests(files)) <= set(self.record.migration_digests)

@@ -1,5 +1,6 @@
 """Returns the idempotency keys of a resynchronizing peer's shared writes to its database, as digests."""
 
+from collections.abc import Collection
 from dataclasses import dataclass
 from random import Random
 
@@ -27,6 +28,7 @@ class KeyRecovery:
     def __post_init__(self) -> None:
         self._requests: dict[str, KeyDigestRequest] = {}
         self._retry_ticks: dict[str, int] = {}
+        self._last_replies: dict[str, KeyDigestReply] = {}
 
     def fetch_digests(self, neighbor: str) -> bool:
         """Send the next request if it is due, and return whether `neighbor` has sent all its digests."""
@@ -37,6 +39,25 @@ class KeyRecovery:
             self._retry_ticks[neighbor] = self._clock.tick + _RETRY_TICKS
             self._outbox.send(neighbor, request)
         return request.end_block == 0
+
+    def check_group(self, group: str, members: Collection[str]) -> bool:
+        """Return whether the digests that the other `members` have sent are all that `group` has.
+
+        Fence the peer if every member has answered, and the digests were lost with one of them.
+        """
+        replies = [self._last_replies[member] for member in members if member in self._last_replies]
+        if self._fencing.may_lose_keys or any(
+            not reply.has_lost_digests and group not in reply.joined_groups for reply in replies
+        ):
+            return True
+        if len(replies) < len(members):
+            return False
+        if any(reply.has_lost_digests for reply in replies):
+            self._fencing.fence_peer(
+                f"resynchronization failed: no member of group {group} has all digests of this peer's "
+                "idempotency keys, because one has lost its log too; repeat it with --lost-secret"
+            )
+        return not self._fencing.fence_reason
 
     def handle_reply(self, sender: str, reply: KeyDigestReply) -> None:
         request = self._requests.get(sender)
@@ -55,3 +76,5 @@ class KeyRecovery:
             self._apply_queue.enqueue_local(QueuedCommit(Commit(COPY_ID, [], results), {}, view_changes={}))
         self._requests[sender] = KeyDigestRequest(self._random.getrandbits(63), reply.end_block)
         self._retry_ticks[sender] = 0
+        if reply.end_block == 0:
+            self._last_replies[sender] = reply

@@ -26,11 +26,16 @@ from dejima.protocol.records import Identity, PeerCheckpoint, Record
 RESYNCHRONIZATION_ID = COPY_ID
 
 
-def create_resynchronization_log(position: int, *, may_lose_keys: bool = False) -> list[Record]:
-    """Return the records of a new log with which a peer resynchronizes a database at `position`."""
+def create_resynchronization_log(
+    position: int, *, may_lose_keys: bool = False, position_key: bytes = b""
+) -> list[Record]:
+    """Return the records of a new log with which a peer resynchronizes a database at `position`.
+
+    Only the former `position_key` finds the blocks of neighbors' key digests in that database.
+    """
     return [
         PeerCheckpoint(position, 0, {}, []),
-        Identity(is_resynchronizing=True, may_lose_keys=may_lose_keys),
+        Identity(is_resynchronizing=True, position_key=position_key, may_lose_keys=may_lose_keys),
     ]
 
 
@@ -90,12 +95,22 @@ class Resynchronizer:
             self._detector.probe_node(receiver.source)
 
     def _fetch_keys(self) -> bool:
-        """Return whether the sources of the copies, and all other reachable neighbors, have sent theirs."""
+        """Return whether the sources of the copies, and all other reachable neighbors, have sent theirs.
+
+        Unless one of those has all digests of a group, its unreachable members are needed too.
+        """
         members = {member for name in self._list_groups() for member in self._groups.states[name].others}
         for neighbor in sorted(self._roster.listed_peers & members):
             is_needed = neighbor in self._sources or not self._detector.is_unreachable(neighbor)
             if is_needed and not self._key_recovery.fetch_digests(neighbor):
                 self._detector.probe_node(neighbor)
+                return False
+        for name in self._list_groups():
+            others = sorted(self._roster.listed_peers & set(self._groups.states[name].others))
+            if not self._key_recovery.check_group(name, others):
+                for neighbor in others:
+                    if not self._key_recovery.fetch_digests(neighbor):
+                        self._detector.probe_node(neighbor)
                 return False
         return True
 

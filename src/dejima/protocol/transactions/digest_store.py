@@ -1,5 +1,6 @@
 """Keeps the key digests of neighbors' writes, in numbered blocks that expire as stored results do."""
 
+import math
 from dataclasses import dataclass
 from functools import partial
 from hashlib import blake2b
@@ -9,11 +10,15 @@ from msgspec.structs import replace
 from dejima.database.interface import Commit
 from dejima.database.jobs import LookUpResults, Procedure
 from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
+from dejima.protocol.clock import Clock
 from dejima.protocol.decision.fencing import Fencing
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.key_digests import DIGEST_BYTES
+from dejima.protocol.membership.groups import Groups
+from dejima.protocol.membership.roster import Roster
+from dejima.protocol.messages import Stage
 from dejima.protocol.outbox import Outbox
-from dejima.protocol.records import KeyDigestsSaved
+from dejima.protocol.records import KeyDigestGaps, KeyDigestsSaved
 from dejima.protocol.recovery_messages import KeyDigestReply, KeyDigestRequest
 
 BLOCK_DIGEST_COUNT = 128
@@ -24,14 +29,19 @@ REPLY_BLOCK_COUNT = 16
 class KeyDigestStore:
     """Until its block is full, a digest is durable in the log: first with its vote, then in checkpoints."""
 
+    _roster: Roster
+    _clock: Clock
     _outbox: Outbox
     _jobs: JobQueue
     _fencing: Fencing
+    _groups: Groups
     _apply_queue: ApplyQueue
     _by_origin: dict[str, KeyDigestsSaved]
+    _gaps: KeyDigestGaps
 
     def __post_init__(self) -> None:
         self._unapplied_blocks: dict[str, bytes] = {}
+        self._groups.listeners.append(self._record_joins)
 
     def add_digests(self, digests_by_origin: dict[str, bytes]) -> None:
         """Keep the digests of a commit whose `Applied` record has just been logged."""
@@ -41,8 +51,19 @@ class KeyDigestStore:
             if len(saved.digests) >= BLOCK_DIGEST_COUNT * DIGEST_BYTES:
                 self._store_block(saved)
 
-    def create_checkpoint(self) -> list[KeyDigestsSaved]:
-        return [replace(saved) for saved in self._by_origin.values()]
+    def create_checkpoint(self) -> list[KeyDigestsSaved | KeyDigestGaps]:
+        return [self._gaps, *(replace(saved) for saved in self._by_origin.values())]
+
+    def _record_joins(self) -> None:
+        join_times = dict(self._gaps.join_times)
+        for name, record in self._groups.records.items():
+            if record.stage in (Stage.JOINING, Stage.COPYING):
+                join_times[name] = math.inf
+            elif join_times.get(name) == math.inf:
+                join_times[name] = self._clock.wall_time
+        if join_times != self._gaps.join_times:
+            self._gaps = replace(self._gaps, join_times=join_times)
+            self._outbox.log(self._gaps)
 
     def handle_request(self, sender: str, request: KeyDigestRequest) -> None:
         if self._fencing.is_current or self._fencing.is_resynchronizing:
@@ -69,7 +90,18 @@ class KeyDigestStore:
         stored_blocks = (yield LookUpResults(keys)) if keys else []
         blocks = [first or second for first, second in zip(unapplied_blocks, stored_blocks, strict=True)]
         digests = b"".join([latest_digests, *filter(None, blocks)])
-        self._outbox.send(origin, KeyDigestReply(request.nonce, digests, start_block if any(blocks) else 0))
+        self._record_joins()
+        start_time = self._clock.wall_time - self._roster.alliance.settings.idempotency_retention_seconds
+        joined_groups = tuple(
+            name
+            for name, join_time in self._gaps.join_times.items()
+            if join_time > start_time and origin in self._groups.records[name].definition.members
+        )
+        has_lost_digests = self._gaps.loss_time > max(0.0, start_time)
+        end_block = start_block if any(blocks) else 0
+        self._outbox.send(
+            origin, KeyDigestReply(request.nonce, digests, end_block, joined_groups, has_lost_digests)
+        )
 
     def _format_block_key(self, origin: str, index: int) -> str:
         """No client can guess it, and a resynchronization, which restarts the numbers, changes it."""
