@@ -10,7 +10,6 @@ from tests.support.clusters import wait_until
 from tests.support.deployments import allocate_address
 
 
-@pytest.mark.xfail(run=False, reason="nothing stores the snapshot again")
 @pytest.mark.parametrize("has_mirror_process", [False, True])
 def test_snapshot_follows_an_exempt_table_within_the_retention(start_alliance, has_mirror_process):
     keys = {"mirror": allocate_address()} if has_mirror_process else {}

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from dejima.config.launch import MirrorLaunch
 from dejima.protocol.interface import ProtocolViolationError
-from dejima.runtime.mirror_server import MirrorServer
+from dejima.runtime.mirror_server import DirectoryMirrorServer
 from dejima.runtime.sockets import start_listener
 from dejima.server.process import NodeProcess
 from dejima.storage.files import replace_file
@@ -32,7 +32,7 @@ class _KeyGeneration:
 async def start_mirror(process: NodeProcess, launch: MirrorLaunch) -> None:
     mirror = process.resources.enter_context(closing(DirectoryMirror(process.data_directory, process.owner)))
     process.identity.check_generation = _KeyGeneration(process.data_directory).check_generation
-    server = MirrorServer(mirror, process.identity, process.failure)
+    server = DirectoryMirrorServer(mirror, process.identity, process.failure)
     process.resources.callback(server.close_connection)
     listener = await start_listener(server.create_connection, launch.listen_address)
     process.resources.callback(listener.close)

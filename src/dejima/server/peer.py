@@ -121,6 +121,7 @@ async def start_peer(
     resources.callback(asyncio.create_task(service.watch_database()).cancel)
     sweeps = run_sweeps(launch, driver, recovery.clock.read_time, service.is_ready)
     resources.callback(asyncio.create_task(sweeps).cancel)
+    resources.callback(asyncio.create_task(storage.refresh_snapshots()).cancel)
     monitor = CopyMonitor(launch, peer, managed_database, service, driver)
     resources.callback(asyncio.create_task(monitor.watch_copies()).cancel)
     storage.open_listeners.append(service.defer_reads)

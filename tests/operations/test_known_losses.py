@@ -1,0 +1,98 @@
+"""Losses that remain, because no surviving file has the rows. See journal/bug-losses-without-a-copy.md."""
+
+import shutil
+from contextlib import suppress
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from dejima.errors import DejimaError
+from tests.support.alliances import create_note_alliance
+from tests.support.clusters import wait_until
+from tests.support.replicas import create_replicated_alliance, find_primary, wait_until_in_sync
+from tests.support.storage import list_storage_parts
+
+INSERT_NOTE = "INSERT INTO note VALUES (1, 'acknowledged')"
+
+
+def try_start(cluster):
+    """Return why peer a does not start, or ""."""
+    try:
+        cluster.start_node("a")
+    except DejimaError as error:
+        return str(error)
+    return ""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log has no unmanaged rows")
+def test_restore_replays_both_halves_of_a_mixed_transaction(start_alliance, tmp_path):
+    cluster = start_alliance(create_note_alliance("ab", database="postgresql", exempt_tables=["note"]))
+    database = list_storage_parts(cluster, "a")["database"]
+    dump = database.save_copy(tmp_path / "dump")
+    with psycopg.connect(cluster.manifest.peers["a"].sql_url) as connection:
+        connection.execute("UPDATE item SET value = 1 WHERE id = 1")
+        connection.execute(INSERT_NOTE)
+    cluster.stop_node("a")
+
+    database.restore_copy(dump)
+    cluster.start_node("a")
+
+    query = "SELECT value, (SELECT count(*) FROM note) FROM item WHERE id = 1"
+    assert cluster.query_database("a", query) == [(1, 1)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="direct commits are copied asynchronously")
+def test_failover_keeps_a_direct_commit_that_was_not_copied(start_alliance):
+    cluster = start_alliance(create_replicated_alliance(exempt_tables=["note"]))
+    primary = wait_until_in_sync(cluster)
+
+    cluster.kill_node(primary)
+    cluster.query_database(primary, INSERT_NOTE)
+
+    assert cluster.query_database(find_primary(cluster), "SELECT id FROM note") == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other node has heard of the write")
+def test_peer_notices_a_rollback_of_all_its_copies_by_one_private_write(start_alliance, tmp_path):
+    cluster = start_alliance(create_note_alliance("ab"))
+    parts, others = list_storage_parts(cluster, "a"), ["b", *cluster.manifest.witnesses]
+    cluster.commit_transaction("a", "UPDATE item SET value = 1")
+    for name in others:
+        cluster.kill_node(name)
+    cluster.pause_node("a")
+    copies = {name: part.save_copy(tmp_path / name) for name, part in parts.items()}
+    cluster.resume_node("a")
+    cluster.commit_transaction("a", INSERT_NOTE)
+    cluster.kill_node("a")
+
+    for name, part in parts.items():
+        part.restore_copy(copies[name])
+    for name in others:
+        cluster.start_node(name, wait=False)
+    start_error = try_start(cluster)
+
+    assert "fenced" in start_error or cluster.query_rows("a", "SELECT id FROM note") == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the mirror archives the log")
+def test_backup_is_replayed_after_the_mirror_was_rebuilt(start_alliance, postgresql_url, tmp_path):
+    cluster = start_alliance(create_note_alliance("ab", database=postgresql_url, feed_retention_seconds=1))
+    entry, database = cluster.manifest.peers["a"], list_storage_parts(cluster, "a")["database"]
+    dump = database.save_copy(tmp_path / "dump")
+    cluster.commit_transaction("a", INSERT_NOTE)
+
+    def is_released():
+        with suppress(FileNotFoundError):
+            paths = Path(entry.data_directory).glob("log/*.log")
+            return not any(b"acknowledged" in path.read_bytes() for path in paths)
+
+    wait_until(is_released)
+    cluster.stop_node("a")
+    shutil.rmtree(entry.mirror)
+    cluster.start_node("a")
+    cluster.stop_node("a")
+
+    database.restore_copy(dump)
+
+    assert try_start(cluster) == ""
