@@ -8,7 +8,9 @@ from msgspec import msgpack
 
 from dejima.database.interface import Commit, Step, TrialRequest
 from dejima.database.sqlite.snapshots import copy_database, open_snapshot
+from dejima.transactions import Status
 from tests.database.members import Member, build_step, define_share, have_conflict
+from tests.protocol.test_large_transactions import ROW_COUNT, UPDATE, create_scenario
 
 TABLES = """CREATE TABLE ride (id INTEGER PRIMARY KEY, note TEXT, driver_id INTEGER);
 CREATE TABLE driver (id INTEGER PRIMARY KEY, name TEXT); INSERT INTO driver VALUES (1, 'ada');
@@ -26,7 +28,8 @@ TRIGGERS = {
     },
     "own_rowid": {
         "AFTER UPDATE": f"""{ADD_DOCUMENT}
-            INSERT INTO search (rowid, note) VALUES ((SELECT max(id) FROM document), old.note || 'new.note');"""
+            INSERT INTO search (rowid, note)
+            VALUES ((SELECT max(id) FROM document), old.note || 'new.note');"""
     },
     "same_value": {"AFTER UPDATE OF note": "INSERT INTO search (note) VALUES (new.note);"},
     "origin": {"AFTER INSERT": "INSERT INTO search (note) VALUES (dejima_origin() || new.id);"},
@@ -88,13 +91,11 @@ def fail_blocked_apply(monkeypatch):
     )
 
 
-@pytest.mark.xfail
 @pytest.mark.parametrize("name", TRIGGERS)
 def test_index_equals_that_of_plain_sqlite(tmp_path, name):
     compare_with_plain_sqlite(tmp_path, build_schema(TRIGGERS[name]))
 
 
-@pytest.mark.xfail
 @pytest.mark.parametrize(
     "condition", ["EXISTS (SELECT 1 FROM document)", "dejima_origin() IS NULL", "dejima_origin() = 'fleet'"]
 )
@@ -104,7 +105,6 @@ def test_condition_has_the_value_that_it_had_in_the_trial(tmp_path, condition):
     compare_with_plain_sqlite(tmp_path, schema)
 
 
-@pytest.mark.xfail
 @pytest.mark.parametrize("name", ["replace", "own_rowid"])
 def test_logged_commit_without_index_statements_applies(tmp_path, name):
     """Such commits are in the logs of earlier versions, at which these two could not be applied."""
@@ -115,7 +115,6 @@ def test_logged_commit_without_index_statements_applies(tmp_path, name):
         assert member.select_rows(SELECT_INDEX) == [(1, "skis" if name == "replace" else "dognew.note")]
 
 
-@pytest.mark.xfail
 def test_concurrent_commits_of_one_index_rowid_both_apply(tmp_path):
     schema = build_schema(
         {"AFTER INSERT": "INSERT INTO search (rowid, note) VALUES (new.driver_id, new.note);"}
@@ -153,3 +152,33 @@ def test_session_that_rolls_back_to_a_savepoint_can_index_the_row_again(tmp_path
         operations = run_in_session("INSERT INTO ride VALUES (2, 'cat', 1)", savepoint)
         member.database.apply_commits([Commit("session", operations, [])], 1, 0.0)
         assert member.select_rows(SELECT_INDEX) == [(1, "luggage"), (2, "cat")]
+
+
+def test_commit_applies_to_a_backup_that_predates_the_index(tmp_path):
+    with open_member(tmp_path, build_schema(TRIGGERS["replace"])) as member:
+        trial = member.run_statements(STATEMENTS[0])
+    with closing(Member(f"sqlite:///{tmp_path}/backup.db", TABLES + "DROP TABLE search")) as backup:
+        backup.apply_trial(trial)
+        assert backup.select_rows("SELECT count(*) FROM ride") == [(3,)]
+
+
+@pytest.mark.parametrize(
+    "dependency", ["", "UPDATE other SET value = value + 1;"], ids=["independent", "serial"]
+)
+def test_large_transaction_maintains_the_index_at_each_member(dependency):
+    index = f"""CREATE VIRTUAL TABLE search USING fts5(note);
+        INSERT INTO search (rowid, note) SELECT id, '' FROM item;
+        CREATE TRIGGER index_item AFTER UPDATE ON item BEGIN {dependency}
+        REPLACE INTO search (rowid, note) VALUES (new.id, new.value + (SELECT value FROM other)); END;"""
+    scenario = create_scenario("ab", schemas=dict.fromkeys("ab", index))
+    assert scenario.wait_for_status(scenario.submit_transaction("a", UPDATE)) is Status.COMMITTED
+    expected = [(key, key - 1 + (key if dependency else 0)) for key in range(1, ROW_COUNT + 1)]
+    assert [scenario.select_rows(name, SELECT_INDEX) for name in "ab"] == [expected] * 2
+
+
+def test_index_statements_do_not_count_toward_the_limit_of_the_feed(tmp_path, monkeypatch):
+    monkeypatch.setattr("dejima.database.feed.MAX_FEED_ROW_COUNT", 3)
+    with open_member(tmp_path, build_schema(TRIGGERS["replace"])) as member:
+        member.commit_statements(STATEMENTS[0])
+        [commit] = member.reader.read_changes(0, 10)
+    assert [len(changes) for changes in commit.transactions.values()] == [3]

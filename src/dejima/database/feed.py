@@ -14,7 +14,7 @@ from dejima.database.chunks import split_rows
 from dejima.database.interface import Commit, CommittedChanges, Operations
 from dejima.database.refusals import StepError
 from dejima.database.waiting import yield_if_due
-from dejima.sql.catalog import Table
+from dejima.sql.catalog import INDEX_STATEMENT_TABLE, NOTIFICATION_TABLE, Table
 from dejima.transactions import Status
 
 MAX_ENTRY_BYTES = 64 * 2**20
@@ -64,6 +64,8 @@ def _create_bounded_entry(commit: Commit, max_bytes: int) -> tuple[Any, ...]:
     for table, rows in _iterate_encoded_operations(commit):
         row_counts[table] += len(rows)
         byte_counts[table] += sum(map(len, rows))
+    for table in (INDEX_STATEMENT_TABLE, NOTIFICATION_TABLE):  # No reader gets these.
+        del row_counts[table], byte_counts[table]
     for counts, limit in ((row_counts, MAX_FEED_ROW_COUNT), (byte_counts, max_bytes)):
         while counts.total() > limit:
             [(table, _)] = counts.most_common(1)

@@ -6,6 +6,8 @@ from msgspec import Struct
 
 KEPT_REASON = "it was managed before"
 """The value in `Catalog.management_reasons` of a table that only `keeps_managed_tables` selects."""
+INDEX_STATEMENT_TABLE = "sqlite_index_statement"
+"""An operation on it has the SQL and the parameters with which a SQLite trigger wrote a virtual table."""
 NOTIFICATION_TABLE = "pg_catalog.pg_notify"
 """Is in no catalog. An operation that inserts a channel and a payload there stands for a notification."""
 

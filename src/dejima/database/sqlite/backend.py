@@ -32,6 +32,7 @@ from dejima.database.sqlite.client_state import ClientState
 from dejima.database.sqlite.connection import STATEMENT_ERRORS, translate_error
 from dejima.database.sqlite.foreign_keys import OrphanQueries, may_be_restricted
 from dejima.database.sqlite.guards import has_guards, install_guards
+from dejima.database.sqlite.index_statements import EMPTY_INDEX_STATEMENT, has_index_statement
 from dejima.database.sqlite.reader import SqliteReader
 from dejima.database.sqlite.replay import ReplayError
 from dejima.database.sqlite.rowids import rewrite_inserts
@@ -185,7 +186,8 @@ class SqliteBackend:
     def _continue_trial(self, base: Sequence[Any]) -> bool:
         """Undo the operations after `base`, and return whether the open transaction now holds just `base`."""
         operations, count = self.operations, len(base)
-        if 0 < count <= len(operations) and operations[count - 1] is base[-1]:
+        is_continued = 0 < count <= len(operations) and operations[count - 1] is base[-1]
+        if is_continued and not has_index_statement(operations[count:]):  # Such a statement has no inverse.
             with suppress(StepError):
                 self.replay_operations(
                     [(table, new, old) for table, old, new in reversed(operations[count:])]
@@ -384,7 +386,15 @@ class SqliteBackend:
         return StepError("statement_timeout", message, status=Status.INVALID)
 
     def run_deferred_triggers(self) -> None:
-        """SQLite has none."""
+        """SQLite has none. Mark the step, so that its apply fires no replay copy of a trigger."""
+        if not self.store.index_triggers:
+            return
+        operations = self.operations[self._savepoints[0] if self._savepoints else 0 :]
+        has_trigger = any(
+            name in self._tables and self._tables[name].definition.triggers for name, _, _ in operations
+        )
+        if (has_trigger or (self.spilled and self.spilled.row_count)) and not has_index_statement(operations):
+            self.operations.append(EMPTY_INDEX_STATEMENT)
 
     def check_deferred_constraints(self, operations: Sequence[Operation]) -> None:
         if self._orphan_queries is None:

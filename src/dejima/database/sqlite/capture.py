@@ -12,8 +12,10 @@ from dejima.changes import Row
 from dejima.database.backend import Operation
 from dejima.database.memory import MemoryBudget
 from dejima.database.refusals import StepError, estimate_row_bytes
+from dejima.database.sqlite.index_statements import RECORD_FUNCTION
 from dejima.database.sqlite.rowids import RowidAllocator
 from dejima.database.sqlite.schema import StoredTable
+from dejima.sql.catalog import INDEX_STATEMENT_TABLE
 from dejima.sql.text import quote_name, quote_names
 
 _COMPACTION_THRESHOLD = 10_000
@@ -51,6 +53,7 @@ class Capture:
             )
             for name, table in tables.items()
         }
+        connection.create_scalar_function(RECORD_FUNCTION, self._record_index_statement)
 
     def set_enabled(self, is_enabled: bool) -> None:
         """Switch capture, and with it the member's triggers. Prepared statements stay valid."""
@@ -77,8 +80,17 @@ class Capture:
             if previous_name == name:
                 old = _share_values(old, previous_images[0])
                 new = _share_values(new, old or previous_images[1])
+        self._append_operation((name, old, new))
+
+    def _record_index_statement(self, *image: Any) -> None:
+        if self.limit_error is None:
+            if self.unread_row is not None:
+                self.complete_operation()
+            self._append_operation((INDEX_STATEMENT_TABLE, None, image))
+
+    def _append_operation(self, operation: Operation) -> None:
         try:
-            self._budget.add_operation(operation := (name, old, new))
+            self._budget.add_operation(operation)
         except StepError as error:
             self.limit_error, self.unread_row = error, None
             self._connection.interrupt()

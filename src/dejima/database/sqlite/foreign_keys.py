@@ -26,7 +26,7 @@ class OrphanQueries:
     def list_queries(self, operations: Sequence[Operation]) -> Iterator[tuple[str, Row]]:
         """Yield (SQL, parameters) of queries that return a row if `operations` left an orphan."""
         for table, old, new in operations:
-            for sql, get_key, is_child in self._queries[table]:
+            for sql, get_key, is_child in self._queries.get(table, ()):
                 image = new if is_child else old
                 if image and not (old and new and get_key(old) == get_key(new)):
                     yield sql, get_key(image)

@@ -8,10 +8,18 @@ from typing import Any
 
 import apsw
 
+from dejima.database.chunks import iterate_operations
+from dejima.database.interface import Commit
+from dejima.database.sqlite.index_statements import (
+    EXECUTE_FUNCTION,
+    has_index_statement,
+)
 from dejima.database.sqlite.rowids import RowidAllocator
 from dejima.database.sqlite.schema import StoredTable, list_virtual_tables
+from dejima.database.sqlite.triggers import NEEDS_REPLAY_COPIES_FUNCTION
 from dejima.errors import StorageError
 from dejima.rules.rows import RowGetter, build_getter
+from dejima.sql.catalog import INDEX_STATEMENT_TABLE
 from dejima.sql.text import get_affinity, quote_name, quote_names
 
 _MIN_BULK_COUNT = 16
@@ -120,10 +128,33 @@ class Replayer:
         """SQLite's count of deferred violations is unreliable in this transaction. The caller resets it."""
         self._connection = connection
         self._execute = connection.cursor().execute
-        self._may_fire_triggers = bool(list_virtual_tables(connection))
+        self._has_virtual_tables = bool(list_virtual_tables(connection))
+        self._needs_replay_copies = False
         self._rowids = rowids
         self._largest_rowids = rowids.largest_rowids
         self._statements = {name: _TableStatements(table, tables) for name, table in tables.items()}
+        connection.create_scalar_function(NEEDS_REPLAY_COPIES_FUNCTION, lambda: self._needs_replay_copies, 0)
+        connection.create_scalar_function(EXECUTE_FUNCTION, self._execute_index_statement)
+
+    def replay_commits(self, commits: Sequence[Commit]) -> None:
+        if not (self._has_virtual_tables or any(commit.chunks for commit in commits)):
+            return self.replay_operations([each for commit in commits for each in commit.operations])
+        try:
+            for commit in commits:
+                self._needs_replay_copies = self._has_virtual_tables and not any(
+                    map(has_index_statement, iterate_operations(commit))
+                )
+                for operations in iterate_operations(commit):
+                    self.replay_operations(operations)
+        finally:
+            self._needs_replay_copies = False
+
+    def _execute_index_statement(self, *image: Any) -> None:
+        try:
+            self._connection.execute(image[0], image[1:])
+        except apsw.SQLError as error:
+            if not str(error).startswith("no such table"):  # A restored backup may predate the index.
+                raise
 
     def replay_operations(self, operations: Sequence[Any]) -> None:
         if len(operations) < 3:
@@ -137,7 +168,9 @@ class Replayer:
     def _replay_in_bulk(self, operations: list[Any]) -> int:
         """Run operations of one kind on one table, up to any constraint violation. Return their count."""
         tables, olds, news = zip(*operations, strict=True)
-        if len(set(tables)) > 1 or any(olds) != all(olds) or any(news) != all(news):
+        if len(set(tables)) > 1 or tables[0] == INDEX_STATEMENT_TABLE:
+            return 0
+        if any(olds) != all(olds) or any(news) != all(news):
             return 0
         statements = self._statements[tables[0]]
         old, new = (tuple(zip(*images, strict=True)) if images[0] else () for images in (olds, news))
@@ -145,7 +178,7 @@ class Replayer:
             sql, get_parameters, can_cascade = statements.get_update(tuple(map(ne, old, new)))
         else:
             sql, get_parameters, can_cascade = statements.insert if new else statements.delete
-        if can_cascade or (old and statements.has_hidden_rowid) or self._may_fire_triggers:
+        if can_cascade or (old and statements.has_hidden_rowid) or self._needs_replay_copies:
             return 0
         if new and statements.rowid_index is not None:
             self._rowids.reserve_rowid(tables[0], max(new[statements.rowid_index]))
@@ -162,6 +195,9 @@ class Replayer:
     def _replay_each(self, operations: Sequence[Any], may_renumber: bool = True) -> None:
         execute, count_changes = self._execute, self._connection.changes
         for table, old, new in operations:
+            if table == INDEX_STATEMENT_TABLE:
+                self._execute_index_statement(*new)
+                continue
             statements = self._statements[table]
             has_unstable_rowid = may_renumber and statements.has_hidden_rowid
             if has_unstable_rowid and old and any(old[index] is None for index in statements.key_indexes):
@@ -211,7 +247,8 @@ class Replayer:
 
     def reserve_keys(self, operations: Sequence[Any]) -> None:
         for table, _, new in operations:
-            if new is not None and (rowid_index := self._statements[table].rowid_index) is not None:
+            statements = self._statements[table] if table != INDEX_STATEMENT_TABLE else None
+            if new is not None and statements and (rowid_index := statements.rowid_index) is not None:
                 self._rowids.reserve_rowid(table, new[rowid_index])
 
     def _execute_without_foreign_keys(self, sql: str, parameters: Any) -> None:

@@ -2,8 +2,8 @@
 
 The peer's connection runs with stored triggers disabled (see `guards`), which leaves TEMP triggers working.
 
-No hook captures a write of a virtual table, such as a full-text index. So the statements with which a trigger
-maintains one also get a replay copy, which fires when the operations on the trigger's table are repeated.
+A trial logs the statements with which a trigger writes a virtual table (see `index_statements`). For stored
+commits that lack them, the trigger has a replay copy, which fires when its table's operations are repeated.
 """
 
 import re
@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 import apsw
 
+from dejima.database.sqlite.index_statements import EXECUTE_FUNCTION, IndexStatement
 from dejima.database.sqlite.rowids import rewrite_inserts
 from dejima.database.sqlite.schema import StoredTable, list_virtual_tables
 from dejima.sql.catalog import Catalog, Trigger
@@ -23,6 +24,7 @@ SharedViews = dict[str, tuple[list[str], str]]
 """The columns and the SELECT of each shared table."""
 
 IS_CAPTURING_FUNCTION = "dejima_internal_is_capturing"
+NEEDS_REPLAY_COPIES_FUNCTION = "dejima_internal_needs_replay_copies"
 VIEW_WRITE_FUNCTION = "dejima_internal_write_view"
 _COPY_PREFIX = "dejima_copy_"
 _REPLAY_PREFIX = "dejima_replay_"
@@ -40,7 +42,8 @@ def create_trigger_copies(
     reorders a bucket, so there are two passes, and this must be called again after any new TEMP trigger.
     """
     trigger_lists = [*(table.triggers for table in catalog.tables.values()), *catalog.view_triggers.values()]
-    _create_copies(connection, _COPY_PREFIX, trigger_lists, partial(_build_trial_copy, tables))
+    build_copy = partial(_build_trial_copy, tables, list_virtual_tables(connection))
+    _create_copies(connection, _COPY_PREFIX, trigger_lists, build_copy)
     create_replay_copies(connection, tables)
 
 
@@ -98,23 +101,37 @@ def _split_trigger(trigger: Trigger) -> _TriggerParts:
     )
 
 
-def _build_trial_copy(tables: dict[str, StoredTable], parts: _TriggerParts) -> str:
-    sql = f"{parts.header} WHEN {IS_CAPTURING_FUNCTION}() AND ({parts.condition}) BEGIN {parts.body} END"
+def _build_trial_copy(
+    tables: dict[str, StoredTable], virtual_tables: Collection[str], parts: _TriggerParts
+) -> str:
+    body = parts.body
+    if index_statements := _list_index_statements(virtual_tables, parts):
+        body = "".join(
+            f"{sql}; {IndexStatement(sql).build_recording()}; " if sql in index_statements else f"{sql}; "
+            for sql in split_statements(body, "sqlite")
+        )
+    sql = f"{parts.header} WHEN {IS_CAPTURING_FUNCTION}() AND ({parts.condition}) BEGIN {body} END"
     return rewrite_inserts(sql, tables)
 
 
 def _build_replay_copy(virtual_tables: Collection[str], parts: _TriggerParts) -> str:
-    """A trigger whose statements depend on each other gets none, so it cannot write a virtual table."""
+    calls = [
+        IndexStatement(sql).build_call(EXECUTE_FUNCTION)
+        for sql in _list_index_statements(virtual_tables, parts)
+    ]
+    condition = f"{NEEDS_REPLAY_COPIES_FUNCTION}() AND ({parts.condition})"
+    return f"{parts.header} WHEN {condition} BEGIN {'; '.join(calls)}; END" if calls else ""
+
+
+def _list_index_statements(virtual_tables: Collection[str], parts: _TriggerParts) -> list[str]:
+    """A trigger whose statements depend on each other has none, so it cannot write a virtual table."""
     if not virtual_tables or _DEPENDENCY_PATTERN.search(" ".join(split_words(parts.body, "sqlite"))):
-        return ""
+        return []
     statements = split_statements(parts.body, "sqlite")
     statements = [
         sql for sql in statements if any(word in virtual_tables for word in split_words(sql, "sqlite"))
     ]
-    if not statements or any(_find_target(sql) not in virtual_tables for sql in statements):
-        return ""
-    condition = f"NOT {IS_CAPTURING_FUNCTION}() AND ({parts.condition})"
-    return f"{parts.header} WHEN {condition} BEGIN {'; '.join(statements)}; END"
+    return statements if all(_find_target(sql) in virtual_tables for sql in statements) else []
 
 
 def _find_target(sql: str) -> str:
