@@ -92,3 +92,25 @@ def test_sqlite_query_has_the_columns_after_direct_ddl(tmp_path, is_cached):
         member.select_rows("SELECT 1")
         assert select_tariff(member) == {"price": 900, "tax": 19}
         assert member.reader.describe_statement("SELECT * FROM tariff").columns == ["price", "tax"]
+
+
+@pytest.mark.xfail(strict=True)
+def test_parameter_has_the_type_of_its_column_after_direct_ddl(member, connection):
+    sql = "SELECT count(*) FROM holiday WHERE starts_at = :value"
+    connection.execute("CREATE TABLE holiday (starts_at date); INSERT INTO holiday VALUES ('2027-01-01')")
+    with closing(Client(member)) as client:
+        for _ in range(20):
+            assert client.run_queries(sql, "2027-01-01 10:00") == [[(1,)]]
+        connection.execute(
+            "ALTER TABLE holiday ALTER starts_at TYPE timestamp USING starts_at + time '10:00'"
+        )
+        for _ in range(20):
+            assert client.run_queries(sql, "2027-01-01 10:00") == [[(1,)]]
+
+
+def test_text_parameter_of_a_managed_table_keeps_its_prepared_statement(member, monkeypatch):
+    monkeypatch.setattr(query_pipeline, "STATEMENT_TIMEOUT_SECONDS", 60)
+    monkeypatch.setattr(query_pipeline, "BATCH_TIMEOUT_SECONDS", 60)
+    sql = "WITH own AS (SELECT * FROM cab) SELECT fare FROM own, generate_series(1, 1) WHERE id = :value"
+    with closing(Client(member)) as client:
+        assert client.repeat_until_pipelined(sql, "1") == [(10,)]
