@@ -94,7 +94,6 @@ def test_sqlite_query_has_the_columns_after_direct_ddl(tmp_path, is_cached):
         assert member.reader.describe_statement("SELECT * FROM tariff").columns == ["price", "tax"]
 
 
-@pytest.mark.xfail(strict=True)
 def test_parameter_has_the_type_of_its_column_after_direct_ddl(member, connection):
     sql = "SELECT count(*) FROM holiday WHERE starts_at = :value"
     connection.execute("CREATE TABLE holiday (starts_at date); INSERT INTO holiday VALUES ('2027-01-01')")

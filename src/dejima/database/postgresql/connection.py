@@ -163,8 +163,8 @@ class Connection:
         self.execute_command(*build_settings_call(settings))
         self.settings |= settings
 
-    def get_command(self, sql: str, type_oids: tuple[int, ...] = ()) -> Command:
-        """Return a cached command, which is valid until `trim_commands`."""
+    def get_command(self, sql: str, type_oids: tuple[int, ...] = (), *, may_reuse: bool = True) -> Command:
+        """Return a command that is valid until `trim_commands`. With `may_reuse`, it is cached."""
         command = self._commands.get((sql, type_oids))
         if command is None:
             self.execute_queue()
@@ -172,7 +172,9 @@ class Connection:
                 command = self._prepare_command(sql, list(type_oids))
             except psycopg.OperationalError as error:
                 raise self._fail(error) from None
-            self._commands[sql if is_reusable(sql) else command.name.decode(), type_oids] = command
+            self._commands[sql if may_reuse and is_reusable(sql) else command.name.decode(), type_oids] = (
+                command
+            )
         return command
 
     def trim_commands(self, max_count: int = _MAX_COMMAND_COUNT) -> None:

@@ -141,6 +141,9 @@ class QueryPipeline:
             try:
                 query, literals = self._reader.get_query(connection, statement.sql, True)
                 type_oids, _ = encode_parameters(query.keys, statement.parameters | literals)
+                if not self._reader.may_reuse(query, type_oids):
+                    self._retry_times[statement.sql] = math.inf
+                    return
                 self._commands[statement.sql, type_oids] = connection.get_command(query.sql, type_oids)
                 self._queries[statement.sql] = query, literals
             finally:

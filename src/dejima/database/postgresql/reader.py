@@ -30,12 +30,16 @@ from dejima.database.postgresql.statements import (
 )
 from dejima.database.postgresql.store import PostgresqlStore, check_writer_session
 from dejima.database.postgresql.transaction import ROLLBACK
-from dejima.database.postgresql.values import encode_parameters
+from dejima.database.postgresql.values import UNKNOWN_OID, encode_parameters
 from dejima.database.refusals import StepError, collect_result_rows
 from dejima.errors import DatabaseUnavailableError
 from dejima.sql.catalog import Catalog
 from dejima.sql.errors import StatementError
 from dejima.sql.literals import LiteralLifter
+from dejima.sql.names import NameResolver
+from dejima.sql.parsing import parse_statement
+from dejima.sql.templates import LONG_SQL_LENGTH
+from dejima.sql.tree import exp
 from dejima.transactions import RefusalError, Statement, StatementResult, Status
 
 SharedViews = dict[str, tuple[list[str], str]]
@@ -83,6 +87,7 @@ class PostgresqlReader:
         self._is_interrupted = False
         self._cancellation: StepError | None = None
         self._lifter = LiteralLifter(schema.catalog)
+        self._has_fixed_types = lru_cache(CACHE_SIZE)(self._names_only_managed_tables)
         self.get_query = lru_cache(CACHE_SIZE)(self._build_query)
 
     @property
@@ -145,6 +150,23 @@ class PostgresqlReader:
         text, literals = self._lifter.lift_literals(sql) if lifts_literals else (sql, {})
         return build_query(text), literals
 
+    def may_reuse(self, query: Query, type_oids: tuple[int, ...]) -> bool:
+        """Return False if direct DDL could change the type that the server infers for a parameter."""
+        return UNKNOWN_OID not in type_oids or (
+            len(query.sql) < LONG_SQL_LENGTH and self._has_fixed_types(query.sql)
+        )
+
+    def _names_only_managed_tables(self, sql: str) -> bool:
+        catalog = self._schema.catalog
+        try:
+            nodes = list(parse_statement(sql, "postgres").find_all(exp.Table))
+        except StatementError:
+            return False
+        names = (NameResolver(catalog).resolve_table(node) for node in nodes if node.name)
+        return all(
+            name in catalog.tables or name in self._shared_views for name in names if isinstance(name, str)
+        )
+
     def execute_query(self, statement: Statement, timeout_seconds: float) -> StatementResult:
         with self.use_connection(timeout_seconds) as connection:
             try:
@@ -161,7 +183,7 @@ class PostgresqlReader:
             type_oids, arguments = encode_parameters(query.keys, statement.parameters | literals)
         except KeyError as error:
             raise StatementError("missing_parameter", f"parameter :{error.args[0]} has no value") from None
-        command = connection.get_command(query.sql, type_oids)
+        command = connection.get_command(query.sql, type_oids, may_reuse=self.may_reuse(query, type_oids))
         connection.queue.append(BEGIN_QUERY)
         try:
             return build_result(command, *connection.execute_command(command, arguments, collect_result_rows))
