@@ -9,7 +9,6 @@ import apsw
 from msgspec import msgpack
 
 from dejima.config.model import Retention
-from dejima.database.chunks import unpack_operations
 from dejima.database.feed import add_feed_schema, encode_batch
 from dejima.database.interface import Commit, Operations
 from dejima.database.metadata import FEED_SCHEMAS, INSTALLATION_ID, MIGRATION_RECORDS
@@ -79,7 +78,6 @@ class SqliteStore:
             connection.execute(_SCHEMA_SQL)
             if (version := connection.execute("SELECT version FROM dejima_format").get) != FORMAT_VERSION:
                 raise FormatVersionError(connection.filename, version, FORMAT_VERSION)
-        connection.create_scalar_function(triggers.IS_CAPTURING_FUNCTION, lambda *_: False, 0)
         self._load_tables(connection)
         self.commit_count = 0
         self._connection = connection
@@ -167,15 +165,8 @@ class SqliteStore:
     def _commit_batch(self, commits: Sequence[Commit], position: int, now: float) -> None:
         execute = self._execute
         with self._open_transaction():
-            results: list[tuple[str, bytes]] = []
-            operations: Operations = []
-            for commit in commits:
-                operations += commit.operations
-                for chunk in commit.chunks:
-                    self.replayer.replay_operations(operations + unpack_operations(chunk))
-                    operations = []
-                results += commit.results
-            self.replayer.replay_operations(operations)
+            self.replayer.replay_commits(commits)
+            results = [result for commit in commits for result in commit.results]
             feed, byte_count = encode_batch(commits)
             encoded_results = msgpack.encode(results) if results else b""
             end_offset = self._end_offset + byte_count
