@@ -133,7 +133,9 @@ class Replayer:
         self._rowids = rowids
         self._largest_rowids = rowids.largest_rowids
         self._statements = {name: _TableStatements(table, tables) for name, table in tables.items()}
-        connection.create_scalar_function(NEEDS_REPLAY_COPIES_FUNCTION, lambda: self._needs_replay_copies, 0)
+        connection.create_scalar_function(
+            NEEDS_REPLAY_COPIES_FUNCTION, lambda *_: self._needs_replay_copies, 0
+        )
         connection.create_scalar_function(EXECUTE_FUNCTION, self._execute_index_statement)
 
     def replay_commits(self, commits: Sequence[Commit]) -> None:
