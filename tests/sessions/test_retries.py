@@ -67,6 +67,22 @@ def test_interactive_retry_reports_a_lost_session_effect(cluster, connect, set_k
     assert get_values(cluster) == (100, 100, 100)
 
 
+@pytest.mark.xfail(strict=True, reason="the digest includes the result formats")
+@pytest.mark.parametrize("is_first_binary", [False, True])
+@pytest.mark.parametrize("sql", [f"{INCREMENT} + 0 * %s", "INSERT INTO note VALUES (%s)"])
+def test_retry_gets_its_first_rows_in_another_result_format(connect, set_key, sql, is_first_binary):
+    def run_write(value, is_binary):
+        connection = connect()
+        connection.execute(set_key)
+        return connection.execute(
+            f"{sql} RETURNING id, random(), now(), NULL", [value], binary=is_binary
+        ).fetchall()
+
+    assert run_write(1, is_first_binary) == run_write(1, not is_first_binary)
+    with pytest.raises(psycopg.Error, match="idempotency key"):
+        run_write(2, not is_first_binary)
+
+
 def test_retry_of_a_copy_gets_its_first_result(connect, set_key):
     def copy_rows(data):
         connection.execute(set_key)

@@ -1,5 +1,7 @@
 """A successful COMMIT keeps every effect of its statements, and an error keeps none."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 import pytest
 
@@ -7,8 +9,9 @@ from tests.sessions.member import create_session_alliance, get_result, get_value
 from tests.support.clusters import wait_until
 
 INCREMENT = "UPDATE item SET value = value + 100 WHERE id = 1"
-FUNCTION = "CREATE OR REPLACE FUNCTION credit() RETURNS void LANGUAGE plpgsql AS $$ BEGIN {}; END $$;"
-SCHEMA = f"""CREATE TABLE tick (); {FUNCTION.format(INCREMENT)}
+FUNCTION = "CREATE OR REPLACE FUNCTION {}() RETURNS void LANGUAGE plpgsql AS $$ BEGIN {}; END $$;"
+SCHEMA = f"""CREATE TABLE tick (); {FUNCTION.format("credit", INCREMENT)}
+{FUNCTION.format("add_bonus", INCREMENT)}
 CREATE TABLE counter (id int PRIMARY KEY, count int); INSERT INTO counter VALUES (1, 0);
 CREATE TABLE audit (count int PRIMARY KEY, source text);
 CREATE FUNCTION add_audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
@@ -17,6 +20,9 @@ CREATE TRIGGER add_audit AFTER UPDATE ON counter FOR EACH ROW EXECUTE FUNCTION a
 CREATE TABLE meter (id int PRIMARY KEY, count int UNIQUE); INSERT INTO meter VALUES (1, 100);
 CREATE TABLE reading (count int REFERENCES meter (count) ON UPDATE CASCADE); INSERT INTO reading VALUES (100);
 CREATE TRIGGER add_audit AFTER UPDATE ON reading FOR EACH ROW EXECUTE FUNCTION add_audit();
+CREATE FUNCTION set_level() RETURNS text STABLE LANGUAGE sql
+    AS $$ SELECT set_config('app.level', '2', false) $$;
+CREATE FUNCTION lock_job() RETURNS void LANGUAGE sql AS 'SELECT pg_advisory_lock(1)';
 CREATE TABLE fleet (id int PRIMARY KEY); INSERT INTO fleet VALUES (1), (2);
 CREATE TABLE car (id int PRIMARY KEY, fleet_id int REFERENCES fleet ON DELETE CASCADE);
 INSERT INTO car VALUES (1, 2);
@@ -48,6 +54,16 @@ def test_unmanaged_write_after_a_recursive_query_commits(cluster, connect, claus
     assert (get_result(connection, "TABLE cache ORDER BY 1"), get_values(cluster)) == (expected, (100,) * 3)
 
 
+@pytest.mark.xfail(strict=False, reason="the peer notices a changed function only after a second")
+def test_call_follows_a_function_that_has_just_changed(cluster, connect):
+    connection = connect()
+    connection.execute("LISTEN credits; SELECT add_bonus()")
+    with cluster.connect_database("a") as direct:
+        direct.execute(FUNCTION.format("add_bonus", f"{INCREMENT}; NOTIFY credits"))
+    connection.execute("SELECT add_bonus()")
+    assert len(list(connection.notifies(timeout=10, stop_after=1))) == 1
+
+
 def test_prepared_call_follows_a_changed_function(cluster, connect):
     def receive_notification():
         connection.execute("SELECT credit()", prepare=True)
@@ -57,8 +73,37 @@ def test_prepared_call_follows_a_changed_function(cluster, connect):
     connection.execute("LISTEN credits")
     assert not receive_notification()
     with cluster.connect_database("a") as direct:
-        direct.execute(FUNCTION.format(f"{INCREMENT}; NOTIFY credits"))
+        direct.execute(FUNCTION.format("credit", f"{INCREMENT}; NOTIFY credits"))
     wait_until(receive_notification)
+
+
+@pytest.mark.xfail(strict=False, reason="only a volatile function counts as having effects")
+def test_setting_of_a_stable_function_commits_with_a_write(connect):
+    connection = connect()
+    connection.execute(f"SELECT set_level(); {INCREMENT}")
+    assert get_result(connection, "SHOW app.level") == [("2",)]
+
+
+@pytest.mark.xfail(strict=True, reason="the peer reruns the function that takes the lock")
+def test_session_lock_of_a_function_is_taken_once_despite_a_conflict(cluster, connect):
+    connection = connect()
+    query = (
+        f"SELECT 1 FROM pg_stat_activity WHERE pid = {connection.info.backend_pid} AND wait_event = 'PgSleep'"
+    )
+    with ThreadPoolExecutor() as pool:
+        pool.submit(get_result, connection, f"SELECT lock_job(); {INCREMENT}; SELECT pg_sleep(2)")
+        wait_until(lambda: cluster.query_database("a", query))
+        cluster.commit_transaction("b", INCREMENT)
+    assert get_result(connection, "SELECT pg_advisory_unlock(1), pg_advisory_unlock(1)") == [(True, False)]
+
+
+def test_query_string_can_define_a_function_with_an_atomic_body(connect):
+    connection = connect()
+    connection.execute(
+        "CREATE FUNCTION pg_temp.get_sign(x int) RETURNS int BEGIN ATOMIC SELECT 1; "
+        "SELECT CASE WHEN x < 0 THEN -1 END; END; INSERT INTO note VALUES (pg_temp.get_sign(-5))"
+    )
+    assert get_result(connection, "SELECT id FROM note") == [(-1,)]
 
 
 @pytest.mark.parametrize(

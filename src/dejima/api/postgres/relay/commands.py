@@ -11,7 +11,7 @@ from dejima.api.postgres.connection import SqlConnection
 from dejima.api.postgres.errors import FatalError
 from dejima.api.postgres.relay.values import UNKNOWN_FORMAT
 from dejima.sql import wire
-from dejima.sql.tokens import is_blank, split_tokens
+from dejima.sql.tokens import fold_name, is_blank, split_tokens
 
 MAX_NAME_BYTES = 63
 """The server ignores the rest of the name of a statement or a portal."""
@@ -183,14 +183,22 @@ def split_query(command: Command, codec: str) -> list[Command]:
     script = command.sql.decode(codec, "surrogateescape")
     commands: list[Command] = []
     start = end = depth = 0
-    is_empty = True
+    is_empty, word = True, ""
+    is_definition = is_in_body = False
     for token in split_tokens(script, "postgres"):
         end += len(token)
         depth += (token == "(") - (token == ")")
+        if not is_blank(token):
+            previous, word = word, fold_name(token)
+            is_definition = word == "create" if is_empty else is_definition
+            if (previous, word) == ("begin", "atomic"):
+                is_in_body = is_definition and depth == 0
+            elif word == "end" and previous in (";", "atomic"):
+                is_in_body = False
         is_empty &= token == ";" or (
             is_blank(token) and not (end == len(script) and token.count("/*") > token.count("*/"))
         )
-        if not is_empty and ((token == ";" and depth <= 0) or end == len(script)):
+        if not is_empty and ((token == ";" and depth <= 0 and not is_in_body) or end == len(script)):
             sql = script[start:end].encode(codec, "surrogateescape")
             query = wire.build_message(b"Q", sql + b"\0")
             commands.append(Command(execution=query, sql=sql, is_simple=True, script_offset=start))
