@@ -113,3 +113,26 @@ def test_backup_from_before_the_change_is_replayed_with_the_direct_writes(
 
     cluster.commit_transaction("a", "INSERT INTO note (body) VALUES ('last')")
     assert cluster.query_rows("a", "SELECT body FROM note ORDER BY id") == [("new",), ("tab\t\\",), ("last",)]
+
+
+@pytest.mark.parametrize("peer_keys", [{"exempt_tables": ["note"]}, {"managed_tables": "shared"}])
+def test_dump_is_replayed_through_a_period_in_which_a_table_was_managed(
+    start_alliance, postgresql_url, tmp_path, peer_keys
+):
+    alliance = create_note_alliance("ab", database=postgresql_url, **peer_keys)
+    alliance.schemas["a"] += "CREATE TABLE without_columns ();"
+    cluster = start_alliance(alliance)
+    database = list_storage_parts(cluster, "a")["database"]
+    dump = database.save_copy(tmp_path / "dump")
+    reconfigure(cluster, alliance, exempt_tables=[], managed_tables="all")
+    cluster.commit_transaction("a", "INSERT INTO note VALUES (1, 'logged')")
+    reconfigure(cluster, alliance, **peer_keys)
+    cluster.commit_transaction("a", "UPDATE item SET value = 1")
+
+    cluster.stop_node("a")
+    database.restore_copy(dump)
+    cluster.start_node("a")
+
+    execute_directly(cluster, "INSERT INTO note VALUES (2, 'direct')")
+    assert cluster.query_rows("a", SELECT_NOTES) == [(1, "logged"), (2, "direct")]
+    assert cluster.query_rows("a", "SELECT sum(value) FROM item") == [(10,)]

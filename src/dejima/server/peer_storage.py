@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
@@ -19,7 +19,7 @@ from dejima.database.interface import Database, SupportsPreparedTransactions
 from dejima.database.managed import ManagedDatabase
 from dejima.database.timelines import TimelineHistory, read_history, write_history
 from dejima.database.unlogged_tables import read_unlogged_tables, update_unlogged_tables
-from dejima.errors import DatabaseUnavailableError, LogGapError
+from dejima.errors import ConfigurationError, DatabaseUnavailableError, LogGapError
 from dejima.protocol.records import LogHeader
 from dejima.protocol.recovery import RecoveredState
 from dejima.protocol.upgrade import upgrade_peer_state
@@ -41,6 +41,7 @@ from dejima.storage.replay import (
     compute_table_versions,
     list_altered_tables,
     list_live_transactions,
+    list_replayed_tables,
     read_logged_tables,
 )
 from dejima.storage.unmanaged_tables import mark_outdated_tables
@@ -62,6 +63,8 @@ class PeerStorage:
         self._is_standby = is_standby
         self._ends_other_writers = False
         self._gap_deadline = 0.0
+        self._manages_replayed_tables = False
+        """Set only after a failed replay, because finding those tables reads the log again."""
         self._follower: LogFollower | None = None
         self._database_path = get_sqlite_path(launch.database_url)
         self._log: Log | None = None
@@ -105,6 +108,9 @@ class PeerStorage:
         try:
             return self._recover_database(primary)
         except LogGapError as error:
+            if self._database_path is None and not self._manages_replayed_tables:
+                self._manages_replayed_tables = True
+                return self.recover_database(primary)
             self._gap_deadline = self._gap_deadline or time.monotonic() + STANDBY_TIMEOUT_SECONDS
             lacks_standby = primary and len(primary.list_snapshot_sources()) < len(primary.links)
             if lacks_standby and time.monotonic() < self._gap_deadline:
@@ -151,6 +157,8 @@ class PeerStorage:
         """An aborted transaction that the server still holds as prepared could block the replay."""
         with ExitStack() as cleanup:
             database = cleanup.enter_context(closing(self.managed_database.take_over()))
+            if self._manages_replayed_tables:
+                self._manage_replayed_tables(database)
             adapter = database.adapter
             if isinstance(adapter, SupportsPreparedTransactions) and (
                 transaction_ids := adapter.list_prepared()
@@ -161,6 +169,19 @@ class PeerStorage:
                 adapter.discard_prepared(transaction_ids)
             cleanup.pop_all()
         return database
+
+    def _manage_replayed_tables(self, database: ManagedDatabase) -> None:
+        """PostgreSQL applies commits only to managed tables, and the files may have released some since."""
+        copy, config = self.mirror or self.local, self._launch.peer
+        names = list_replayed_tables(copy, database.position) if copy.describe_log().segments else set()
+        exempt_tables = tuple(name for name in config.exempt_tables if name not in names)
+        config = replace(config, shares=(), exempt_tables=exempt_tables, keeps_managed_tables=True)
+        if config.managed_tables != "all":
+            catalog = database.adapter.get_catalog()
+            existing_names = catalog.unmanaged_tables.union(catalog.management_reasons)
+            config = replace(config, managed_tables=tuple(sorted(names & existing_names)))
+        with suppress(ConfigurationError):  # The replay then names the table.
+            database.install_shares(self._launch.alliance, config)
 
     def start_mirror_link(self, report_failure: Callable[[BaseException], None]) -> MirrorReplicator | None:
         if not isinstance(self.mirror, RemoteMirror):

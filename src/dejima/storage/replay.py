@@ -111,6 +111,12 @@ def replay_segments(copy: LogCopy, database: CommitStore, now: float) -> None:
         replay_records(records, database, now)
 
 
+def list_replayed_tables(copy: LogCopy, position: int) -> set[str]:
+    """Return the tables that were managed at any time since the last checkpoint before `position`."""
+    records = (record for segment in read_records_after(copy, position) for record in segment)
+    return {name for record in records if isinstance(record, LogHeader) for name in record.table_versions}
+
+
 def list_live_transactions(copy: LogCopy, position: int) -> Iterator[str]:
     """Yield the id of each transaction that is undecided, or is committed after `position`."""
     state = RecoveredState()

@@ -62,7 +62,8 @@ def write_tables(url: str, parts: Iterable[_Part]) -> None:
             with connection.open_session() as session, session.transaction():
                 for (sql_name, columns, *statements), chunks in parts:
                     session.execute(f"DELETE FROM {sql_name}")
-                    with session.cursor().copy(f"COPY {sql_name} ({columns}) FROM STDIN") as copy:
+                    target = f"{sql_name} ({columns})" if columns else sql_name
+                    with session.cursor().copy(f"COPY {target} FROM STDIN") as copy:
                         for chunk in chunks:
                             copy.write(chunk)
                     for sql in statements:

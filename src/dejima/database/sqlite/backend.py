@@ -170,7 +170,7 @@ class SqliteBackend:
             if (version := self.connection.data_version() - self.store.commit_count) != self._data_version:
                 self.schema.check_schema()
                 self._data_version = version
-                self.outside_commit_count += not self.store.take_truncation()
+                self.outside_commit_count += 1
         except apsw.Error as error:
             raise translate_error(error, self.connection.filename, is_client_sql=False) from None
         if self.schema.problem:

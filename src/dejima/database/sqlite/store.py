@@ -216,9 +216,6 @@ class SqliteStore:
             if self._connection.in_transaction:
                 self._execute("ROLLBACK")
 
-    def take_truncation(self) -> bool:
-        return False
-
     def advance_checkpoint(self) -> None:
         try:
             if self._checkpointer:
