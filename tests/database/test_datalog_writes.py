@@ -13,7 +13,6 @@ ITEM_RULES = """source item('ID':int). view v('ID':int).
     v(I) :- item(I). +item(I) :- v(I), not item(I). -item(I) :- item(I), not v(I)."""
 ITEM_SCHEMA = "CREATE TABLE item (id BIGINT PRIMARY KEY);"
 
-pytestmark = pytest.mark.xfail(reason="Datalog putbacks mispair, round and refuse rows")
 on_postgresql = pytest.mark.parametrize("database_url", ["postgresql"], indirect=True)
 
 

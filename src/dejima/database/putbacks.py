@@ -3,8 +3,6 @@
 import math
 from collections.abc import Container, Sequence
 from dataclasses import dataclass, field
-from datetime import date
-from uuid import UUID
 
 from dejima.changes import Row, RowChange, create_key_update_marker
 from dejima.config.model import ColumnType
@@ -18,6 +16,7 @@ from dejima.database.refusals import FOREIGN_KEY_VIOLATION, StepError
 from dejima.database.shares import SharedView
 from dejima.database.waiting import yield_if_due
 from dejima.rules.putbacks.form import Change, Putback, get_execution_rank
+from dejima.rules.putbacks.temporary_values import list_temporary_values
 from dejima.transactions import RefusalError, Status
 
 _MIN_BATCH_ROW_COUNT, _MAX_BATCH_ROW_COUNT = 8, 500
@@ -235,7 +234,7 @@ def _release_values(number: int, request: Request, executor: SqlExecutor) -> boo
         return False
     types = list(view.shared_table.columns.values())
     indexes = [index for index in view.putback.unique_columns if before[index] != after[index]]
-    for values in zip(*(_list_temporary_values(types[index], number) for index in indexes), strict=True):
+    for values in zip(*(list_temporary_values(types[index], number) for index in indexes), strict=True):
         replacements = dict(zip(indexes, values, strict=True))
         row = tuple(replacements.get(index, value) for index, value in enumerate(before))
         try:
@@ -246,15 +245,6 @@ def _release_values(number: int, request: Request, executor: SqlExecutor) -> boo
             if not _is_order_dependent(error):
                 raise
     return False
-
-
-def _list_temporary_values(column_type: ColumnType, number: int) -> Row:
-    """Return NULL and two values that are unlikely to be in use, and differ for each `number`."""
-    if column_type in (ColumnType.INTEGER, ColumnType.FLOAT, ColumnType.DECIMAL):
-        return None, -10_000 - number, 2**31 - 1 - number
-    if column_type in (ColumnType.DATE, ColumnType.TIMESTAMP):
-        return None, *(date.fromordinal(first + number).isoformat() for first in (3_000_000, 2))
-    return None, f"~{number:x}", str(UUID(int=number))
 
 
 def _run_reference_cycles(requests: list[Request], violations: list[Request], executor: SqlExecutor) -> None:

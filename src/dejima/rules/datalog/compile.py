@@ -56,7 +56,7 @@ class DatalogShare:
             program = DatalogPutback(
                 self._program, self._sources, self._shared_table, self._columns, self._table_name
             )
-        return Putback(self._table_name, program=program, notes=tuple(self._program.notes))
+        return Putback(self._table_name, program=program, updates_keys=True, notes=tuple(self._program.notes))
 
     @contextmanager
     def _locate_errors(self) -> Iterator[None]:

@@ -34,6 +34,14 @@ class Variable:
 class Constant:
     value: bool | int | float | str | None
 
+    def __eq__(self, other: object) -> bool:
+        """Unlike in Python, `true` differs from 1 and `false` from 0."""
+        return (
+            isinstance(other, Constant)
+            and self.value == other.value
+            and isinstance(self.value, bool) == isinstance(other.value, bool)
+        )
+
 
 @dataclass(frozen=True)
 class Operation:

@@ -12,10 +12,11 @@ from dejima.config.model import SharedTable
 from dejima.rules.datalog.implication import is_contradictory
 from dejima.rules.datalog.lookups import Context, TableRead, has_rows
 from dejima.rules.datalog.overlays import Difference, Overlay
+from dejima.rules.datalog.pairing import RowPairer
 from dejima.rules.datalog.program import Program, Rule
 from dejima.rules.datalog.sources import Indexes, SourceTable
 from dejima.rules.datalog.states import State
-from dejima.rules.datalog.writes import Write, WriteSorter, pair_rows
+from dejima.rules.datalog.writes import Write, WriteSorter
 from dejima.rules.putbacks.form import (
     PUTBACK_REJECTED,
     RULE_REJECTED,
@@ -30,12 +31,10 @@ from dejima.rules.rows import build_getter
 class _SourceDelta:
     """Computes the net effect of (source - deletions) + insertions."""
 
-    def __init__(self, source: SourceTable, requested: Overlay) -> None:
+    def __init__(self, source: SourceTable, requested: Overlay, view_key: Indexes) -> None:
         name, columns = source.name, source.all_columns
         self.source = source
-        declared_keys = [rule.key for rule in requested.program.constraints if rule.key]
-        keys = [*source.unique_keys, *(key.column_indexes for key in declared_keys if key.relation == name)]
-        self._keys = list(dict.fromkeys(keys))
+        self._pairer = RowPairer(source, requested.program, view_key)
         self._stored, self._inserted, self._deleted = lookups = [
             requested.get_lookup(sign + name, columns, ()) for sign in ("", "+", "-")
         ]
@@ -47,7 +46,7 @@ class _SourceDelta:
             *(lookup.reads for lookup in lookups), *(difference.reads for difference in differences)
         )
 
-    def compute_writes(self, context: Context) -> list[Write]:
+    def compute_writes(self, context: Context, view_updates: Sequence[tuple[Row, Row]]) -> list[Write]:
         """Also record the writes in `context.patches`."""
         insertions, deletions = self._new_insertions.get_rows(context), self._new_deletions.get_rows(context)
         inserted = [
@@ -63,7 +62,7 @@ class _SourceDelta:
             and not has_rows(self._inserted.find_rows(context, row))
         ]
         context.patches[self.source.name, True], context.patches[self.source.name, False] = inserted, deleted
-        return pair_rows(self.source, self._keys, deleted, inserted)
+        return self._pairer.pair_rows(deleted, inserted, view_updates)
 
 
 class DatalogPutback:
@@ -93,7 +92,7 @@ class DatalogPutback:
         }
         requested, modified = Overlay(stored, [view], empty_predicates), Overlay(stored, sources)
         self._deltas = [
-            _SourceDelta(source, requested)
+            _SourceDelta(source, requested, self._view_key)
             for name, source in sources.items()
             if program.rules[f"+{name}"] or program.rules[f"-{name}"]
         ]
@@ -151,9 +150,12 @@ class DatalogPutback:
         added = {self._reorder_row(new): None for _, new in changes if new}
         if any(None in row for row in added):
             raise create_rejection(PUTBACK_REJECTED, f"the putback of {self._table_name} rejects NULL")
+        for row in removed.keys() & added.keys():  # A row takes the key of an equal row.
+            del removed[row], added[row]
+        updates = [(self._reorder_row(old), self._reorder_row(new)) for old, new in changes if old and new]
         context = Context(execute, {(self._view, True): added, (self._view, False): removed})
         self._run_checks(self._request_checks, context)
-        writes = [write for delta in self._deltas for write in delta.compute_writes(context)]
+        writes = [write for delta in self._deltas for write in delta.compute_writes(context, updates)]
         if checks_view:
             self._check_side_effects(context)
         for write in self._sorter.sort_writes(writes):
@@ -172,11 +174,14 @@ class DatalogPutback:
         """The database holds the new state, so the overlay is the old one."""
         context = Context(execute, {})
         for name, changes in base_changes.items():
-            source, counts = self._sources[name], Counter[Row]()
+            source, image_counts, counts = self._sources[name], Counter[Row](), Counter[Row]()
             for change in changes:
                 for image, increment in zip(change, (-1, 1), strict=True):
                     if image:
-                        counts[source.convert_row(source.get_declared_values(image))] += increment
+                        image_counts[source.get_declared_values(image)] += increment
+            for values, count in image_counts.items():
+                if count:
+                    counts[source.convert_image(values, execute)] += count
             context.patches[name, True] = [row for row, count in counts.items() if count < 0]
             context.patches[name, False] = [row for row, count in counts.items() if count > 0]
         self._run_checks(self._result_checks, context)

@@ -9,8 +9,9 @@ from dejima.config.document import suggest_name
 from dejima.config.model import ColumnType
 from dejima.rules.datalog.parser import TYPE_NAMES
 from dejima.rules.datalog.program import DatalogError, Declaration
-from dejima.rules.putbacks.form import create_rejection
+from dejima.rules.putbacks.form import Execute, create_rejection
 from dejima.rules.putbacks.tables import BaseTable, format_where
+from dejima.rules.putbacks.temporary_values import list_temporary_values
 from dejima.rules.rows import build_getter
 from dejima.sql.catalog import Catalog, Column
 from dejima.sql.text import get_affinity, quote_name
@@ -21,6 +22,11 @@ Indexes = tuple[int, ...]
 
 _POSTGRES_TEXT_PATTERN = re.compile(r"(text|varchar|character varying)(\(\d+\))?")
 _POSTGRES_NUMBER_PATTERN = re.compile(r"smallint|integer|bigint|real|double precision|numeric(\(.*\))?")
+_POSTGRES_INTEGER_TYPES = ("smallint", "integer", "bigint")
+_POSTGRES_FLOAT_TYPES = ("real", "double precision")
+_POSTGRES_MODIFIER_PATTERN = re.compile(r"\(.*\)")
+_POSTGRES_WIDER_TYPES = {"character": "bpchar", "bit": "varbit", "date": "timestamp"}
+_MAX_SMALLINT = 2**15 - 1
 
 
 def _can_store(column: Column, value_type: ColumnType, dialect: str) -> bool:
@@ -30,6 +36,22 @@ def _can_store(column: Column, value_type: ColumnType, dialect: str) -> bool:
     if value_type is ColumnType.BOOLEAN:
         return column.declared_type == "boolean"
     return value_type is ColumnType.TEXT or bool(_POSTGRES_NUMBER_PATTERN.fullmatch(column.declared_type))
+
+
+def _build_loss_test(parameter: str, type_name: str, value_type: ColumnType) -> str | None:
+    """Return a condition under which a cast of `parameter` to `type_name` rounds or truncates it."""
+    base_name, bracket, _ = _POSTGRES_MODIFIER_PATTERN.sub("", type_name).partition("[")
+    wide_name = _POSTGRES_WIDER_TYPES.get(base_name, base_name) + ("[]" if bracket else "")
+    if type_name in _POSTGRES_INTEGER_TYPES and value_type is ColumnType.FLOAT:
+        wide_name = "numeric"
+    if type_name in _POSTGRES_FLOAT_TYPES and (type_name, value_type) != (
+        "double precision",
+        ColumnType.FLOAT,
+    ):
+        exact = f"CAST({parameter} AS numeric)"
+        return f"CAST(CAST(CAST({exact} AS {type_name}) AS text) AS numeric) <> {exact}"
+    exact = f"CAST({parameter} AS {wide_name})"
+    return None if wide_name == type_name else f"CAST(CAST({exact} AS {type_name}) AS {wide_name}) <> {exact}"
 
 
 class SourceTable:
@@ -52,10 +74,24 @@ class SourceTable:
         self.unique_keys = list(dict.fromkeys(filter(None, map(self.find_columns, keys))))
         self._leading_columns = {*definition.primary_key[:1], *(index.columns[0] for index in indexes)}
         self._canonicalize_row = RowCanonicalizer(declaration.columns, catalog.dialect).canonicalize_row
+        self._referenced_columns = {
+            column
+            for table in catalog.tables.values()
+            for key in table.foreign_keys
+            if key.parent_table == name
+            for column in key.parent_columns
+        }
         self.get_declared_values = build_getter(list(self.table.columns), self.columns)
         suffixes = [name if name.isidentifier() else index for index, name in enumerate(self.columns)]
         self.parameter_names = {row: [f"{row}_{suffix}" for suffix in suffixes] for row in ("old", "new")}
         self.get_write_sql = lru_cache(256)(self._build_write)
+        self._loss_queries = {
+            index: f"SELECT 1 WHERE {test}"
+            for index, value_type in enumerate(declaration.columns.values())
+            if (type_name := self._get_cast(index))
+            and (test := _build_loss_test(f":{self.parameter_names['new'][index]}", type_name, value_type))
+        }
+        self._formatted_columns = [index for index in self.all_columns if self._is_formatted(index)]
 
     def _check_columns(self) -> None:
         position = self._declaration.position
@@ -92,8 +128,44 @@ class SourceTable:
     def format_column(self, index: int, qualifier: str = "") -> str:
         """Return SQL that reads a column as its declared type. A string can stand for any PostgreSQL type."""
         sql = qualifier + quote_name(self.columns[index])
-        is_string = self._declaration.columns[self.columns[index]] is ColumnType.TEXT
-        return f"CAST({sql} AS text)" if is_string and self._get_cast(index) not in (None, "text") else sql
+        return f"CAST({sql} AS text)" if self._is_formatted(index) else sql
+
+    def _is_string(self, index: int) -> bool:
+        return self._declaration.columns[self.columns[index]] is ColumnType.TEXT
+
+    def _is_formatted(self, index: int) -> bool:
+        return self._is_string(index) and self._get_cast(index) not in (None, "text")
+
+    def convert_image(self, values: Row, execute: Execute) -> Row:
+        """Return the declared `values` of a captured row as a lookup spells them."""
+        if indexes := self._formatted_columns:
+            items = ", ".join(f"CAST({self._format_parameter('old', index)} AS text)" for index in indexes)
+            parameters = {self.parameter_names["old"][index]: values[index] for index in indexes}
+            texts = dict(zip(indexes, execute(f"SELECT {items}", parameters)[0], strict=True))
+            values = tuple(texts.get(index, value) for index, value in enumerate(values))
+        return self.convert_row(values)
+
+    def check_exact_values(self, row: Row, columns: Indexes, execute: Execute) -> None:
+        """Raise `RefusalError` if one of `columns` would round or truncate its value in `row`."""
+        for index in columns:
+            sql = self._loss_queries.get(index)
+            if sql and execute(sql, {self.parameter_names["new"][index]: row[index]}):
+                message = "a column of this member would round or truncate a value"
+                raise create_rejection("invalid_value", message, f"{self.name}.{self.columns[index]}")
+
+    def create_temporary_value(self, index: int, number: int) -> object:
+        """Return NULL, or a value for a unique column that is likely unused and differs for each `number`."""
+        column = self.table.columns[self.columns[index]]
+        is_key = column.name in self._referenced_columns or column.name in self.table.definition.primary_key
+        if column.is_nullable and not is_key:
+            return None
+        if column.declared_type == "smallint":
+            return _MAX_SMALLINT - number
+        if not self._is_string(index):
+            return list_temporary_values(ColumnType.INTEGER, number)[2]
+        is_date = column.declared_type.lower().startswith(("date", "timestamp"))
+        values = list_temporary_values(ColumnType.DATE if is_date else ColumnType.TEXT, number)
+        return values[2 if column.declared_type == "uuid" else 1]
 
     def converts_text(self, index: int) -> bool:
         """Return whether a column, such as a SQLite DATE, compares the text '2020' as a number."""
@@ -109,7 +181,12 @@ class SourceTable:
 
     def _format_parameter(self, row_name: str, index: int) -> str:
         parameter = f":{self.parameter_names[row_name][index]}"
-        return f"CAST({parameter} AS {type_name})" if (type_name := self._get_cast(index)) else parameter
+        type_name = self._get_cast(index)
+        if type_name and row_name == "old" and not self._is_string(index):
+            # A value outside the column's range must match no row instead of failing.
+            is_integer = type_name in _POSTGRES_INTEGER_TYPES
+            type_name = "bigint" if is_integer else _POSTGRES_MODIFIER_PATTERN.sub("", type_name)
+        return f"CAST({parameter} AS {type_name})" if type_name else parameter
 
     def _format_conditions(self, columns: Indexes, is_null: Iterable[bool]) -> list[str]:
         return [

@@ -39,10 +39,16 @@ class _Scope:
             case Constant(value):
                 return "NULL" if value is None else repr(value).upper()
             case Operation(operator, left, right):
-                left_sql = self.render_expression(left)
-                if infer_expression(node, self.types) is ColumnType.FLOAT:
+                left_sql, right_sql = self.render_expression(left), self.render_expression(right)
+                result_type = infer_expression(node, self.types)
+                if result_type is ColumnType.FLOAT:
                     left_sql = f"CAST({left_sql} AS double precision)"
-                return f"({left_sql} {operator.replace('^', '||')} {self.render_expression(right)})"
+                if self._dialect == "postgres":
+                    if result_type is ColumnType.INTEGER:  # A column may have 32 bits, or be numeric.
+                        left_sql, right_sql = f"CAST({left_sql} AS bigint)", f"CAST({right_sql} AS bigint)"
+                    if operator == "/" and not (isinstance(right, Constant) and right.value):
+                        right_sql = f"NULLIF({right_sql}, 0)"
+                return f"({left_sql} {operator.replace('^', '||')} {right_sql})"
         return self.values[node]
 
     def render_comparison(self, comparison: Comparison) -> str:

@@ -1,8 +1,8 @@
 """Turns deleted and inserted rows into statements that respect the keys of the database."""
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from graphlib import CycleError, TopologicalSorter
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from dejima.changes import Row
 from dejima.rules.datalog.sources import Indexes, SourceTable
@@ -21,38 +21,46 @@ class Write(NamedTuple):
             known = [index for index, value in enumerate(old) if value is not None]
             matched = source.find_unique_key(known) or source.all_columns
         written = tuple(index for index, value in enumerate(new or ()) if not old or old[index] != value)
-        old_values, names = _select_values(old, matched), source.parameter_names
+        if new:
+            source.check_exact_values(new, written, execute)
+        old_values, names = select_values(old, matched), source.parameter_names
         parameters = dict(zip((names["old"][index] for index in matched), old_values, strict=True))
         parameters.update(
-            zip((names["new"][index] for index in written), _select_values(new, written), strict=True)
+            zip((names["new"][index] for index in written), select_values(new, written), strict=True)
         )
         execute(
             source.get_write_sql(matched, tuple(value is None for value in old_values), written), parameters
         )
 
 
-def _select_values(row: Row | None, columns: Indexes) -> Row:
+def select_values(row: Row | None, columns: Indexes) -> Row:
     return tuple([row[index] for index in columns]) if row else ()
 
 
-def pair_rows(
-    source: SourceTable, keys: list[Indexes], deleted: Collection[Row], inserted: Collection[Row]
-) -> list[Write]:
-    """Merge each deletion and insertion that agree on one of `keys` into an update."""
-    updates: dict[Row, Row] = {}
-    for key in keys if deleted and inserted else ():
-        by_key = {_select_values(row, key): row for row in deleted}
-        for row in inserted:
-            if None not in (values := _select_values(row, key)) and values in by_key:
-                updates[row] = by_key.pop(values)
-        updated = set(updates.values())
-        deleted = [row for row in deleted if row not in updated]
-        inserted = [row for row in inserted if row not in updates]
-    return [
-        *(Write(source, row, None) for row in deleted),
-        *(Write(source, old, new) for new, old in updates.items()),
-        *(Write(source, None, row) for row in inserted),
-    ]
+def _split_exchanges(writes: list[Write]) -> tuple[list[Write], list[Write]]:
+    """Return updates that replace each unique value that another row takes, and the remaining writes."""
+    claims = {
+        (each.source, key, select_values(each.new, key)) for each in writes for key in each.source.unique_keys
+    }
+    releases: list[Write] = []
+    remaining: list[Write] = []
+    for source, old, new in writes:
+        if old and new and not source.table.definition.has_deferrable_index:
+            row: list[Any] = list(old)
+            for key in source.unique_keys:
+                changed = [index for index in key if old[index] != new[index]]
+                if (
+                    changed
+                    and None not in (values := select_values(old, key))
+                    and (source, key, values) in claims
+                ):
+                    row[changed[0]] = source.create_temporary_value(changed[0], len(releases))
+            if tuple(row) != old:
+                releases.append(Write(source, old, tuple(row)))
+                old = tuple(row)
+        if old != new:
+            remaining.append(Write(source, old, new))
+    return releases, remaining
 
 
 class WriteSorter:
@@ -74,7 +82,17 @@ class WriteSorter:
             self._keys[parent].add(columns)
 
     def sort_writes(self, writes: list[Write]) -> list[Write]:
-        """A cycle keeps the given order, which succeeds only if its constraints are deferred."""
+        """A cycle of foreign keys keeps the given order, which succeeds only if they are deferred."""
+        try:
+            return self._sort_topologically(writes)
+        except CycleError:
+            releases, writes = _split_exchanges(writes)
+        try:
+            return releases + self._sort_topologically(writes)
+        except CycleError:
+            return releases + writes
+
+    def _sort_topologically(self, writes: list[Write]) -> list[Write]:
         dependencies = list(self._iterate_dependencies(writes)) if len(writes) > 1 else ()
         if not dependencies:
             return writes
@@ -82,16 +100,13 @@ class WriteSorter:
         for earlier, later in dependencies:
             if earlier is not later:
                 sorter.add(later, earlier)
-        try:
-            return list(sorter.static_order())
-        except CycleError:
-            return writes
+        return list(sorter.static_order())
 
     def _iterate_dependencies(self, writes: list[Write]) -> Iterator[tuple[Write, Write]]:
         releases, claims = {}, {}
         for write in writes:
             for key in self._keys[write.source]:
-                old, new = _select_values(write.old, key), _select_values(write.new, key)
+                old, new = select_values(write.old, key), select_values(write.new, key)
                 if old and old != new and None not in old:
                     releases[write.source, key, old] = write
                 if new and old != new and None not in new:
@@ -99,7 +114,7 @@ class WriteSorter:
         yield from ((releases[value], write) for value, write in claims.items() if value in releases)
         for write in writes:
             for columns, parent, key in self._references[write.source]:
-                if claim := claims.get((parent, key, _select_values(write.new, columns))):
+                if claim := claims.get((parent, key, select_values(write.new, columns))):
                     yield claim, write
-                if release := releases.get((parent, key, _select_values(write.old, columns))):
+                if release := releases.get((parent, key, select_values(write.old, columns))):
                     yield write, release

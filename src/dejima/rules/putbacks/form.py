@@ -118,7 +118,7 @@ class Putback(Struct, frozen=True):
     unique_columns: tuple[int, ...] = ()
     """The indexes of the columns that a derived `on_update` stores under a unique constraint."""
     updates_keys: bool = False
-    """`narrow_update` also covers a change of the key."""
+    """`narrow_update` or `program` also covers a change of the key."""
     replaces_updated_keys: bool = False
     """Any other key update runs as a deletion and an insertion even if that loses private data."""
     amended_columns: tuple[int, ...] = ()

@@ -1,0 +1,16 @@
+# A Datalog putback moved private columns to another row
+
+**Found by.** An independent tester (a model), core.
+
+**Symptom.** One transaction moved a unique value from one row to another. The second row got the first one's
+undeclared columns. A new row also inherited them from a deleted row whose unique value it reused.
+
+**Cause.** Deletions and insertions were paired by the first unique index that matched, in catalog order.
+
+**Fix.** The shared key pairs first, then the primary keys. Another unique key pairs only rows that one updated view
+row shows, so the putback now receives key updates as updates. A source without either key still pairs by any unique
+key.
+
+**Cost.** None measured.
+
+**Test.** `tests/database/test_datalog_writes.py`
