@@ -100,16 +100,28 @@ class RecoveryRun:
         self.cluster.start_node("a")
 
     def migrate_online(self):
+        """Also number the notes in scan order, which a direct index has changed without a log record."""
+        for _ in range(2):
+            self.write_private()
+            self.note_states.append(self.query_notes())
+        column = self.list_text_columns()[1]
+        reordering = "; CLUSTER note USING descending; DROP INDEX descending" if self.uses_postgresql else ""
+        self.execute_directly(f"CREATE INDEX descending ON note (id DESC, {column}){reordering}")
+        source = f"SELECT id, row_number() OVER () AS number FROM note WHERE {column} IS NOT NULL OR id <> 0"
+        numbering = f"UPDATE note SET {column} = number FROM ({source}) AS source WHERE note.id = source.id"
         file = self.cluster.directory / "peers/a/migration.sql"
-        file.write_text(self.create_migration())
+        file.write_text(f"{numbering}; DROP INDEX IF EXISTS descending; {self.create_migration()}")
         self.run_tool("reconfigure", self.cluster.directory)
         file.unlink()
+
+    def execute_directly(self, script):
+        with self.cluster.connect_database("a") as connection:
+            connection.execute(script)
 
     def migrate_offline(self):
         script = self.create_migration()
         self.cluster.stop_node("a")
-        with self.cluster.connect_database("a") as connection:
-            connection.execute(script)
+        self.execute_directly(script)
         self.cluster.start_node("a")
 
     def create_migration(self):
