@@ -1,6 +1,7 @@
 """The logged form of a migration, applied to its database and to a copy with the same managed rows."""
 
 from contextlib import closing, contextmanager
+from functools import partial
 
 import apsw
 import psycopg
@@ -8,10 +9,11 @@ import pytest
 from msgspec.structs import replace
 
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Share, SharedTable
-from dejima.database import migration_events, migration_steps
+from dejima.database import jobs, migration_events, migration_steps
 from dejima.database.connect import get_sqlite_path, open_database
 from dejima.database.feed import add_feed_schema, decode_batches, encode_batch, list_schemas
 from dejima.database.interface import Commit
+from dejima.database.managed import ManagedDatabase
 from dejima.database.migration import check_migration
 from dejima.database.migration_steps import NewMigration
 from dejima.sql.catalog import Column, Table
@@ -313,3 +315,23 @@ def test_script_must_satisfy_the_datalog_constraints(request, tmp_path, dialect)
         next(check_migration(url, alliance, replace(config, migration_sql=sql), [])) for sql in scripts
     ]
     assert [each.refusal for each in verdicts] == ["it would violate the constraint on line 3 of g.item", ""]
+
+
+def test_unmanaged_rows_stay_as_checked_until_the_apply(create_members):
+    member, _ = create_members("postgres")
+    verdict = member.check_script("CREATE UNIQUE INDEX ON staging (rank); UPDATE driver SET rank = 0")
+    reservation = jobs.ReserveTables(list(verdict.unmanaged_oids), verdict.logged_sql)
+    database = ManagedDatabase(partial(open_database, database_url=member.url), ALLIANCE, member.config)
+    database.url = member.url
+    with closing(database.open_handle()):
+        member.execute_directly("INSERT INTO staging VALUES ('late', 7)")
+        assert "could not create unique index" in database.run_job(reservation)
+
+        member.execute_directly("DELETE FROM staging WHERE name = 'late'")
+        assert database.run_job(reservation) == ""
+        with pytest.raises(psycopg.errors.LockNotAvailable):
+            member.execute_directly("SET lock_timeout = 1; INSERT INTO staging VALUES ('late', 7)")
+        database.run_job(jobs.Apply([NewMigration("migration", [], [], b"", verdict.logged_sql)], 1, 0))
+        with pytest.raises(psycopg.errors.UniqueViolation):
+            member.execute_directly("INSERT INTO staging VALUES ('late', 7)")
+        assert database.get_applied_position() == 1

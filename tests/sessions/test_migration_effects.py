@@ -71,3 +71,11 @@ def test_migration_does_not_overwrite_a_later_write_to_an_unmanaged_row(cluster,
         [(100,)],
         "42P01",
     )
+
+
+def test_migration_drops_a_table_that_was_created_directly(cluster, connect):
+    with cluster.connect_database("a") as direct:
+        direct.execute("CREATE TABLE scratch (id int)")
+    connection = connect()
+    connection.execute("DROP TABLE scratch")
+    assert get_result(connection, "TABLE scratch") == "42P01"

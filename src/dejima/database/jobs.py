@@ -107,6 +107,13 @@ class ReserveKeys(Struct, gc=False):
     commits: list[Commit]
 
 
+class ReserveTables(Struct, gc=False):
+    """Lock unmanaged tables until the `Apply` of `script`. Result: why the script fails, if it does."""
+
+    table_oids: list[int]
+    script: str
+
+
 class InstallShares(Struct, gc=False):
     """Compile other rules. Result: the `ConfigurationError` that left no share compiled, or else None.
 
@@ -133,7 +140,7 @@ TrialJob = (
 StagingJob = StageChunks | DiscardStage
 """These run in order, and may overlap all others."""
 
-Job = TrialJob | StagingJob | Apply | Sync | CheckServer | ReserveKeys | InstallShares
+Job = TrialJob | StagingJob | Apply | Sync | CheckServer | ReserveKeys | ReserveTables | InstallShares
 
 Result = TypeVar("Result")
 Procedure = Generator[Job, Any, Result]

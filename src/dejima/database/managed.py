@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from functools import partial
-from typing import Any, Protocol, Self, cast
+from typing import TYPE_CHECKING, Any, Protocol, Self, cast
 
 from msgspec.structs import replace
 
@@ -29,6 +29,10 @@ from dejima.errors import ConfigurationError, DejimaError, StorageError
 from dejima.sql.catalog import KEPT_REASON, Table
 from dejima.transactions import RefusalError, Statement
 
+if TYPE_CHECKING:
+    from dejima.database.postgresql.connection import Connection
+    from dejima.database.postgresql.database import PostgresqlDatabase
+
 
 def _describe_rules(alliance: Alliance, config: PeerConfig) -> object:
     shares = {
@@ -53,6 +57,7 @@ class ManagedDatabase:
         self._open_adapter = open_adapter
         self._alliance, self.config = alliance, config
         self._retention = Retention.from_files(alliance.settings, config)
+        self._reservation: Connection | None = None
         self.is_open = False
         self.position = 0
         """That of the last commit whose apply has finished."""
@@ -146,6 +151,8 @@ class ManagedDatabase:
                 for commit in job.commits:
                     for operations in iterate_operations(commit):
                         self.reserve_keys(operations)
+            case jobs.ReserveTables():
+                return self._reserve_tables(job)
             case jobs.InstallShares():
                 try:
                     self.install_shares(job.alliance, job.config)
@@ -190,6 +197,17 @@ class ManagedDatabase:
         with suppress(StopIteration):
             while True:
                 result = self.run_job(procedure.send(result))
+
+    def _reserve_tables(self, job: jobs.ReserveTables) -> str:
+        from dejima.database.postgresql.reservation import reserve_tables
+
+        config = replace(self.config, shares=(), keeps_managed_tables=True)
+        reserve = partial(reserve_tables, self.url, config, job.table_oids, job.script)
+        try:
+            self._reservation = waiting.run_in_thread(reserve)
+        except DejimaError as error:
+            return str(error)
+        return ""
 
     def _run_large_job(self, job: jobs.CaptureStep | jobs.RunLargeStep) -> Trial:
         position, settings = self.position, self._alliance.settings
@@ -250,6 +268,9 @@ class ManagedDatabase:
         self.adapter.reserve_keys(operations)
 
     def close(self) -> None:
+        if self._reservation is not None:
+            self._reservation.close()
+            self._reservation = None
         if self.is_open:
             self.is_open = False
             self.adapter.close()
@@ -274,10 +295,13 @@ class ManagedDatabase:
 
     def _apply_script(self, commit: Commit, position: int, now: float) -> None:
         """The log has the rows of the managed tables that the script creates or rebuilds."""
+        reservation, self._reservation = self._reservation, None
         self.install_shares(self._alliance, replace(self.config, shares=(), keeps_managed_tables=True))
         unmanaged_tables = self.adapter.get_catalog().unmanaged_tables
         old_tables, unlogged_tables = self._list_managed_tables(), read_unlogged_tables(self)
         unlogged_tables = old_tables.intersection(unlogged_tables).union(unmanaged_tables)
+        if reservation is not None:
+            cast("PostgresqlDatabase", self.adapter).store.reservation = reservation
         self.adapter.apply_migration(commit, position, now)
         self.position = position
         self.close()

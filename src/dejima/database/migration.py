@@ -38,7 +38,9 @@ def check_migration(
         check = _Check(database_url, alliance, config)
         edited_views = check.list_edited_views(views)
         events = list_events(database_url, check.logged_script, check.changed_tables)
-        yield MigrationVerdict("", edited_views, check.build_preamble() + check.logged_script, events)
+        yield MigrationVerdict(
+            "", edited_views, check.build_preamble() + check.logged_script, events, check.unmanaged_oids
+        )
     except Exception as error:
         is_own_text = type(error) in (ConfigurationError, DejimaError)
         yield MigrationVerdict(str(error) if is_own_text else f"the database refuses it\n  {error}", [])
@@ -56,7 +58,7 @@ class _Check:
             recorded = migration_check.record_migration(database_url, alliance, config)
         else:
             recorded = record_migration(path, alliance, config)
-        self.logged_script, catalog, self.changed_tables = recorded
+        self.logged_script, catalog, self.changed_tables, self.unmanaged_oids = recorded
         self._constraints = list(_list_constraints(alliance, config, catalog, self.changed_tables))
 
     def list_edited_views(self, views: list[MigrationView]) -> list[tuple[str, str]]:

@@ -43,6 +43,8 @@ class RecordedMigration(NamedTuple):
     """After the migration."""
     changed_tables: list[Table]
     """The managed tables whose rows may have changed, with their new definitions."""
+    unmanaged_oids: Sequence[int] = ()
+    """As in `MigrationVerdict`."""
 
 
 @dataclass
@@ -93,6 +95,11 @@ class Recording:
             if name != self.names[table_id] and self.names[table_id] in self.old_names.values()
         }
         return (written_ids & self.old_managed_ids) | (self.final_managed_ids - self.old_ids)
+
+    def list_unmanaged_ids(self) -> set[int]:
+        """Return the existing unmanaged tables that were altered or written."""
+        changed_ids = {table_id for step in self.steps for table_id in (*step.altered_ids, *step.rows)}
+        return changed_ids & (self.old_ids - self.old_managed_ids)
 
     def _convert_steps(self, logged_ids: set[int]) -> Iterator[tuple[str, Requirement]]:
         """Every copy has the rows of the tables with `logged_ids`."""

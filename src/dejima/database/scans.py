@@ -65,6 +65,8 @@ class MigrationVerdict(NamedTuple):
     """The script that has the migration's effect on every copy of the database."""
     events: Sequence[Operation] = ()
     """For the change feed."""
+    unmanaged_oids: Sequence[int] = ()
+    """The existing PostgreSQL tables that it changes, and that other connections may write."""
 
 
 class ScanRunner(Protocol):

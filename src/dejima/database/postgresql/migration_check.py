@@ -88,11 +88,12 @@ def record_migration(url: str, alliance: Alliance, config: PeerConfig) -> Record
         compile_shares(cast(Backend, _CompilingBackend(connection, schema)), alliance, config)
     roots = {relation.oid: relation.root for relation in schema.guarded_relations}
     logged_sql = recorder.build_script(roots.keys())
-    changed_oids = set(map(roots.get, recorder.list_changed_oids()))
+    changed_oids = set(map(roots.get, recorder.recording.list_changed_ids()))
     return RecordedMigration(
         logged_sql,
         schema.catalog,
         [table.definition for table in schema.tables.values() if table.oid in changed_oids],
+        list(recorder.recording.list_unmanaged_ids()),
     )
 
 

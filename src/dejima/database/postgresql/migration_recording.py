@@ -97,15 +97,15 @@ class Recorder:
         self._session = session
         names = [*recording.SCRIPT_SETTINGS, *_PLANNER_SETTINGS]
         self._settings = [sql for (sql,) in session.execute(_SETTINGS_SQL, (names,))]
-        self._recording = Recording()
+        self.recording = Recording()
         self._sequence_states: set[str] = set()
         self.written_oids: set[int] = set()
         with self._use_own_settings():
             session.execute(_PREPARATION_SQL)
             relations = self._read_relations()
             self._take_statements(sets_sequences=False)
-        self._recording.old_names = {oid: each.name for oid, each in relations.items()}
-        self._recording.old_managed_ids = {oid for oid, each in relations.items() if each.is_guarded}
+        self.recording.old_names = {oid: each.name for oid, each in relations.items()}
+        self.recording.old_managed_ids = {oid for oid, each in relations.items() if each.is_guarded}
 
     def run_script(self, script: str) -> None:
         """Run `script`, and then remove the objects of the recording and restore the settings."""
@@ -115,24 +115,20 @@ class Recorder:
         self._session.execute(
             ";".join(["SET LOCAL ROLE NONE", *self._settings, *recording.REMOVAL_STATEMENTS])
         )
-        self._recording.final_ids = {
+        self.recording.final_ids = {
             oid for oid, each in self._read_relations().items() if not each.is_temporary
         }
 
     def build_script(self, managed_oids: Set[int]) -> str:
         """Return the script to log. `managed_oids` are the managed tables after the migration."""
-        self._recording.final_managed_ids = set(managed_oids)
+        self.recording.final_managed_ids = set(managed_oids)
         settings = [(sql, Requirement.OPTIONAL) for sql in self._settings]
         statements = [
             *settings,
-            *self._recording.list_statements(),
+            *self.recording.list_statements(),
             ("SET LOCAL ROLE NONE", Requirement.REQUIRED),
         ]
-        return "\n;".join(_wrap_statement(*each) for each in statements + settings if each[0])
-
-    def list_changed_oids(self) -> set[int]:
-        """Call this after `build_script`."""
-        return self._recording.list_changed_ids()
+        return "\n;".join(wrap_statement(*each) for each in statements + settings if each[0])
 
     @contextmanager
     def _use_own_settings(self) -> Iterator[None]:
@@ -147,7 +143,7 @@ class Recorder:
 
     def _read_relations(self) -> dict[int, _Relation]:
         relations = {oid: _Relation(*row) for oid, *row in self._session.execute(_RELATIONS_SQL)}
-        self._recording.names |= {oid: each.name for oid, each in relations.items()}
+        self.recording.names |= {oid: each.name for oid, each in relations.items()}
         return relations
 
     def _count_catalog_writes(self) -> int:
@@ -158,7 +154,7 @@ class Recorder:
         return recording.decode_storage(self._session.execute(recording.STORAGE_SQL))
 
     def _may_be_logged(self, oid: int) -> bool:
-        return oid in self._recording.old_managed_ids or oid not in self._recording.old_ids
+        return oid in self.recording.old_managed_ids or oid not in self.recording.old_ids
 
     def _add_triggers(self, relations: dict[int, _Relation]) -> bool:
         """Return whether a table lacked its trigger. A script may have disabled it."""
@@ -211,7 +207,7 @@ class Recorder:
             unnamed_ids -= {oid for oid in unnamed_ids if self._may_be_logged(oid)}
             altered_ids, read_ids = altered_ids - unnamed_ids, read_ids - unnamed_ids
         repeats &= not sequence_statements
-        self._recording.steps.append(
+        self.recording.steps.append(
             RecordedStep(sql, repeats, changes_schema, altered_ids, read_ids, rows, sequence_statements)
         )
 
@@ -220,7 +216,7 @@ class Recorder:
     ) -> int:
         """Record only a few rows of a statement whose text can be logged in their place."""
         other_names = {
-            each.name for oid, each in relations.items() if oid not in self._recording.old_managed_ids
+            each.name for oid, each in relations.items() if oid not in self.recording.old_managed_ids
         }
         is_plain = statements[0][0] != "insert" and is_repeatable(statements[0])
         return _MAX_REPEATABLE_ROW_COUNT if is_plain and other_names.isdisjoint(words) else MAX_ROW_COUNT
@@ -308,7 +304,7 @@ def _compare_relations(
     return altered_ids, read_ids
 
 
-def _wrap_statement(sql: str, requirement: Requirement) -> str:
+def wrap_statement(sql: str, requirement: Requirement) -> str:
     if requirement is Requirement.REQUIRED:
         return sql
     is_unmanaged = requirement is Requirement.UNMANAGED

@@ -113,6 +113,8 @@ class PostgresqlStore:
         self.problem = ""
         self.running_position: int | None = None
         """The position that is being applied."""
+        self.reservation: Connection | None = None
+        """Has the open transaction in which the next migration is applied. See `reserve_tables`."""
         self._url = url
         self._tables = tables
         self._expiry = RowExpiry()
@@ -217,7 +219,18 @@ class PostgresqlStore:
             _bind_values(_SET_METADATA_SQL, MIGRATION_RECORDS, commit.configuration),
             batch_statement,
         ]
-        self._store_state(partial(self._try_statements, statements), state)
+        self._store_state(partial(self._try_migration, statements), state)
+
+    def _try_migration(self, statements: list[Statement]) -> StorageError | None:
+        if (reservation := self.reservation) is None:
+            return self._try_statements(statements)
+        writer, self.connection, self.reservation = self.connection, reservation, None
+        reservation.on_wait = writer.on_wait
+        try:
+            return self._try_statements([*statements, ("COMMIT", ())])
+        finally:
+            self.connection = writer
+            reservation.close()
 
     def _encode_batch(
         self, commits: Sequence[Commit], position: int, now: float

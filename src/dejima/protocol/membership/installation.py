@@ -12,7 +12,7 @@ from dejima.changes import LockSet
 from dejima.config.alliance import ALLIANCE_FILE_NAME
 from dejima.config.model import Alliance, PeerConfig
 from dejima.database.interface import Commit
-from dejima.database.jobs import InstallShares, Procedure
+from dejima.database.jobs import InstallShares, Procedure, ReserveTables
 from dejima.database.migration_steps import NewMigration
 from dejima.database.scans import MigrationVerdict, MigrationView, Scan, ScanError
 from dejima.errors import ConfigurationError
@@ -257,14 +257,22 @@ class Installer:
         return views
 
     def _advance_migration(self, request: InstallationRequest) -> None:
-        files = request.files
         if self._check is None or (verdict := _take_verdict(self._check)) is None:
             return
-        self._check.close()
-        self._check = None
-        if verdict.refusal or request.is_dry_run:
-            error = verdict.refusal and f"migration.sql was not applied: {verdict.refusal}"
-            self._jobs.run_procedure(self._finish_installation(request, error))
+        check, self._check = self._check, None
+        self._jobs.run_procedure(self._commit_migration(request, check, verdict))
+
+    def _commit_migration(
+        self, request: InstallationRequest, check: Scan[MigrationVerdict], verdict: MigrationVerdict
+    ) -> Procedure[None]:
+        """`check` stays open until the tables are reserved, so that it aborts blocking sessions."""
+        files, refusal = request.files, verdict.refusal
+        if verdict.unmanaged_oids and not request.is_dry_run:
+            refusal = yield ReserveTables(list(verdict.unmanaged_oids), verdict.logged_sql)
+        check.close()
+        if refusal or request.is_dry_run:
+            error = refusal and f"migration.sql was not applied: {refusal}"
+            yield from self._finish_installation(request, error)
             return
         records: dict[str, GroupRecord] = {}
         for share in files.config.shares:

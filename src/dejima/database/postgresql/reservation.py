@@ -1,0 +1,42 @@
+"""Keeps other connections from changing the unmanaged tables of a migration until it is applied."""
+
+from contextlib import ExitStack, suppress
+
+import psycopg
+
+from dejima.config.model import PeerConfig
+from dejima.database.postgresql.connection import Connection
+from dejima.database.postgresql.scans import build_execution, prepare_trial_run
+from dejima.database.postgresql.schema import MemberSchema
+from dejima.errors import ConfigurationError, DejimaError
+
+_LOCK_TIMEOUT = "5s"
+_TABLES_SQL = """SELECT oid::regclass::text FROM pg_class WHERE oid = ANY (%s::oid[])
+AND relkind IN ('p', 'r') AND has_table_privilege(oid, 'DELETE, TRUNCATE, UPDATE') ORDER BY oid"""
+
+
+def reserve_tables(url: str, config: PeerConfig, table_oids: list[int], script: str) -> Connection:
+    """Return a connection whose open transaction locks the tables, and in which `script` has succeeded once.
+
+    The apply must run in that transaction. Raise `DejimaError` if the script fails. The tables that
+    `config` manages stay unlocked, because the peer adds their guards before the apply.
+    """
+    with ExitStack() as cleanup:
+        connection = Connection(url)
+        cleanup.callback(connection.close)
+        try:
+            with connection.open_session() as session:
+                session.execute(f"BEGIN; SET LOCAL lock_timeout = '{_LOCK_TIMEOUT}'")
+                oids = set(table_oids)
+                with suppress(ConfigurationError):
+                    oids -= {relation.oid for relation in MemberSchema(session, config).guarded_relations}
+                for (name,) in session.execute(_TABLES_SQL, (list(oids),)):
+                    session.execute(f"LOCK TABLE {name} IN SHARE ROW EXCLUSIVE MODE")
+                session.execute("SAVEPOINT trial")
+                prepare_trial_run(session, script)
+                session.execute(build_execution(script))
+                session.execute("ROLLBACK TO trial; RELEASE trial; SET LOCAL lock_timeout = 0")
+        except psycopg.Error as error:
+            raise DejimaError(f"the database refuses it\n  {error}") from None
+        cleanup.pop_all()
+    return connection
