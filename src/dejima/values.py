@@ -4,6 +4,7 @@ A canonical value is None, bool, int, float, str or bytes, so it survives msgpac
 are equal exactly when their canonical forms are. No conversion rounds or truncates.
 """
 
+import base64
 import json
 import math
 import re
@@ -169,6 +170,24 @@ ALWAYS_CANONICAL_TYPES: dict[ColumnType, type] = {
     ColumnType.BOOLEAN: bool,
     ColumnType.BYTES: bytes,
 }
+
+
+_TAG_DECODERS: dict[str, Callable[[str], Any]] = {
+    "$bytes": lambda text: base64.b64decode(text, validate=True),
+    "$float": float,
+    "$integer": int,
+}
+
+
+def decode_tagged_value(value: Any) -> Any:
+    """Return what a JSON object such as {"$bytes": "AP8="} stands for, and any other `value` itself."""
+    if isinstance(value, dict) and len(value) == 1:
+        [(tag, text)] = value.items()
+        if tag in _TAG_DECODERS:
+            if not isinstance(text, str):
+                raise ValueError(f"the value of {tag} must be a string")
+            return _TAG_DECODERS[tag](text)
+    return value
 
 
 def canonicalize_value(value: Any, column_type: ColumnType) -> Any:

@@ -18,8 +18,6 @@ import pytest
 from dejima.client import Client
 from tests.support.alliances import create_item_alliance
 
-XFAIL = pytest.mark.xfail(reason="some parameters change their meaning")
-pytestmark = XFAIL
 DIRECTORY = Path(__file__).parent
 RUN_COUNT = 10
 """Past the threshold at which each driver prepares a statement, and switches to binary values."""

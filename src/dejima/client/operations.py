@@ -8,6 +8,8 @@ import ssl
 import time
 import uuid
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from datetime import UTC, date, datetime
+from decimal import Decimal
 from math import isfinite
 from typing import Any, Generic, TypeVar
 from urllib.parse import quote
@@ -42,6 +44,15 @@ RETRYABLE_ERRORS = (
     errors.OverloadedError,
 )
 UNSENT_REQUEST_ERRORS = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
+UNPROCESSED_CODES = frozenset(
+    (
+        *("buffers_full", "connection_failed", "draining", "not_primary", "not_ready"),
+        *("read_only_token", "too_many_connections", "too_many_queries", "unauthorized"),
+    )
+)
+"""The refusals that precede the lookup of an idempotency key."""
+PARAMETER_TYPES = {Decimal: "decimal", datetime: "timestamp", date: "date"}
+LIST_TYPES = (list, tuple, set, frozenset)
 ERROR_TYPES_BY_STATUS: dict[str, type[errors.RefusedError]] = {
     "rejected": errors.RejectedError,
     "unavailable": errors.UnavailableError,
@@ -70,10 +81,10 @@ class ConnectionPools(Generic[HttpClientT]):
             raise errors.InvalidError("invalid_url", "the list of URLs is empty")
         self._url_index = 0
         options = create_http_options("", token, authority_file)
-        self._create_clients: Callable[[], list[HttpClientT]] = lambda: [
-            create_client(**options | {"base_url": url}) for url in self._urls
-        ]
-        self._current: tuple[int, list[HttpClientT]] = os.getpid(), self._create_clients()
+        self.create_client: Callable[[object], HttpClientT] = lambda url: create_client(
+            **options | {"base_url": url}
+        )
+        self._current: tuple[int, list[HttpClientT]] = os.getpid(), list(map(self.create_client, self._urls))
         self._inherited_clients: list[HttpClientT] = []
         """Kept open: closing a TLS or asyncio connection would also end it for the parent."""
 
@@ -81,7 +92,7 @@ class ConnectionPools(Generic[HttpClientT]):
         pid, clients = self._current
         if pid != os.getpid():
             self._inherited_clients += clients
-            clients = self._create_clients()
+            clients = list(map(self.create_client, self._urls))
             self._current = os.getpid(), clients
         return clients
 
@@ -156,7 +167,7 @@ class Operation(RetryPolicy, Generic[T]):
 class QueryOperation(Operation[QueryResult]):
     def __init__(self, sql: str, parameters: Mapping[str, Any] | None, timeout_seconds: float) -> None:
         super().__init__(timeout_seconds)
-        self._body = {"sql": sql, "parameters": _encode_parameters(parameters or {})}
+        self._body = _encode_statement(Statement(sql, dict(parameters or {})))
 
     def build_request(self, http: HttpClient) -> httpx.Request:
         return self._build_post(http, "/v1/query", self._body)
@@ -177,11 +188,9 @@ class TransactionOperation(Operation[TransactionResult]):
         if not self._key.isprintable() or self._key != self._key.strip():
             message = f"idempotency_key={self._key!r} has a control character, or a leading or trailing space"
             raise errors.InvalidError("invalid_idempotency_key", message)
-        self._statements = [
-            msgspec.structs.replace(statement, parameters=_encode_parameters(statement.parameters))
-            for statement in statements
-        ]
+        self._statements = list(map(_encode_statement, statements))
         self._may_have_committed = False
+        self._may_be_repeated = idempotency_key is not None
 
     def build_request(self, http: HttpClient) -> httpx.Request:
         key = json.dumps(self._key, ensure_ascii=False) if self._key.startswith('"') else self._key
@@ -200,6 +209,9 @@ class TransactionOperation(Operation[TransactionResult]):
             # These can precede the lookup of the key, so they say nothing about an earlier attempt.
             if self._may_have_committed:
                 raise errors.PendingError(self._key) from refusal
+            if self._may_be_repeated and refusal.code in UNPROCESSED_CODES:
+                cause = f"the outcome of an earlier call with this key is unknown: {refusal}"
+                raise errors.PendingError(self._key, cause) from refusal
             raise
 
 
@@ -221,7 +233,7 @@ class OutcomeOperation(Operation[TransactionResult | None]):
             raise
 
     def get_retry_delay(self, error: Exception) -> float:
-        if isinstance(error, errors.RefusedError) and error.code not in ("not_ready", "too_many_connections"):
+        if isinstance(error, errors.RefusedError) and error.code not in UNPROCESSED_CODES:
             raise error
         try:
             return super().get_retry_delay(error)
@@ -317,16 +329,39 @@ def _parse_outcome(response: httpx.Response, idempotency_key: str) -> Transactio
     return transaction
 
 
-def _encode_parameters(parameters: Mapping[str, Any]) -> dict[str, Any]:
-    return {name: _encode_parameter(value) for name, value in parameters.items()}
+def _encode_statement(statement: Statement) -> dict[str, Any]:
+    parameters = statement.parameters
+    types = {
+        name: type_name
+        for name, value in parameters.items()
+        for element in (value if isinstance(value, LIST_TYPES) else [value])
+        if (
+            type_name := next(
+                (each for kind, each in PARAMETER_TYPES.items() if isinstance(element, kind)), ""
+            )
+        )
+    }
+    fields = {
+        "sql": statement.sql,
+        "parameters": {name: _encode_parameter(value) for name, value in parameters.items()},
+        "parameter_types": types or None,
+        "expected_row_count": statement.expected_row_count,
+    }
+    return {name: value for name, value in fields.items() if value is not None}
 
 
-def _encode_parameter(value: Any) -> Any:
+def _encode_parameter(value: Any, is_element: bool = False) -> Any:
+    if isinstance(value, LIST_TYPES):
+        return [_encode_parameter(element, is_element=True) for element in value]
+    if isinstance(value, datetime) and value.utcoffset() is not None:
+        return value.astimezone(UTC)  # A PostgreSQL `timestamp` would ignore the offset.
     if isinstance(value, bytes | bytearray | memoryview):
         return {"$bytes": value}
     if isinstance(value, float) and not isfinite(value):
         return {"$float": json.dumps(value)}
-    if isinstance(value, dict):  # As text, so that it cannot be mistaken for a tagged value.
+    if (
+        isinstance(value, dict) and not is_element
+    ):  # As text, so that it cannot be mistaken for a tagged value.
         return msgspec.json.encode(value).decode()
     return value
 

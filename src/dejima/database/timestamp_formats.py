@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from datetime import UTC, datetime
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -18,6 +18,7 @@ if TYPE_CHECKING:
 
 _FIRST_VALUE_COUNT = 1000
 """Bounds the scan of a column that gets its first values while the peer runs. A start reads all values."""
+_SAMPLE_VALUE_COUNT = 32
 _NATIVE_VALUE = r"(current_timestamp|datetime\s*\(|strftime\s*\(\s*'(%F|%Y-%m-%d) )"
 _SUFFIX_PATTERN = re.compile(r"|Z| ?[+-]([01][0-9]|2[0-3])(:?[0-5][0-9])?")
 _FORMAT_COUNTS_SQL = """SELECT substr({0}, 11, 1), ltrim(substr({0}, 20), '.0123456789'), length({0}),
@@ -46,7 +47,7 @@ class TimestampFormat(NamedTuple):
 
 
 _CANONICAL_FORMAT = TimestampFormat("T", "+00:00")
-_NATIVE_FORMAT = TimestampFormat(" ", "")
+NATIVE_FORMAT = TimestampFormat(" ", "")
 
 
 def format_timestamps(row: Row | None, formats: dict[int, TimestampFormat]) -> Row | None:
@@ -115,6 +116,15 @@ class TimestampFormatTracker:
                 view.timestamp_formats[index] = min(formats)
 
 
+def sample_format(
+    run_query: Callable[[str], Iterable[Row]], table: str, column: str, definition: Table | None
+) -> TimestampFormat | None:
+    """Return the format of the first values of `column`, or else the one that its default writes."""
+    sql = _FORMAT_COUNTS_SQL.format(quote_name(column), quote_name(table), _SAMPLE_VALUE_COUNT)
+    is_native = definition is not None and _get_schema_format(definition, column) == NATIVE_FORMAT
+    return _select_format(run_query(sql)) or (NATIVE_FORMAT if is_native else None)
+
+
 def _select_format(format_counts: Iterable[Row]) -> TimestampFormat | None:
     """Return the most frequent format in the result of `_FORMAT_COUNTS_SQL`."""
     row_counts = Counter[tuple[str, str]]()
@@ -140,4 +150,4 @@ def _get_schema_format(table: Table, name: str) -> TimestampFormat:
     is_native = re.search(_NATIVE_VALUE, default_sql or "", re.IGNORECASE) or any(
         assignment.search(trigger.sql) for trigger in table.triggers
     )
-    return _NATIVE_FORMAT if is_native else _CANONICAL_FORMAT
+    return NATIVE_FORMAT if is_native else _CANONICAL_FORMAT

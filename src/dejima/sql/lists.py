@@ -9,6 +9,11 @@ MAX_ELEMENT_COUNT = 10_000
 _MAX_PADDED_COUNT = 256
 
 
+def get_list_name(name: str) -> str:
+    """Return the list of which parameter `name` is an element, or ""."""
+    return name.rpartition("_element_")[0].removeprefix("_") if name.startswith("_") else ""
+
+
 def expand_list_parameters(sql: str, parameters: dict[str, Any], dialect: str) -> str:
     """Return `sql` with one parameter per list element, and add these to `parameters`.
 

@@ -3,15 +3,15 @@
 A value that JSON lacks is an object with one key: {"$bytes": base64}, or {"$float": "Infinity"},
 "-Infinity" or "NaN". A parameter may also be {"$integer": digits}, for clients whose numbers have 53 bits.
 An array in `IN (:name)` is a list of values. Any other array or object parameter is bound as its JSON text.
+`parameter_types` says which strings are decimals, dates or timestamps.
 """
 
-import base64
 import json
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from datetime import datetime
 from math import isfinite
-from typing import Annotated, Any, TypeVar
+from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
 from msgspec import Meta, Struct
@@ -21,21 +21,32 @@ from dejima.api.context import InvalidRequestError
 from dejima.api.http.responses import ErrorBody, describe_refusal
 from dejima.database.comparison import TableReport
 from dejima.sql.errors import StatementError
-from dejima.sql.lists import expand_list_parameters
+from dejima.sql.lists import expand_list_parameters, get_list_name
+from dejima.sql.tokens import replace_parameters
 from dejima.transactions import AmendedRow, Outcome, Statement, StatementResult, Status, TransactionRequest
+from dejima.values import decode_tagged_value
 
 T = TypeVar("T")
 TimeoutMilliseconds = Annotated[int, Meta(ge=1, le=limits.MAX_TIMEOUT_MS)]
 
 
+ParameterTypes = dict[str, Literal["decimal", "date", "timestamp"]]
+"""By name, the type of a parameter or of each of its elements."""
+
+
+class StatementBody(Statement, forbid_unknown_fields=True, gc=False):
+    parameter_types: ParameterTypes = msgspec.field(default_factory=dict)
+
+
 class TransactionBody(Struct, forbid_unknown_fields=True, gc=False):
-    statements: Annotated[list[Statement], Meta(min_length=1, max_length=limits.MAX_STATEMENT_COUNT)]
+    statements: Annotated[list[StatementBody], Meta(min_length=1, max_length=limits.MAX_STATEMENT_COUNT)]
     timeout_ms: TimeoutMilliseconds = limits.DEFAULT_TIMEOUT_MS
 
 
 class QueryBody(Struct, forbid_unknown_fields=True, gc=False):
     sql: str
     parameters: dict[str, Any] = {}
+    parameter_types: ParameterTypes = {}
     timeout_ms: TimeoutMilliseconds = limits.DEFAULT_TIMEOUT_MS
 
 
@@ -75,12 +86,6 @@ class VerificationBody(Struct):
     tables: list[TableReport]
 
 
-TAG_DECODERS: dict[str, Callable[[str], Any]] = {
-    "$bytes": lambda text: base64.b64decode(text, validate=True),
-    "$float": float,
-    "$integer": int,
-}
-
 _TOO_MANY_VALUES_PATTERN = re.compile(
     rb'(?:(?:[^",\[{]++|"(?:[^"\\]++|\\.)*+")*+[,\[{]){%d}+' % limits.MAX_JSON_VALUE_COUNT
 )
@@ -91,22 +96,25 @@ _query_decoder = msgspec.json.Decoder(QueryBody)
 encode_json = msgspec.json.Encoder().encode
 
 
-def decode_transaction(body: bytes, idempotency_key: str | None, dialect: str) -> TransactionRequest:
-    transaction = _decode_body(_transaction_decoder, body)
-    for statement in transaction.statements:
-        _decode_parameters(statement, dialect)
+def decode_transaction(
+    body: bytes, idempotency_key: str | None, dialect: str
+) -> tuple[TransactionRequest, list[ParameterTypes]]:
+    """Return the request, and for each statement the types that depend on a SQLite schema."""
+    transaction, statements, types = _decode_body(_transaction_decoder, body), [], []
+    for each in transaction.statements:
+        statements.append(statement := Statement(each.sql, each.parameters, each.expected_row_count))
+        types.append(_decode_parameters(statement, each.parameter_types, dialect))
         if not 0 <= (statement.expected_row_count or 0) < 2**63:
             message = f"expected_row_count={statement.expected_row_count} is negative or exceeds 64 bits"
             raise InvalidRequestError("malformed_request", message)
-    return TransactionRequest(transaction.statements, idempotency_key, transaction.timeout_ms / 1000)
+    return TransactionRequest(statements, idempotency_key, transaction.timeout_ms / 1000), types
 
 
-def decode_query(body: bytes, dialect: str) -> tuple[Statement, float]:
-    """Return the statement and its timeout in seconds."""
+def decode_query(body: bytes, dialect: str) -> tuple[Statement, ParameterTypes, float]:
+    """Return the statement, the types that depend on a SQLite schema, and the timeout in seconds."""
     query = _decode_body(_query_decoder, body)
     statement = Statement(query.sql, query.parameters)
-    _decode_parameters(statement, dialect)
-    return statement, query.timeout_ms / 1000
+    return statement, _decode_parameters(statement, query.parameter_types, dialect), query.timeout_ms / 1000
 
 
 def encode_outcome(outcome: Outcome) -> bytes:
@@ -158,9 +166,10 @@ def _decode_body(decoder: msgspec.json.Decoder[T], body: bytes) -> T:
         raise InvalidRequestError("malformed_request", f"invalid request body: {error}") from None
 
 
-def _decode_parameters(statement: Statement, dialect: str) -> None:
-    """Replace each array and object among the parameters of `statement` with the values to bind."""
+def _decode_parameters(statement: Statement, types: ParameterTypes, dialect: str) -> ParameterTypes:
+    """Replace the parameters of `statement` with the values to bind. Return the types that SQLite needs."""
     parameters = statement.parameters
+    array_names = {name for name in types if type(parameters.get(name)) is list}
     if list in map(type, parameters.values()):
         try:
             statement.sql = expand_list_parameters(statement.sql, parameters, dialect)
@@ -177,13 +186,23 @@ def _decode_parameters(statement: Statement, dialect: str) -> None:
         if type(value) is int and not -(2**63) <= value < 2**63:
             message = f"parameter {name}: the integer exceeds 64 bits; pass a decimal as a string"
             raise InvalidRequestError("invalid_parameter", message)
+    if not types:
+        return types
+    owners = {name: get_list_name(name) or name for name, value in parameters.items() if type(value) is str}
+    types = {
+        name: types[owner] for name, owner in owners.items() if owner in types and name not in array_names
+    }
+    if dialect == "sqlite":
+        return types
+    # PostgreSQL infers the type of a string from its context, but compares two parameters as text.
+    statement.sql = replace_parameters(
+        statement.sql,
+        dialect,
+        lambda name: f" CAST(:{name} AS numeric)" if types.get(name) == "decimal" else f":{name}",
+    )
+    return {}
 
 
 def decode_container(value: dict[str, Any] | list[Any]) -> Any:
-    if isinstance(value, dict) and len(value) == 1:
-        [(tag, text)] = value.items()
-        if tag in TAG_DECODERS:
-            if not isinstance(text, str):
-                raise ValueError(f"the value of {tag} must be a string")
-            return TAG_DECODERS[tag](text)
-    return encode_json(value).decode()
+    decoded = decode_tagged_value(value)
+    return encode_json(value).decode() if decoded is value else decoded

@@ -2,8 +2,11 @@
 
 import logging
 import re
+from collections.abc import Callable, Sequence
 from functools import partial
 from time import monotonic
+
+from msgspec import structs
 
 from dejima.api import limits
 from dejima.api.buffers import create_memory_refusal
@@ -19,8 +22,10 @@ from dejima.api.http.responses import (
     format_head,
 )
 from dejima.api.monitor import TransactionMonitor
+from dejima.api.postgres.emulation.binding import bind_statement
 from dejima.api.tokens import READ_ACCESS, WRITE_ACCESS
-from dejima.transactions import Outcome, Refusal, StatementResult, Status
+from dejima.database.interface import Reader
+from dejima.transactions import Outcome, Refusal, Statement, StatementResult, Status
 
 OUTCOME_PREFIX = b"/v1/transactions/"
 _QUOTED_KEY_PATTERN = re.compile(rb'"((?:[^"\\]|\\["\\])*)"')
@@ -80,10 +85,40 @@ class Router:
     def _submit_transaction(self, connection: Responder, request: Request) -> None:
         header = request.headers.get(b"idempotency-key")
         idempotency_key = None if header is None else _parse_key_header(header.strip())
-        self._service.submit(
-            bodies.decode_transaction(request.body, idempotency_key, self._dialect),
-            partial(self._send_outcome, connection, monotonic()),
+        transaction, types = bodies.decode_transaction(request.body, idempotency_key, self._dialect)
+        reply = partial(self._send_outcome, connection, monotonic())
+        self._bind_statements(
+            connection,
+            transaction.statements,
+            types,
+            lambda statements: self._service.submit(
+                structs.replace(transaction, statements=statements), reply
+            ),
         )
+
+    def _bind_statements(
+        self,
+        connection: Responder,
+        statements: Sequence[Statement],
+        types: Sequence[bodies.ParameterTypes],
+        proceed: Callable[[Sequence[Statement]], object],
+    ) -> None:
+        """Call `proceed` with the typed parameters in the form that their SQLite columns have."""
+
+        def bind_all(reader: Reader) -> Sequence[Statement]:
+            pairs = zip(statements, types, strict=True)
+            return [bind_statement(reader, each, names) if names else each for each, names in pairs]
+
+        def handle_result(result: Sequence[Statement] | Refusal) -> None:
+            if isinstance(result, Refusal):
+                connection.send_refusal(result)
+            else:
+                proceed(result)
+
+        if any(types):
+            self._queries.submit_read(bind_all, handle_result)
+        else:
+            proceed(statements)
 
     def _send_outcome(self, connection: Responder, start_time: float, outcome: Outcome) -> None:
         connection.send_response(STATUS_HEADS[outcome.status], bodies.encode_outcome(outcome))
@@ -91,8 +126,14 @@ class Router:
             self._monitor.record_outcome(outcome, start_time)
 
     def _execute_query(self, connection: Responder, request: Request) -> None:
-        statement, timeout_seconds = bodies.decode_query(request.body, self._dialect)
-        self._queries.execute_query(statement, timeout_seconds, partial(self._send_rows, connection, request))
+        statement, types, timeout_seconds = bodies.decode_query(request.body, self._dialect)
+        reply = partial(self._send_rows, connection, request)
+        self._bind_statements(
+            connection,
+            [statement],
+            [types],
+            lambda statements: self._queries.execute_query(statements[0], timeout_seconds, reply),
+        )
 
     def _send_rows(self, connection: Responder, request: Request, result: StatementResult | Refusal) -> None:
         if isinstance(result, Refusal):

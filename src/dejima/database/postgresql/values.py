@@ -13,6 +13,7 @@ from psycopg.postgres import types
 
 from dejima.config.model import ColumnType
 from dejima.database.refusals import StepError
+from dejima.values import decode_tagged_value
 
 Decoder = Callable[[bytes], Any]
 
@@ -142,6 +143,8 @@ def _format_element(value: Any) -> str:
         return f"{{{','.join(map(_format_element, value))}}}"
     if value is None:
         return "NULL"
+    if type(value := decode_tagged_value(value)) is bytes:
+        value = "\\x" + value.hex()
     text = value if type(value) is str else json.dumps(value)
     return '"' + text.replace("\\", "\\\\").replace('"', '\\"') + '"'
 

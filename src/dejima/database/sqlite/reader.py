@@ -22,6 +22,7 @@ from dejima.database.sqlite.triggers import (
     create_shared_view,
     list_named_views,
 )
+from dejima.database.timestamp_formats import TimestampFormat, sample_format
 from dejima.sql.catalog import Catalog
 from dejima.sql.literals import LiteralLifter
 from dejima.sql.locking import remove_locking_clauses
@@ -30,6 +31,8 @@ from dejima.transactions import RefusalError, Statement, StatementResult, Status
 _PROGRESS_INTERVAL_INSTRUCTIONS = 1000
 _MAX_STRICT_TIMEOUT_SECONDS = 0.001
 """A query that might overrun a timeout this short does not start."""
+_MAX_REPEATED_SAMPLE_SECONDS = 0.01
+"""The format of a column that is mostly NULL takes longer to find, and is cached."""
 
 ReaderArguments = tuple[str, str, Catalog, SharedViews]
 
@@ -55,6 +58,7 @@ class SqliteReader:
         self._get_query = lru_cache(256)(self._resolve_query)
         self._lift_literals = LiteralLifter(catalog).lift_literals
         self._cursor = self._connection.cursor()
+        self._timestamp_formats: dict[tuple[str, str], TimestampFormat] = {}
         self._schema_version = self._connection.pragma("schema_version")
 
     def _refresh_schema(self) -> bool:
@@ -64,6 +68,7 @@ class SqliteReader:
         self._connection.execute("SELECT 1 FROM sqlite_schema LIMIT 1").fetchall()  # Reloads the schema.
         self._get_statement.cache_clear()
         self._get_query.cache_clear()
+        self._timestamp_formats.clear()
         self._schema_version = version
         return True
 
@@ -129,6 +134,22 @@ class SqliteReader:
         except (StepError, *STATEMENT_ERRORS) as error:
             raise self._build_error(error) from None
         return StatementResult(inspected.columns, [], 0, inspected.column_types)
+
+    def find_timestamp_format(self, table: str, column: str) -> TimestampFormat | None:
+        """Return how `column` spells its timestamps, if that is known."""
+        if (table, column) in self._timestamp_formats:
+            return self._timestamp_formats[table, column]
+        start_time, definition = time.thread_time(), self._catalog.tables.get(table)
+        try:
+            found = sample_format(self._fetch_rows, table, column, definition)
+        except (StepError, *STATEMENT_ERRORS) as error:
+            raise self._build_error(error) from None
+        if found and time.thread_time() - start_time > _MAX_REPEATED_SAMPLE_SECONDS:
+            self._timestamp_formats[table, column] = found
+        return found
+
+    def _fetch_rows(self, sql: str) -> list[Any]:
+        return self._connection.execute(self._get_statement(sql).sql).fetchall()
 
     def read_changes(
         self, after_position: int, limit: int, tables: frozenset[str] = frozenset()

@@ -20,7 +20,6 @@ from dejima.api.postgres.emulation.statements import (
 )
 from dejima.api.postgres.emulation.syntax import split_statements, unquote_name
 from dejima.api.postgres.emulation.transaction import TransactionManager
-from dejima.api.postgres.emulation.values import NUMERIC_OID, UNSPECIFIED_OID
 from dejima.api.postgres.errors import FatalError, SqlError, check_limit
 from dejima.transactions import StatementResult
 
@@ -111,7 +110,7 @@ class Backend:
         check_limit("statement_count", len(statements), limits.MAX_STATEMENT_COUNT)
         for sql in statements:
             prepared = PreparedStatement(sql, ())  # Inlined literals would flush the cache.
-            portal = Portal(prepared, prepared.bind_parameters((), ()))
+            portal = Portal(prepared, await prepared.bind_parameters((), (), self._transactions))
             await self._execute_portal(portal, 0, has_description=True, is_simple=True)
         await self._handle_sync(message)
 
@@ -122,14 +121,16 @@ class Backend:
         if message.statement not in self._statements:
             check_limit("prepared_statement_count", len(self._statements) + 1, limits.MAX_STATEMENT_COUNT)
         # Replacing a name is allowed: a deferred error can drop the confirmation of an earlier Parse.
-        self._statements[message.statement] = self._cache.prepare_statement(sql, tuple(message.param_types))
+        prepared = self._cache.prepare_statement(sql, tuple(message.param_types))
+        prepared.is_named = bool(message.statement)
+        self._statements[message.statement] = prepared
         self._output.add_message(PARSE_COMPLETE)
 
     async def _handle_bind(self, message: messages.Bind) -> None:
         prepared = self._get_statement(message.statement)
-        if UNSPECIFIED_OID in prepared.parameter_oids or NUMERIC_OID in prepared.parameter_oids:
-            await prepared.describe(self._transactions)
-        statement = prepared.bind_parameters(message.param_values, message.param_formats)
+        statement = await prepared.bind_parameters(
+            message.param_values, message.param_formats, self._transactions
+        )
         self._portals[message.portal] = Portal(prepared, statement, message.result_formats)
         check_limit("portal_count", len(self._portals), limits.MAX_STATEMENT_COUNT)
         self._output.add_message(BIND_COMPLETE)
@@ -146,12 +147,10 @@ class Backend:
                 # The result then gives the types of computed columns, so none has to be inferred.
                 return await self._execute_portal(portal, following.max_rows, has_description=True)
             self._next_message = following
-            description, format_codes = (
-                await portal.prepared.describe(self._transactions),
-                portal.format_codes,
-            )
+            prepared, format_codes = portal.prepared, portal.format_codes
+            description = await prepared.describe(self._transactions)
         self._output.add_message(
-            encode_row_description(description.columns, description.column_types, format_codes)
+            prepared.encode_description(description.columns, description.column_types, format_codes)
         )
 
     async def _handle_execute(self, message: messages.Execute) -> None:

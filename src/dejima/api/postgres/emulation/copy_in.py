@@ -12,10 +12,11 @@ from pygwire import messages
 from dejima.api import limits
 from dejima.api.postgres import errors
 from dejima.api.postgres.connection import SqlConnection
+from dejima.api.postgres.emulation.binding import TEMPORAL_TYPES, ParameterBinder, create_binder
 from dejima.api.postgres.emulation.copy_formats import CopyStatement, parse_copy_statement, parse_rows
 from dejima.api.postgres.emulation.syntax import get_parameter_name
 from dejima.api.postgres.emulation.transaction import Execution, TransactionManager
-from dejima.api.postgres.emulation.values import OIDS_BY_NAME, decode_value, get_type_oid
+from dejima.api.postgres.emulation.values import CONVERTED_TYPES, OIDS_BY_NAME, decode_value, get_type_oid
 from dejima.api.postgres.errors import FatalError, SqlError, check_limit
 from dejima.database.interface import Reader
 from dejima.sql.text import quote_name, quote_names
@@ -34,13 +35,14 @@ async def receive_copy(
     """Queue the insertions. Return the row count, and the last execution if there is a row."""
     statement = parse_copy_statement(sql)
     describe = partial(_describe_columns, statement)
-    column_oids: dict[str, int] = await transactions.wait_for_reply(
+    description: tuple[dict[str, int], ParameterBinder] = await transactions.wait_for_reply(
         lambda reply: transactions.context.queries.submit_read(describe, reply)
     )
+    column_oids, binder = description
     columns = list(column_oids)
     format_code = int(statement.format == "binary")
     await connection.send_data(messages.CopyInResponse(format_code, [format_code] * len(columns)).to_wire())
-    rows = _decode_rows(statement, await _receive_data(connection), list(column_oids.values()))
+    rows = _decode_rows(statement, await _receive_data(connection), list(column_oids.values()), binder)
     row_count, execution = 0, None
     while batch := list(islice(rows, max(1, VALUES_PER_INSERT // len(columns)))):
         execution = Execution(_create_insert(statement.table, columns, batch), is_write=True, tag="INSERT 0")
@@ -53,8 +55,8 @@ async def receive_copy(
     return row_count, execution
 
 
-def _describe_columns(statement: CopyStatement, reader: Reader) -> dict[str, int]:
-    """Return the type of each column of the data. Without a column list, it omits generated columns."""
+def _describe_columns(statement: CopyStatement, reader: Reader) -> tuple[dict[str, int], ParameterBinder]:
+    """Return the type of each column of the data, which by default omits generated ones, and a binder."""
     result = reader.describe_statement(f"SELECT {statement.columns} FROM {statement.table}")
     column_oids = {}
     for name, type_name in zip(result.columns, result.column_types, strict=True):
@@ -64,7 +66,8 @@ def _describe_columns(statement: CopyStatement, reader: Reader) -> dict[str, int
             column_oids[name] = get_type_oid(type_name or "text")
     if not column_oids:
         raise SqlError(errors.FEATURE_NOT_SUPPORTED, f"{statement.table} has no column that COPY can write")
-    return column_oids
+    insert = _create_insert(statement.table, list(column_oids), [[None] * len(column_oids)])
+    return column_oids, create_binder(reader, insert.sql, ())
 
 
 async def _receive_data(connection: SqlConnection) -> bytes:
@@ -84,16 +87,26 @@ async def _receive_data(connection: SqlConnection) -> bytes:
                 raise FatalError(errors.PROTOCOL_VIOLATION, f"{type(unexpected).__name__} during COPY")
 
 
-def _decode_rows(statement: CopyStatement, data: bytes, oids: list[int]) -> Iterator[list[Any]]:
+def _decode_rows(
+    statement: CopyStatement, data: bytes, oids: list[int], binder: ParameterBinder
+) -> Iterator[list[Any]]:
     row_number = 1
+    temporal_types = {
+        index: name
+        for index, oid in enumerate(oids)
+        if (name := CONVERTED_TYPES.get(oid, "")) in TEMPORAL_TYPES
+    }
     try:
         for fields in parse_rows(statement, data):
             if len(fields) != len(oids):
                 raise SqlError(errors.BAD_COPY_FILE_FORMAT, f"{len(fields)} fields; expected {len(oids)}")
-            yield [
+            row = [
                 _decode_field(field, oid, statement.format == "binary")
                 for field, oid in zip(fields, oids, strict=True)
             ]
+            for index, type_name in temporal_types.items():
+                row[index] = binder.convert_value(get_parameter_name(index), row[index], type_name)
+            yield row
             row_number += 1
     except SqlError as error:
         raise SqlError(error.sqlstate, f"COPY {statement.table}, row {row_number}: {error}") from None

@@ -10,12 +10,12 @@ from pygwire import messages
 
 from dejima.api.postgres import errors
 from dejima.api.postgres.emulation import syntax, values
+from dejima.api.postgres.emulation.binding import TEMPORAL_TYPES, ParameterBinder, create_binder
 from dejima.api.postgres.emulation.commands import parse_command
 from dejima.api.postgres.emulation.inference import (
     CACHED_STATEMENT_COUNT,
     MAX_CACHED_SQL_LENGTH,
     Description,
-    describe_statement,
 )
 from dejima.api.postgres.emulation.transaction import Execution, TransactionManager
 from dejima.api.postgres.errors import SqlError
@@ -28,6 +28,7 @@ WRITE_TAGS = {
     "DELETE": "DELETE",
     "COPY": "COPY",
 }
+INDETERMINATE_DATATYPE = "42P18"
 NO_DATA = messages.NoData().to_wire()
 
 
@@ -44,41 +45,93 @@ class PreparedStatement:
         self.parameter_oids = [*declared_oids, *padding]
         for index, cast in translation.casts.items():
             self.parameter_oids[index] = self.parameter_oids[index] or cast.oid
-        self.description: Description | None = None
+        self.is_named = False
+        self.sent_columns: tuple[list[str], list[str]] | None = None
+        """The names and the types in the latest RowDescription. A driver may decode later results by it."""
+        self._binder: ParameterBinder | None = None
+        self._untyped_indexes = frozenset(index for index, oid in enumerate(self.parameter_oids) if not oid)
 
     async def describe(self, transactions: TransactionManager) -> Description:
         """Determine the result columns, and the parameter types that the client left unspecified."""
-        if self.description is not None:
-            return self.description
+        if self._binder is None:
+            self._binder = await self._fetch_binder(transactions)
+            for index in self._untyped_indexes:
+                type_name = self._binder.description.parameter_types.get(
+                    syntax.get_parameter_name(index), "text"
+                )
+                is_integer = type_name in values.NARROW_INTEGER_TYPES  # Every SQLite column takes 64 bits.
+                self.parameter_oids[index] = values.get_type_oid("bigint" if is_integer else type_name)
+        return self._binder.description
+
+    async def _fetch_binder(self, transactions: TransactionManager) -> ParameterBinder:
         if self.command or self.tag == "COPY" or not self.source:
             columns = self.command.columns if self.command else []
-            description = Description({}, columns, ["text"] * len(columns))
-        else:
-            description = await fetch_description(transactions, self.translation.sql)
-        for index, oid in enumerate(self.parameter_oids):
-            type_name = description.parameter_types.get(syntax.get_parameter_name(index), "text")
-            is_integer = type_name in values.NARROW_INTEGER_TYPES  # Every SQLite column takes 64 bits.
-            self.parameter_oids[index] = oid or values.get_type_oid("bigint" if is_integer else type_name)
-        self.description = description
-        return description
+            return ParameterBinder(Description({}, columns, ["text"] * len(columns)))
+        read = partial(create_binder, sql=self.translation.sql, temporal_names=self._find_temporal_names())
+        submit_read = transactions.context.queries.submit_read
+        binder: ParameterBinder = await transactions.wait_for_reply(lambda reply: submit_read(read, reply))
+        return binder
 
-    def bind_parameters(self, data: Sequence[bytes | None], format_codes: Sequence[int]) -> Statement:
+    def _find_converted_types(self) -> dict[str, str]:
+        """Return the type of each parameter and constant whose bound form depends on its context."""
+        casts = self.translation.casts
+        oids = (casts[index].oid if index in casts else oid for index, oid in enumerate(self.parameter_oids))
+        return self.translation.temporal_constants | {
+            syntax.get_parameter_name(index): values.CONVERTED_TYPES[oid]
+            for index, oid in enumerate(oids)
+            if oid in values.CONVERTED_TYPES
+        }
+
+    def _find_temporal_names(self) -> set[str]:
+        return {
+            name for name, type_name in self._find_converted_types().items() if type_name in TEMPORAL_TYPES
+        }
+
+    async def bind_parameters(
+        self, data: Sequence[bytes | None], format_codes: Sequence[int], transactions: TransactionManager
+    ) -> Statement:
         if len(data) != len(self.parameter_oids):
             message = f"the statement has {len(self.parameter_oids)} parameters, but {len(data)} were given"
             raise SqlError(errors.PROTOCOL_VIOLATION, message)
+        if self._binder and self._find_temporal_names():  # A column may have got its first values since.
+            binder = await self._fetch_binder(transactions)
+            self._binder = ParameterBinder(self._binder.description, binder.formats)
+        elif self._untyped_indexes or self._find_converted_types():
+            await self.describe(transactions)
         parameters: dict[str, Any] = dict(self.translation.constants)
         for index, is_binary in enumerate(_expand_formats(format_codes, len(data))):
-            name, oid = syntax.get_parameter_name(index), self.parameter_oids[index]
+            oid = self.parameter_oids[index]
             value = values.decode_value(data[index], oid, is_binary)
             if (cast := self.translation.casts.get(index)) and cast != (oid, ()):
-                value, oid = cast.convert_value(value), cast.oid
-            is_number = oid == values.NUMERIC_OID and value is not None and not self._is_used_as_text(name)
-            parameters[name] = values.convert_numeric(value) if is_number else value
+                value = cast.convert_value(value)
+            parameters[syntax.get_parameter_name(index)] = value
+        if self._binder:
+            self._check_untyped_values(parameters, self._binder.description)
+            for name, type_name in self._find_converted_types().items():
+                parameters[name] = self._binder.convert_value(name, parameters[name], type_name)
         return Statement(self.translation.sql, parameters)
 
-    def _is_used_as_text(self, parameter_name: str) -> bool:
-        assert self.description is not None
-        return self.description.parameter_types.get(parameter_name) in ("text", "varchar")
+    def _check_untyped_values(self, parameters: dict[str, Any], description: Description) -> None:
+        """Refuse a text that may stand for a number or a boolean, where SQLite would compare it as text."""
+        for index in self._untyped_indexes:
+            name = syntax.get_parameter_name(index)
+            if (
+                name in description.ambiguous_parameters
+                and name not in description.parameter_types
+                and (text := parameters[name])
+                and (values.NUMBER_PATTERN.fullmatch(text) or text in ("true", "false"))
+            ):
+                casts = " or ".join(
+                    f"${index + 1}::{each}" for each in ("bigint", "float8", "boolean", "text")
+                )
+                message = f"could not determine the type of parameter ${index + 1}: write {casts}"
+                raise SqlError(INDETERMINATE_DATATYPE, message)
+
+    def encode_description(
+        self, columns: list[str], column_types: list[str], format_codes: Sequence[int]
+    ) -> bytes:
+        self.sent_columns = columns, column_types
+        return encode_row_description(columns, column_types, format_codes)
 
 
 class StatementCache:
@@ -119,7 +172,7 @@ class Portal:
                 result, has_description
             )
             if has_description:
-                yield encode_row_description(result.columns, column_types, self.format_codes)
+                yield self.prepared.encode_description(result.columns, column_types, self.format_codes)
             formats = _expand_formats(self.format_codes, len(column_types))
             rows = result.rows[self._row_offset : self._row_offset + (max_row_count or len(result.rows))]
             self._row_offset += len(rows)
@@ -141,25 +194,21 @@ class Portal:
         )
 
     def _get_column_types(self, result: StatementResult, has_description: bool) -> list[str]:
-        """Without a description in this response, the rows conform to that of the prepared statement."""
-        description = self.prepared.description
-        if has_description or description is None:
+        """Without a description in this response, the rows conform to the one that the client got last."""
+        if has_description or self.prepared.sent_columns is None:
             columns = zip_longest(
                 result.column_types, _expand_formats(self.format_codes, len(result.columns))
             )
             return [
-                values.select_result_type(declared_type, (row[index] for row in result.rows), bool(is_binary))
+                values.select_result_type(
+                    declared_type, (row[index] for row in result.rows), is_binary or self.prepared.is_named
+                )
                 for index, (declared_type, is_binary) in enumerate(columns)
             ]
-        if description.columns != result.columns:
+        names, column_types = self.prepared.sent_columns
+        if names != result.columns:
             raise SqlError(errors.FEATURE_NOT_SUPPORTED, "the result columns changed after Describe")
-        return description.column_types
-
-
-async def fetch_description(transactions: TransactionManager, sql: str) -> Description:
-    context = transactions.context
-    describe = partial(describe_statement, sql=sql)
-    return await transactions.wait_for_reply(lambda reply: context.queries.submit_read(describe, reply))
+        return column_types
 
 
 def encode_row_description(

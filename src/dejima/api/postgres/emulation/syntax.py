@@ -9,11 +9,12 @@ import re
 from msgspec import Struct
 
 from dejima.api.postgres import errors
+from dejima.api.postgres.emulation.binding import convert_numeric
 from dejima.api.postgres.emulation.values import (
+    CONVERTED_TYPES,
     NUMERIC_OID,
     OIDS_BY_NAME,
     Cast,
-    convert_numeric,
     decode_value,
 )
 from dejima.api.postgres.errors import SqlError
@@ -54,6 +55,8 @@ class Translation(Struct):
     """The removed casts, by parameter index."""
     constants: dict[str, object] = {}
     """The parameters that replace literals."""
+    temporal_constants: dict[str, str] = {}
+    """The type of each of `constants` that is a date or a timestamp."""
 
 
 def split_statements(script: str) -> list[str]:
@@ -163,4 +166,6 @@ def _translate_value(text: str, cast: Cast | None, translation: Translation) -> 
     name, value = f"c{len(translation.constants)}", unquote_string(text)
     value = cast.convert_value(value) if cast else value
     translation.constants[name] = convert_numeric(value) if cast and cast.oid == NUMERIC_OID else value
+    if cast and cast.oid in CONVERTED_TYPES and cast.oid != NUMERIC_OID:
+        translation.temporal_constants[name] = CONVERTED_TYPES[cast.oid]
     return f":{name}"

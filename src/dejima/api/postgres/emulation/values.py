@@ -5,7 +5,6 @@ import math
 import re
 import struct
 from collections.abc import Callable, Iterable
-from contextlib import suppress
 from datetime import UTC, date, datetime, time, timedelta
 from decimal import ROUND_HALF_UP, Context, Decimal
 from functools import partial
@@ -25,6 +24,7 @@ MICROSECOND = timedelta(microseconds=1)
 BOOLEANS = dict.fromkeys(("t", "true", "y", "yes", "on", "1"), True) | dict.fromkeys(
     ("f", "false", "n", "no", "off", "0"), False
 )
+NUMBER_PATTERN = re.compile(r"[-+]?[0-9]++(\.[0-9]*+)?([eE][-+]?[0-9]++)?")
 FULL_PRECISIONS = {"time": (6,), "timestamp": (6,), "timestamptz": (6,), "double precision": (53,)}
 CONVERSION_ERRORS = (ValueError, TypeError, KeyError, ArithmeticError, struct.error, InvalidValueError)
 
@@ -60,16 +60,33 @@ def _parse_bytes(text: str) -> bytes:
 
 
 def _parse_instant(text: str) -> Any:
-    """Convert a time with an offset to UTC. The database interprets any other text."""
-    try:
-        return canonicalize_value(text, ColumnType.TIMESTAMP) if datetime.fromisoformat(text).tzinfo else text
-    except CONVERSION_ERRORS:
+    """Convert a time with an offset to UTC. A number stays, as SQLite applications may store times so."""
+    if NUMBER_PATTERN.fullmatch(text):
         return text
+    instant = canonicalize_value(text.strip(), ColumnType.TIMESTAMP)
+    return text if _remove_offset(text) == text else instant
 
 
-def _parse_local_time(text: str) -> str:
+def _remove_offset(text: str) -> str:
     """Ignore an offset, as PostgreSQL does. Drivers append their own to a time that they read without one."""
-    return re.sub(r"(:\d\d(?:\.\d++)?) ?(?:Z|[+-]\d\d(?::?\d\d){0,2})\Z", r"\1", text)
+    return re.sub(r"(:\d\d(?:\.\d++)?|\d(?= [-+Z])) ?(?:Z|[+-]\d\d(?::?\d\d){0,2})\Z", r"\1", text)
+
+
+def _parse_local_time(text: str) -> Any:
+    return _parse_instant(_remove_offset(text))
+
+
+def _parse_date(text: str) -> str:
+    if NUMBER_PATTERN.fullmatch(text):
+        return text
+    return datetime.fromisoformat(_remove_offset(text.strip())).date().isoformat()
+
+
+def _parse_time(text: str) -> str:
+    text = _remove_offset(re.sub(r"\d{4}-\d\d-\d\d[ T]", "", text, count=1))
+    if not NUMBER_PATTERN.fullmatch(text):
+        time.fromisoformat(text)
+    return text
 
 
 def _unpack_number(layout: str, data: bytes) -> Any:
@@ -107,9 +124,9 @@ WIRE_TYPES = {
     701: WireType(("double precision", "float8", "float"), _parse_float, partial(_unpack_number, "!d")),
     1042: WireType(("character", "char", "bpchar"), str, bytes.decode),
     1043: WireType(("character varying", "varchar"), str, bytes.decode),
-    1082: WireType(("date",), str, _decode_date),
+    1082: WireType(("date",), _parse_date, _decode_date),
     1083: WireType(
-        ("time", "time without time zone"), str, lambda data: _decode_instant(data).time().isoformat()
+        ("time", "time without time zone"), _parse_time, lambda data: _decode_instant(data).time().isoformat()
     ),
     1114: WireType(
         ("timestamp", "timestamp without time zone"),
@@ -127,6 +144,8 @@ WIRE_TYPES = {
     3802: WireType(("jsonb",), str, lambda data: data.removeprefix(b"\x01").decode()),
 }
 OIDS_BY_NAME = {name: oid for oid, wire_type in WIRE_TYPES.items() for name in wire_type.names}
+CONVERTED_TYPES = {NUMERIC_OID: "decimal", 1082: "date", 1114: "timestamp", 1184: "timestamptz"}
+"""By OID, the types whose bound form depends on the context. See `ParameterBinder`."""
 
 
 def decode_value(data: bytes | None, oid: int, is_binary: bool) -> Any:
@@ -172,17 +191,6 @@ class Cast(NamedTuple):
         except CONVERSION_ERRORS:
             message = f"{value:.100} does not fit numeric({precision}, {scale})"
             raise SqlError(errors.INVALID_PARAMETER_VALUE, message) from None
-
-
-def convert_numeric(text: str) -> int | float | str:
-    """Return the number that `text` denotes, if SQLite can hold it. SQLite orders all text after numbers."""
-    with suppress(ArithmeticError):
-        number = Decimal(text)
-        if text.lstrip("+-").isdigit() and abs(number) < 2**63:
-            return int(number)
-        if Decimal(repr(float(text))) == number:
-            return float(text)
-    return text
 
 
 def format_value(value: Any) -> str:
@@ -275,7 +283,10 @@ def encode_value(value: Any, type_name: str, is_binary: bool) -> bytes | None:
 
 
 def select_result_type(declared_type: str | None, values: Iterable[Any], is_binary: bool) -> str:
-    """Return `declared_type`, unless there is none or a driver could not read one of its integers exactly."""
+    """Return `declared_type`, unless there is none or a driver could not read one of its integers exactly.
+
+    `is_binary` says that the driver may ask for this type in binary format.
+    """
     if declared_type in NARROW_INTEGER_TYPES:
         limit = 2**53 if not is_binary else 2**15 if declared_type == "smallint" else 2**31
         is_wide = any(type(value) is int and not -limit <= value < limit for value in values)
