@@ -4,7 +4,9 @@ import pytest
 
 from dejima.config.model import Settings, Share
 from dejima.database.jobs import Apply
+from dejima.protocol.messages import Decision, Vote
 from dejima.transactions import Status
+from tests.protocol import test_conditional_votes
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 
 SCHEMA = "CREATE TABLE seat (id INTEGER PRIMARY KEY, value INTEGER CHECK (value <= 100));"
@@ -51,3 +53,17 @@ def test_step_of_a_turn_is_rejected_after_the_apply_of_its_cause(scenario):
     assert scenario.wait_for_status(excess) is Status.REJECTED
     assert scenario.get_counter("queued_steps") == step_count + 2
     assert scenario.select_rows("a", "SELECT value FROM seat") == [(90,)]
+
+
+@pytest.mark.xfail(strict=True)
+def test_rejection_that_waits_for_a_slow_apply_causes_no_vote_timeout():
+    scenario = test_conditional_votes.create_scenario()
+    scenario.nodes["h"].draw_job_delay = lambda job: 2.0 if type(job) is Apply else 0.0
+    decisions = scenario.hold_messages(Decision, receiver="h")
+    test_conditional_votes.insert_item(scenario, "a", 7)
+    scenario.wait_for_message(Vote, sender="h")
+    second_insert = test_conditional_votes.insert_item(scenario, "b", 7)
+    scenario.wait_for_message(Vote, sender="h", receiver="b")
+    scenario.release_messages(decisions)
+    assert scenario.wait_for_status(second_insert) is Status.REJECTED
+    assert scenario.get_counter("vote_timeouts") == 0
