@@ -55,7 +55,6 @@ def test_step_of_a_turn_is_rejected_after_the_apply_of_its_cause(scenario):
     assert scenario.select_rows("a", "SELECT value FROM seat") == [(90,)]
 
 
-@pytest.mark.xfail(strict=True)
 def test_rejection_that_waits_for_a_slow_apply_causes_no_vote_timeout():
     scenario = test_conditional_votes.create_scenario()
     scenario.nodes["h"].draw_job_delay = lambda job: 2.0 if type(job) is Apply else 0.0

@@ -285,9 +285,18 @@ class Participant:
         )
         if self.refusal is not None and self.refusal.code == "database_unavailable":
             return False  # The vote deadline must free the locks at the other members.
-        return is_syncing or (
-            self._executor.is_evaluating(participation)
-            and (not participation.blockers or self._poll_queue_progress(participation))
+        awaits_apply = (
+            participation.is_rechecked
+            and participation.has_unapplied_predecessors()
+            and all(other.is_decided for other in participation.predecessors)
+        )
+        return (
+            is_syncing
+            or awaits_apply
+            or (
+                self._executor.is_evaluating(participation)
+                and (not participation.blockers or self._poll_queue_progress(participation))
+            )
         )
 
     def _poll_queue_progress(self, participation: ParticipantState) -> bool:
