@@ -1,6 +1,5 @@
 """An undecided attempt keeps its locks across a restart at which the peer finds other indexes."""
 
-import pytest
 from msgspec.structs import replace
 
 from dejima.config.model import Share
@@ -44,7 +43,6 @@ def run_local_write(scenario, sql):
     return scenario.wait_for_status(scenario.submit_transaction("b", SqlAction(sql), timeout_seconds=1.0))
 
 
-@pytest.mark.xfail(strict=True)
 def test_read_through_a_new_index_waits_for_the_recovered_write():
     scenario = restart_with_undecided_ride(NEW_INDEX)
     count_sql = "INSERT INTO tally SELECT count(*) FROM ride WHERE value = {}"
@@ -52,7 +50,6 @@ def test_read_through_a_new_index_waits_for_the_recovered_write():
     assert run_local_write(scenario, count_sql.format(5)) is not Status.COMMITTED
 
 
-@pytest.mark.xfail(strict=True)
 def test_write_waits_for_the_recovered_read_through_a_dropped_index():
     scenario = restart_with_undecided_ride(DROPPED_INDEX)
     assert run_local_write(scenario, "INSERT INTO tally VALUES (0)") is Status.COMMITTED

@@ -7,7 +7,7 @@ from dejima.changes import LockSet, Row, RowUpdate
 from dejima.config.model import Alliance, PeerConfig, Retention, SharedTable
 from dejima.database import audit
 from dejima.database.backend import Backend, SupportsSerialChunks, SupportsSpilling
-from dejima.database.chunks import ChunkList, PackedEffects
+from dejima.database.chunks import ChunkList, PackedEffects, iterate_operations
 from dejima.database.claim_detection import has_ordered_claim
 from dejima.database.claims import current_request
 from dejima.database.final_changes import FinalChangeAnalysis
@@ -137,6 +137,9 @@ class Engine:
 
     def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet:
         return self._executor.coarsen_locks(locks, max_key_count)
+
+    def list_missing_locks(self, locks: LockSet, commit: Commit) -> LockSet:
+        return self._executor.planner.list_missing_locks(locks, iterate_operations(commit))
 
     def has_ordered_claim(self, steps: Sequence[Step]) -> bool:
         return has_ordered_claim(steps, self._runner.views, self._executor)

@@ -354,6 +354,9 @@ class Database(CommitStore, Protocol):
     def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet:
         """Return a set that covers `locks`, with a table lock for each table past `max_key_count` keys."""
 
+    def list_missing_locks(self, locks: LockSet, commit: Commit) -> LockSet:
+        """Return what the logged `locks` of `commit` lack, because an index was created or dropped since."""
+
     def has_ordered_claim(self, steps: Sequence[Step]) -> bool:
         """Guess whether a putback of `steps` has an ordered claim, without running SQL."""
 

@@ -230,6 +230,9 @@ class ManagedDatabase:
     def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet:
         return self.adapter.coarsen_locks(locks, max_key_count)
 
+    def list_missing_locks(self, locks: LockSet, commit: Commit) -> LockSet:
+        return self.adapter.list_missing_locks(locks, commit)
+
     def has_ordered_claim(self, steps: Sequence[Step]) -> bool:
         return self.adapter.has_ordered_claim(steps)
 

@@ -131,6 +131,9 @@ class PeerAssembly:
         )
         for revisions in recovered.prepared.values():
             attempts.restore_attempt(revisions)
+            for record in revisions.values():
+                if missing_locks := estimator.list_missing_locks(record.locks, record.commit):
+                    locks.grant(attempts.participations[record.attempt_id], missing_locks)
         self._delivery = delivery = Delivery(
             roster, clock, outbox, random, detector, view, fencing, order, attempts, recovered
         )

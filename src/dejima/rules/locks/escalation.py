@@ -23,6 +23,9 @@ class LockEscalator:
     def add_key_name(self, name: str, table: str) -> None:
         self._tables[name], self._table_keys[name] = table, self._table_keys[table]
 
+    def has_key_name(self, name: object) -> bool:
+        return name in self._tables
+
     def add_intention_locks(self, locks: LockSet) -> None:
         """Call this once `locks` is complete."""
         if READ in locks.values():

@@ -5,11 +5,11 @@ locks of every statement, the failure locks of every failed statement, the locks
 the intention locks.
 """
 
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from functools import cache, cached_property
 from itertools import product
 
-from dejima.changes import LockSet
+from dejima.changes import READ, LockSet, merge_locks
 from dejima.rules.locks.constraints import Bound, Parameter, Term
 from dejima.rules.locks.escalation import MAX_LOCK_COUNT, LockEscalator
 from dejima.rules.locks.orders import RowOrder
@@ -20,6 +20,7 @@ from dejima.rules.locks.scopes import Relation
 from dejima.rules.locks.sessions import SessionPlanner
 from dejima.rules.locks.statements import StatementPlan
 from dejima.rules.locks.writes import StatementAnalyzer
+from dejima.spans import SPAN, pack_locks
 from dejima.sql.catalog import Catalog
 
 RowOperation = tuple[str, Image | None, Image | None]
@@ -76,6 +77,30 @@ class LockPlanner:
                 self.escalator.escalate_locks(locks)
         if self._trigger_tables:
             self._add_trigger_locks(operations, locks, is_complete)
+
+    def list_missing_locks(self, locks: LockSet, chunks: Iterable[Sequence[RowOperation]]) -> LockSet:
+        """Return what the `locks` of the operations `chunks` lack, if they come from other indexes."""
+        modes: dict[object, int] = {}
+        for key, mode in locks.items():
+            name = key[1] if key[0] == SPAN and key[1:] else key[0]
+            modes[name] = modes.get(name, 0) | mode
+        dropped_names = [
+            str(name) for name, mode in modes.items() if mode & READ and not self.escalator.has_key_name(name)
+        ]
+        missing: LockSet = {
+            (table,): READ
+            for table in self._row_plans
+            for name in dropped_names
+            if name.startswith(f"{table}(")
+        }
+        for operations in chunks:
+            row_locks: LockSet = {}
+            for table, old, new in operations:
+                self._get_row_function(table)(old, new, row_locks)
+            merge_locks(
+                missing, pack_locks({key: mode for key, mode in row_locks.items() if key[0] not in modes})
+            )
+        return missing
 
     def lock_skipped_rows(self, operations: Sequence[RowOperation]) -> LockSet:
         """Return the row locks of `operations` for a trial whose ordered claims skip their old rows."""
