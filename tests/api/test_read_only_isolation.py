@@ -21,6 +21,3 @@ def test_default_for_later_transactions_is_refused(peer, opening, setting):
         connection.execute("COMMIT")
         assert connection.execute("SHOW transaction_isolation").fetchall() == [("read committed",)]
     assert peer.requests == []
-
-
-pytestmark = pytest.mark.xfail(reason="clients exceed their rights")

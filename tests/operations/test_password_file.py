@@ -17,6 +17,3 @@ def test_cluster_refuses_a_database_password_that_other_users_can_read(tmp_path,
         prepare_cluster(tmp_path)
     peer_file.chmod(0o600)
     assert prepare_cluster(tmp_path).peers.keys() == {"a", "b"}
-
-
-pytestmark = pytest.mark.xfail(reason="clients exceed their rights")

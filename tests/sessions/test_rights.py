@@ -303,6 +303,3 @@ def test_function_that_is_replaced_during_a_statement_cannot_change_the_role(
         administrator.execute(replacement)
         administrator.execute("SELECT pg_advisory_unlock(7)")
     assert result.result() == "42501"
-
-
-pytestmark = pytest.mark.xfail(reason="clients exceed their rights")

@@ -52,6 +52,7 @@ class AllianceBuilder:
         for name in self.peers if peers is None else peers:
             peer_directory = directory / "peers" / name
             peer_directory.mkdir(parents=True, exist_ok=True)
+            (peer_directory / "peer.toml").touch(0o600)
             (peer_directory / "peer.toml").write_text(tomli_w.dumps(self.peers[name]), encoding="utf-8")
             if self.schemas[name]:
                 (peer_directory / "schema.sql").write_text(self.schemas[name], encoding="utf-8")

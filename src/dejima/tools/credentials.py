@@ -9,7 +9,7 @@ from pathlib import Path
 from dejima.config.alliance import list_nodes, load_alliance
 from dejima.config.document import read_text, suggest_name
 from dejima.config.idempotency_secret import get_secret_file, read_idempotency_secret
-from dejima.config.model import Alliance
+from dejima.config.model import Alliance, PeerConfig
 from dejima.config.peer import get_peer_directory
 from dejima.errors import ConfigurationError, DejimaError
 from dejima.storage.files import replace_file
@@ -17,6 +17,7 @@ from dejima.tools.files import write_private_file
 
 AUTHORITY_FILE_NAME = "authority.crt"
 MIN_TOKEN_LENGTH = 16
+_PASSWORD_PATTERN = re.compile(r"//[^/@]*:[^/@]*@|[?&]password=")
 _HOST_PATTERN = re.compile(r"(\*\.)?[\w.-]+|([0-9a-fA-F]*:){2}[0-9a-fA-F:.]*", re.ASCII)
 
 
@@ -175,6 +176,12 @@ def read_tokens(token_file: Path, environment: Mapping[str, str]) -> tuple[str, 
             raise ConfigurationError(source, location, cause, "generate one with `dejima token create`")
         tokens.append(token)
     return tuple(tokens)
+
+
+def check_password_file(peer: PeerConfig) -> None:
+    """Refuse a peer.toml with a database password that other users can access."""
+    if _PASSWORD_PATTERN.search(peer.database or ""):
+        check_file_mode(Path(peer.file))
 
 
 def check_file_mode(file: Path) -> None:

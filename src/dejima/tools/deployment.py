@@ -1,7 +1,6 @@
 """Builds the launch of one node from the public files and that node's own directory."""
 
 import os
-import re
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -12,10 +11,8 @@ from dejima.config.launch import MirrorLaunch, PeerLaunch, WitnessLaunch
 from dejima.config.model import Alliance
 from dejima.config.peer import MANAGED_POSTGRESQL, NO_MIRROR, SQLITE_PREFIX, load_peer
 from dejima.errors import ConfigurationError, DejimaError
-from dejima.tools.credentials import NodeDirectory, check_file_mode, read_tokens
+from dejima.tools.credentials import NodeDirectory, check_file_mode, check_password_file, read_tokens
 from dejima.tools.launches import EMBEDDED_DATABASE_NAME
-
-_PASSWORD_PATTERN = re.compile(r"//[^/@]*:[^/@]*@|[?&]password=")
 
 
 @dataclass(frozen=True)
@@ -71,8 +68,7 @@ class Deployment:
                 "only `cluster up` starts a server",
                 'write "postgresql://USER@HOST/NAME"',
             )
-        if _PASSWORD_PATTERN.search(peer.database or ""):
-            check_file_mode(Path(peer.file))
+        check_password_file(peer)
         fields = self._create_node_fields(alliance, (None, *standby_addresses)[self.replica_index])
         if client_key_file := peer.client_private_key_file or peer.client_certificate_file:
             check_file_mode(Path(client_key_file))

@@ -11,7 +11,7 @@ from dejima.config.launch import Launch, MirrorLaunch, PeerLaunch, WitnessLaunch
 from dejima.config.model import Alliance, PeerConfig
 from dejima.config.neighbourhood import select_nearby_groups
 from dejima.config.peer import MANAGED_POSTGRESQL, NO_MIRROR, SQLITE_PREFIX, load_peer
-from dejima.tools.credentials import NodeDirectory, read_tokens
+from dejima.tools.credentials import NodeDirectory, check_password_file, read_tokens
 from dejima.tools.manifest import ClusterError, RunDirectory
 from dejima.tools.plan import MIRROR_SUFFIX, Host, Plan, list_standbys
 
@@ -73,6 +73,7 @@ class LaunchFactory:
     def _create_peer_launch(
         self, replica: str, peer: PeerConfig, storage_directory: Path, fields: dict[str, Any]
     ) -> Launch:
+        check_password_file(peer)
         plan, name = self._plan, peer.name
         database_url = peer.database or f"{SQLITE_PREFIX}{fields['data_directory']}/{EMBEDDED_DATABASE_NAME}"
         if replica_index := [name, *list_standbys(self._alliance, name)].index(replica):

@@ -92,7 +92,8 @@ def build_result(command: Command, rows: list[Row], row_count: int) -> Statement
 def build_shared_view_sql(name: str, columns: Iterable[str], select_sql: str) -> tuple[str, str]:
     """Return the statements that define `name` for one connection. A write to it only sends a notice."""
     return (
-        f"CREATE OR REPLACE TEMP VIEW {quote_name(name)} ({quote_names(columns)}) AS "
+        f"CREATE OR REPLACE TEMP VIEW {quote_name(name)} ({quote_names(columns)}) "
+        "WITH (security_invoker) AS "  # A client's role may own it, and the peer's trials read it too.
         f"SELECT * FROM ({select_sql}) AS shared WHERE CAST(NULL AS {VIEW_ANCHOR}) IS NULL",
         f"CREATE OR REPLACE TRIGGER dejima INSTEAD OF INSERT OR UPDATE OR DELETE ON {quote_name(name)} "
         f"FOR EACH ROW EXECUTE FUNCTION {OWN_SCHEMA}.dejima_capture_view_write()",

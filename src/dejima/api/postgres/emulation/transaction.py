@@ -271,7 +271,10 @@ class TransactionManager:
         return not self.settings.get_mode("transaction_isolation").endswith("committed")
 
     def _check_isolation(self) -> None:
-        if self._repeats_reads() and not self._has_write_access:
+        has_higher_default = not self.settings.get_value("default_transaction_isolation").endswith(
+            "committed"
+        )
+        if (has_higher_default or self._repeats_reads()) and not self._has_write_access:
             raise SqlError(errors.FEATURE_NOT_SUPPORTED, "a read-only token supports only READ COMMITTED")
 
     def _get_timeout_seconds(self) -> float:

@@ -5,6 +5,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
+from msgspec.structs import replace
+
 from dejima.api.context import RelayContext
 from dejima.api.postgres import errors
 from dejima.api.postgres.errors import FatalError, SqlError, check_outcome
@@ -14,7 +16,8 @@ from dejima.api.postgres.relay.idempotency import RepeatedKeyError, get_response
 from dejima.api.postgres.relay.migration import Migration
 from dejima.api.postgres.relay.state import SessionState
 from dejima.api.postgres.relay.transaction import Transaction
-from dejima.database.postgresql.sessions import calls
+from dejima.api.tokens import WRITE_ACCESS
+from dejima.database.postgresql.sessions import calls, protection
 from dejima.database.postgresql.sessions.guard import build_unsupported_error
 from dejima.database.postgresql.sessions.runner import PREPARE_REFUSED
 from dejima.protocol.interface import Captured, ReplyCallback
@@ -29,6 +32,16 @@ _REPLAY_MESSAGE = (
     "the transaction's rows are committed, but its notifications, settings, held cursors and temporary "
     "tables were rolled back"
 )
+_FIND_TRANSACTION_ID = wire.build_call(
+    b"SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL"
+)
+
+
+def _remove_values(outcome: Outcome) -> Outcome:
+    """The peer's role has produced the detail and the further lines, which may quote any row."""
+    if (refusal := outcome.error) is None or refusal.code == PREPARE_REFUSED:
+        return outcome
+    return replace(outcome, error=replace(refusal, message=refusal.message.partition("\n  ")[0], detail=""))
 
 
 def _build_prepare_error(table: str, refusal: Refusal) -> Exception:
@@ -56,6 +69,8 @@ class Committer:
 
     async def commit_transaction(self, transaction: Transaction) -> None:
         """Commit and end the backend's transaction, or raise `SqlError` or `StepError`."""
+        if self._channel.client.access != WRITE_ACCESS:
+            return await self._end_read_only(transaction)
         if transaction.transcript.is_repetition():
             return await self._commit_repetition(transaction)
         if transaction.has_unlocked_reads:
@@ -74,6 +89,15 @@ class Committer:
         if self._state.database.deferred_sql or transaction.has_unmanaged_writes():
             await transaction.run_deferred_work()
         await self._commit_operations(transaction)
+
+    async def _end_read_only(self, transaction: Transaction) -> None:
+        """Roll back the transaction of a read-only token, unless it has changed its own session."""
+        if not transaction.has_session_effect:
+            await self._channel.run_calls(calls.ROLLBACK)
+        elif await self._channel.run_calls(calls.SET_READ_ONLY, _FIND_TRANSACTION_ID):
+            raise SqlError(errors.READ_ONLY_SQL_TRANSACTION, "cannot commit a write: the token is read-only")
+        else:
+            await self._channel.run_calls(calls.COMMIT)  # It fills the held cursors in read-only mode.
 
     async def _commit_repetition(self, transaction: Transaction) -> None:
         """Commit the commands of a repetition that only change the session. No other has run."""
@@ -122,6 +146,11 @@ class Committer:
             raise SqlError(errors.TRANSACTION_RESOLUTION_UNKNOWN, _REPETITION_MESSAGE, "status=committed")
 
     async def _commit_migration(self, transaction: Transaction, migration: Migration) -> None:
+        protection.check_protections(
+            await self._channel.run_in_lane(self._state.database.fetch_definitions),
+            await self._channel.run_calls(*protection.DIGEST_CALLS),
+            is_token=not self._backend.role,
+        )
         if migration.is_unmanaged and not transaction.key:
             return await migration.commit_in_backend()
         if transaction.has_effect or transaction.exempt_table:
@@ -158,7 +187,7 @@ class Committer:
         outcome: Outcome = await self._channel.wait_for_reply(
             lambda reply: submit(partial(record_outcome, reply))
         )
-        return outcome
+        return _remove_values(outcome) if self._backend.role else outcome
 
     async def _reclaim_backend(self) -> bool | None:
         """End the backend's transaction. Return whether the apply committed it, or None if it did not try."""

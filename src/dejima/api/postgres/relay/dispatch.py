@@ -117,7 +117,7 @@ class Dispatcher:
                 refusal := self._service.find_read_refusal(statement.query or f"SELECT {prepared.sql}")
             ) is not None:
                 raise convert_refusal(refusal)
-        if transaction is None and is_alone and statement.is_plain_query and self._has_safe_access_mode():
+        if transaction is None and is_alone and statement.is_plain_query and self._has_write_token:
             return await self.statements.send_command(command, prepared)
         if backend.status == wire.FAILED:
             await self.statements.send_command(command, prepared)
@@ -171,7 +171,7 @@ class Dispatcher:
             await self._service.wait_until_current()
         if transaction.locks.error is not None:
             raise transaction.locks.error
-        if await transaction.prepare_commit():
+        if not self._has_write_token or await transaction.prepare_commit():
             await self.committer.commit_transaction(transaction)
         else:
             await self._channel.run_calls(calls.COMMIT)
@@ -193,11 +193,6 @@ class Dispatcher:
         if prepared.statement.may_write or self.transaction is not None:
             self._state.database.planner.plan_statement(prepared.statement, frozenset())
         return prepared
-
-    def _has_safe_access_mode(self) -> bool:
-        """Return whether the server will certainly permit no more than the token does."""
-        backend = self._backend
-        return self._has_write_token or (backend.status == wire.IDLE and backend.is_read_only_by_default())
 
     async def _run_statement(self, execution: Execution, *, is_alone: bool) -> None:
         command, statement, state = execution.command, execution.statement, self._state
@@ -222,7 +217,10 @@ class Dispatcher:
         if is_single_write and transaction is None and not self._has_write_token:
             execution.calls.append(calls.USE_ONE_SNAPSHOT)  # No lock orders the queries of its functions.
         # The peer ends each request with Sync, so a portal that is used later needs a block too.
-        needs_block = (command.execution or is_bound) and (statement.may_write or not is_alone)
+        is_restricted = statement.kind is Kind.DATA and not self._has_write_token
+        needs_block = (command.execution or is_bound) and (
+            statement.may_write or is_restricted or not is_alone
+        )
         if transaction is None and needs_block and not (statement.forbids_block and command.execution):
             transaction = self.begin_transaction()
         if transaction is not None and self._backend.status == wire.IDLE:
@@ -283,8 +281,11 @@ class Dispatcher:
                 raise SqlError(
                     errors.READ_ONLY_SQL_TRANSACTION, "cannot run this statement: the token is read-only"
                 )
-            if statement.kind is Kind.DATA and not self._has_safe_access_mode():
+            if statement.kind is Kind.DATA:
                 execution.calls.append(calls.SET_READ_ONLY)
+            if self.transaction is not None:
+                may_change_session = statement.may_change_session or state.may_assign_key(execution)
+                self.transaction.has_session_effect |= may_change_session
         if (
             statement.forbids_block
             and statement.ddl_targets
@@ -312,7 +313,7 @@ class Dispatcher:
             self._backend.output += _NO_TRANSACTION_WARNING
         if statement.kind is Kind.COMMIT:
             transaction.is_committing = True
-            if await transaction.prepare_commit():
+            if not self._has_write_token or await transaction.prepare_commit():
                 return await self._commit_explicitly(transaction, statement)
         elif statement.kind is Kind.SAVEPOINT:
             transaction.has_savepoints = True

@@ -78,7 +78,7 @@ class RelaySession:
         database = self._state.database
         try:
             if credentials is not None:
-                settings = await self._authenticate_role(credentials) | settings
+                settings = await self._authenticate_role(credentials, settings) | settings
             for name, value in settings.items():
                 guard.check_setting(name, value)
             self._state.setting_names = {
@@ -105,9 +105,13 @@ class RelaySession:
             raise FatalError(errors.CANNOT_CONNECT_NOW, f"cannot connect to the database: {error}") from None
         return self._backend.take_output(), self._backend.process_id
 
-    async def _authenticate_role(self, credentials: Credentials) -> dict[str, str]:
+    async def _authenticate_role(
+        self, credentials: Credentials, client_settings: dict[str, str]
+    ) -> dict[str, str]:
         """Return the role's default settings. The server's privileges limit what the client may do."""
-        self._backend.role, settings = await self._state.database.verify_credentials(credentials)
+        self._backend.role, settings = await self._state.database.verify_credentials(
+            credentials, client_settings
+        )
         self._state.key.prefix = f"{self._backend.role}\0"
         self._client.authenticate(b"", WRITE_ACCESS)
         return settings
@@ -183,6 +187,8 @@ class RelaySession:
     async def _run_request(self, request: Request) -> bool:
         """Run commands until one fails, and return whether none did."""
         commands, index, backend, dispatcher = request.commands, 0, self._backend, self._dispatcher
+        if backend.role and (refusal := self._state.database.role_refusals.get(backend.role)):
+            raise FatalError(errors.INVALID_AUTHORIZATION, refusal)
         point = script = None
         if commands and commands[-1].is_simple and (script := commands[-1].sql):
             split = partial(split_query, commands[-1], backend.codec)

@@ -279,6 +279,10 @@ class Transaction:
             self._deferred_reads.append((execution, self.locks.get_position()))
             self._record_response(execution, await self._send_command(execution))
         elif (modes := await self.get_modes()).is_read_only and not (has_locks or self._has_nested_modes):
+            if execution.statement.changes_schema:  # The server would permit it under EXPLAIN ANALYZE.
+                raise StepError(
+                    "read_only", "cannot run DDL in a read-only transaction", status=Status.INVALID
+                )
             self.has_unlocked_reads = True
             await self._send_command(execution)
         else:

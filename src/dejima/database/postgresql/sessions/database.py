@@ -7,17 +7,19 @@ from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from functools import lru_cache
 
-from dejima.changes import LockSet
+from dejima.changes import LockSet, Row
 from dejima.config.model import PeerConfig
 from dejima.database.backend import Operation, ViewWrite
 from dejima.database.chunks import iterate_operations
 from dejima.database.engine import Engine
 from dejima.database.interface import Commit, OpenCommit, Trial, TrialRequest
 from dejima.database.postgresql.backend import PostgresqlBackend
+from dejima.database.postgresql.connection import build_call
 from dejima.database.postgresql.errors import translate_error
 from dejima.database.postgresql.notifications import build_notify_settings
 from dejima.database.postgresql.pool import RunnerPool
 from dejima.database.postgresql.schema import MemberSchema
+from dejima.database.postgresql.sessions import protection
 from dejima.database.postgresql.sessions.calls import ROLLBACK
 from dejima.database.postgresql.sessions.connection import SessionConnection
 from dejima.database.postgresql.sessions.dump import match_dump_statement
@@ -30,6 +32,7 @@ from dejima.database.postgresql.sessions.login import Endpoint
 from dejima.database.postgresql.sessions.names import MemberNames
 from dejima.database.postgresql.sessions.planning import SessionPlanner
 from dejima.database.postgresql.sessions.recording import SCRIPT_SETTINGS
+from dejima.database.postgresql.sessions.role_code import ROLE_CODE_SQL, describe_unsafe_code
 from dejima.database.postgresql.sessions.roles import verify_role
 from dejima.database.postgresql.sessions.runner import SessionRunner, commit_statements, prepare_statements
 from dejima.database.postgresql.sessions.statements import (
@@ -38,7 +41,7 @@ from dejima.database.postgresql.sessions.statements import (
     match_key_assignment,
 )
 from dejima.database.postgresql.sessions.unmanaged import TABLES_VERSION_SQL, UnmanagedNames
-from dejima.database.postgresql.sessions.views import SharedTables
+from dejima.database.postgresql.sessions.views import SharedTables, build_search_path
 from dejima.database.postgresql.store import Statement
 from dejima.database.postgresql.triggers import CAPTURE_SETTINGS
 from dejima.database.putbacks import write_shared_table
@@ -55,6 +58,8 @@ _SETTINGS_SQL = """SELECT name, current_setting(name) FROM pg_settings
 WHERE context = 'user' AND category ~ '^(Client Connection Defaults|Version and Platform)'
 AND name !~ 'transaction_|^(client_encoding|idle_|local_preload|temp_)'"""
 """The settings on which the result of a rule can depend."""
+_SCHEMAS_SQL = "SELECT name::text FROM unnest(current_schemas(false)) AS name WHERE name !~ '^pg_temp'"
+"""The peer's search path. Its text would mean other schemas to a client's role, above all "$user"."""
 _MAX_ROLE_LOGIN_COUNT = 4
 """Unauthenticated clients can hold this many connections to the server at once."""
 _REPORTED_SETTINGS = ("DateStyle", "IntervalStyle", "standard_conforming_strings", "TimeZone")
@@ -105,12 +110,12 @@ class SessionDatabase:
         self._store = store = backend.store
         with pool.use_connection() as connection:
             self._settings: dict[str, str] = dict(connection.fetch_rows(_SETTINGS_SQL))
-        self._settings["search_path"] += (
-            ", pg_temp"  # Otherwise a client's temporary tables would come first.
-        )
+            schemas = [name for (name,) in connection.fetch_rows(_SCHEMAS_SQL)]
+        self._script_settings = self._settings | {"search_path": self._settings["search_path"] + ", pg_temp"}
+        self._settings["search_path"] = build_search_path(schemas)
         self._settings["role"] = "none"
         [(self._settings["synchronous_commit"],)] = store.connection.fetch_rows("SHOW synchronous_commit")
-        self.shared_tables = SharedTables(pool.shared_views, self._settings["search_path"])
+        self.shared_tables = SharedTables(pool.shared_views, schemas)
         self.planner = SessionPlanner(
             store.connection, schema, engine.executor, pool.auditor, store.sequences
         )
@@ -125,6 +130,8 @@ class SessionDatabase:
         self._role_logins = asyncio.Semaphore(_MAX_ROLE_LOGIN_COUNT)
         self._connections: set[SessionConnection] = set()
         self._loans: dict[int, _Loan] = {}
+        self.role_refusals: dict[str, str] = {}
+        """By the role of each open session, the result of `describe_unsafe_code`."""
         self._code_version: object = None
         self._tables_version: object = None
         self.classifier_version = object()
@@ -147,6 +154,20 @@ class SessionDatabase:
             self.planner.clear_cache()
             self.classifier_version = object()
             self._code_version, self._tables_version = version, tables_version
+        self.role_refusals = {
+            role: describe_unsafe_code(connection.fetch_rows(ROLE_CODE_SQL, role, self._endpoint.get_user()))
+            for role in {each.role for each in self._connections if each.role}
+        }
+
+    def fetch_definitions(self) -> list[Row]:
+        """In a lane, return the rows of `protection.DEFINITIONS_SQL`, or raise `StepError`."""
+        try:
+            with self._pool.use_connection() as connection:
+                call = connection.bind_values(protection.DEFINITIONS_SQL)  # It may send the queue.
+                connection.queue.append(build_call(protection.USE_CATALOG_PATH_SQL))
+                return connection.execute_command(*call)[0]
+        except StorageError as error:
+            raise translate_error(error, is_client_sql=False) from None
 
     def is_code_current(self, rows: Sequence[wire.RawRow]) -> bool:
         """`rows` are those of `CODE_VERSION_SQL`."""
@@ -169,14 +190,18 @@ class SessionDatabase:
         self._connections.add(connection)
         return connection
 
-    async def verify_credentials(self, credentials: Credentials) -> tuple[str, dict[str, str]]:
+    async def verify_credentials(
+        self, credentials: Credentials, client_settings: Mapping[str, str]
+    ) -> tuple[str, dict[str, str]]:
         """See `verify_role`."""
         endpoint = self._endpoint.copy_for_user(*credentials)
         async with self._role_logins:
             with closing(
                 SessionConnection(endpoint, self._pool.create_capture(needs_confirmation=True))
             ) as connection:
-                return await verify_role(connection, self._endpoint.get_user())
+                role, settings = await verify_role(connection, self._endpoint.get_user(), client_settings)
+        self.role_refusals.pop(role, None)
+        return role, settings
 
     def adopt_connection(self, connection: SessionConnection) -> None:
         """Take over a connection of the previous adapter."""
@@ -243,7 +268,8 @@ class SessionDatabase:
     def build_script(self, statements: Sequence[str]) -> str:
         """Return a migration that runs `statements` and restores the peer's settings, or "" for none."""
         calls = (
-            f"set_config('{name}', {quote_text(self._settings[name])}, true)" for name in SCRIPT_SETTINGS
+            f"set_config('{name}', {quote_text(self._script_settings[name])}, true)"
+            for name in SCRIPT_SETTINGS
         )
         return "\n;".join([*statements, f"SELECT {', '.join(calls)}"]) if statements else ""
 
@@ -371,9 +397,8 @@ class SessionDatabase:
         self._backend.current_state.set(runner)
         settings = dict(self._settings)
         if keeps_changes:
-            del settings[
-                "role"
-            ]  # A client's write to a shared table needs its privileges on the base tables.
+            if connection.role:  # Its privileges and policies on the base tables apply to a shared table.
+                del settings["role"], settings["row_security"]
         else:
             settings |= build_notify_settings(settings["search_path"], calls_notify=self._schema.calls_notify)
             connection.capture.get_handler_functions = self._pool.auditor.get_handler_functions

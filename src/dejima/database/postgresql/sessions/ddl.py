@@ -54,6 +54,8 @@ def get_object_kind(tokens: Tokens, start: int) -> str:
     for index in range(start, tokens.find_token(start)):
         if (pair := (tokens[index], tokens[index + 1])) in _REFUSED_PAIRS:
             raise _build_error(" ".join(pair).upper())
+        if tokens[index] == "grant" and kind == "schema":
+            raise _build_error("GRANT")
         if tokens[index].lstrip('"').startswith(("dejima_", "pg_temp")):
             raise _build_error("DDL on the peer's objects or in pg_temp")
     return kind

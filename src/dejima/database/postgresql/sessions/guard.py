@@ -39,13 +39,17 @@ def build_unsupported_error(message: str) -> StepError:
     return StepError("unsupported_feature", message, status=Status.INVALID)
 
 
+def is_protected_setting(name: str) -> bool:
+    return name in _PROTECTED_SETTINGS or (name.startswith("dejima.") and name != IDEMPOTENCY_KEY)
+
+
 def check_setting(name: str, value: str | None) -> None:
     """Raise `StepError` unless a client may set the lower-case `name`. An unknown `value` is None."""
     if name == "search_path" and (value is None or "\\" in value or "uescape" in value.lower()):
         raise build_unsupported_error("the value of search_path must be a parameter, or text without escapes")
     if name == "search_path" and OWN_SCHEMA in (value or "").lower():
         raise build_forbidden_error(f"{OWN_SCHEMA} is internal")
-    if name in _PROTECTED_SETTINGS or (name.startswith("dejima.") and name != IDEMPOTENCY_KEY):
+    if is_protected_setting(name):
         raise build_forbidden_error(f"a client of the peer cannot set {name}")
 
 

@@ -1,5 +1,6 @@
 """The names whose mention tells that a statement may write, or may do more than change rows."""
 
+import re
 from collections.abc import Iterable, Mapping
 from itertools import pairwise
 
@@ -16,6 +17,9 @@ _SESSION_WORDS = split_names(
     "current_query current_setting currval inet_client_addr inet_client_port lastval pg_backend_pid "
     "pg_my_temp_schema pg_settings pg_show_all_settings pg_stat_activity pg_stat_get_activity show"
 )
+_SETTER_PATTERN = re.compile(r"\b(set_config|set|reset|listen|unlisten|hold)\b", re.IGNORECASE)
+_NOTIFY_PATTERN = re.compile(r"\b(pg_)?notify\b", re.IGNORECASE)
+"""These two also match inside strings, which may be dynamic SQL."""
 _STATEMENT_PREFIXES = split_names("; begin else loop then")
 _DEFINITIONS_SQL = f"""
 SELECT 'function', proname, coalesce(pg_get_function_sqlbody(p.oid), prosrc), provolatile = 'v',
@@ -63,7 +67,8 @@ class MemberNames:
         references: dict[str, set[str]] = {}
         table_references: dict[str, set[str]] = {}
         volatile_names, writer_names, effect_names, notice_names = (set[str]() for _ in range(4))
-        dynamic_names: set[str] = set()
+        dynamic_names, setter_names, write_token_names = (set[str]() for _ in range(3))
+        self.view_names: set[str] = set()
         self.references = [references, table_references]
         """By name, the words of the definitions of functions and views, and of tables."""
         self.opaque_names: set[str] = set()
@@ -71,6 +76,12 @@ class MemberNames:
         for kind, name, text, is_volatile, is_readable in connection.fetch_rows(_DEFINITIONS_SQL):
             words = split_words(text or "")
             (table_references if kind == "table" else references).setdefault(name, set()).update(words)
+            if kind == "view":
+                self.view_names.add(name)
+            if kind != "table" and _SETTER_PATTERN.search(text or ""):
+                setter_names.add(name)
+            if kind != "table" and _notifies_or_locks(text or "", words):
+                write_token_names.add(name)
             if not is_readable:
                 self.opaque_names.add(name)
             if is_volatile:
@@ -89,6 +100,10 @@ class MemberNames:
         """Those that lead to the text of a write."""
         self.possible_writer_names = add_referrers(writer_names | dynamic_names, [references])
         """Also those that lead to SQL which no definition shows."""
+        self.setter_names = add_referrers(setter_names | self.opaque_names, [references])
+        """The functions and views that may change the session beyond the end of a transaction."""
+        self.write_token_names = add_referrers(write_token_names, [references])
+        """Those that lead to NOTIFY or LOCK, which the server permits in a read-only transaction."""
         self.session_names = add_referrers(
             {*_SESSION_WORDS, *self.opaque_names, *dynamic_names}, self.references
         )
@@ -104,6 +119,13 @@ def _has_effect(words: list[str]) -> bool:
         or (word in ("set", "reset") and previous in _STATEMENT_PREFIXES)
         or (word == "(" and previous.startswith(("lo_", "lowrite")))
         or "advisory_xact_lock" in word
+        for previous, word in pairwise([";", *words])
+    )
+
+
+def _notifies_or_locks(text: str, words: list[str]) -> bool:
+    return ("execute" in words and _NOTIFY_PATTERN.search(text) is not None) or any(
+        word == "pg_notify" or (word in ("lock", "notify") and previous in _STATEMENT_PREFIXES)
         for previous, word in pairwise([";", *words])
     )
 

@@ -72,6 +72,8 @@ class SessionStatement(Struct):
     is_repeatable: bool = True
     """A rollback undoes all that it does, apart from advancing sequences."""
     needs_write_token: bool = False
+    may_change_session: bool = False
+    """It names a function of the member that may change a setting, listen, or hold a cursor."""
     assignments: list[Assignment] = []
     transaction_modes: str = ""
     """The text of the isolation level and the access mode that it sets."""
@@ -260,6 +262,12 @@ class StatementClassifier:
         statement.calls_writer = not names.isdisjoint(self._names.writer_names)
         if not names.isdisjoint(writer_names := self._names.possible_writer_names):
             statement.has_write |= any(word in writer_names and text == "(" for word, text in pairwise(words))
+        statement.may_change_session = not names.isdisjoint(self._names.setter_names)
+        if not names.isdisjoint(restricted_names := self._names.write_token_names):
+            statement.needs_write_token |= any(
+                word in restricted_names and (text == "(" or word in self._names.view_names)
+                for word, text in pairwise(words)
+            )
         for name in (name for name in names if name.startswith("pg_")):
             statement.has_effect |= name == "pg_notify"
             statement.holds_locks |= "advisory_xact_lock" in name
@@ -441,7 +449,7 @@ def _mark_ddl(statement: SessionStatement) -> None:
     if not statement.names.isdisjoint(("inherit", "inherits")):
         raise build_unsupported_error("a table cannot use inheritance")
     statement.may_write = statement.runs_unknown_code = statement.changes_objects = True
-    statement.has_write = True
+    statement.has_write = statement.needs_write_token = True
 
 
 def _add_control_command(statement: SessionStatement, tokens: Tokens) -> None:

@@ -1,0 +1,134 @@
+"""Finds the DDL transactions that remove a protection of the member, by comparing the server's catalogs."""
+
+import re
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+from dejima.database.origin import ORIGIN_FUNCTION
+from dejima.database.postgresql.sessions import calls
+from dejima.database.postgresql.sessions.guard import build_forbidden_error, build_unsupported_error
+from dejima.database.postgresql.sessions.names import add_referrers
+from dejima.sql import wire
+
+_REFERENCES_SQL = """(SELECT string_agg(concat(proname, relname), ' ') FROM pg_depend
+    LEFT JOIN pg_proc AS callee ON (callee.tableoid, callee.oid) = (refclassid, refobjid)
+    LEFT JOIN pg_class AS relation ON (relation.tableoid, relation.oid) = (refclassid, refobjid)
+    WHERE (classid, objid) = (item.tableoid, item.oid))"""
+DEFINITIONS_SQL = f"""
+WITH relations AS (SELECT * FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't'),
+code (name, definition, text) AS (
+    SELECT proname, ROW(pronamespace, proname, proargtypes, proargdefaults, prolang, provolatile, prosecdef,
+        proconfig, prosrc, prosqlbody)::text, concat(prosrc, ' ', {_REFERENCES_SQL})
+    FROM pg_proc AS item WHERE oid >= 16384 AND proname !~ '^dejima_'
+        AND NOT EXISTS (
+            SELECT FROM pg_depend WHERE (classid, objid, deptype) = (item.tableoid, item.oid, 'e'))
+    UNION ALL SELECT relname, ROW(relnamespace, relname, ev_action)::text, {_REFERENCES_SQL}
+    FROM relations JOIN pg_rewrite AS item ON ev_class = relations.oid),
+triggers AS (
+    SELECT tgrelid, tgname, {_REFERENCES_SQL} AS text, ROW(tgname, tgtype, tgattr, tgqual, tgenabled,
+        (SELECT ROW(pronamespace, proname) FROM pg_proc WHERE oid = tgfoid), encode(tgargs, 'hex'),
+        tginitdeferred)::text AS definition
+    FROM pg_trigger AS item WHERE NOT tgisinternal AND tgparentid = 0 AND tgname !~ '^dejima_'),
+items (kind, table_oid, name, definition, text) AS (
+    SELECT 'table', oid, relname, '', '' FROM relations
+    UNION ALL SELECT 'access', oid, relname, ROW(relowner, relacl)::text, '' FROM relations
+    UNION ALL SELECT 'access', oid, relname, option, '' FROM relations, unnest(
+        ARRAY(SELECT split_part(item, '=', 1) FROM unnest(reloptions) AS item
+            WHERE CASE WHEN item ~ '^security_' THEN split_part(item, '=', 2)::boolean END)
+        || ARRAY[CASE WHEN relrowsecurity THEN 'enabled' END, CASE WHEN relforcerowsecurity THEN 'forced' END]
+    ) AS option WHERE option IS NOT NULL
+    UNION ALL SELECT 'access', polrelid, relname,
+        ROW(polcmd, polpermissive, polroles, polqual, polwithcheck)::text, ''
+    FROM pg_policy JOIN relations ON relations.oid = polrelid
+    UNION ALL SELECT CASE WHEN tgrelid IN (SELECT tgrelid FROM pg_trigger WHERE tgname ~ '^dejima_[0-9a-f]+$')
+        THEN 'trigger' ELSE 'expression' END, tgrelid, tgname, definition, text
+    FROM triggers JOIN relations ON relations.oid = tgrelid
+    UNION ALL SELECT 'trigger_list', oid, relname, ARRAY(
+        SELECT definition FROM triggers WHERE tgrelid = oid ORDER BY tgname)::text, ''
+    FROM relations WHERE relkind IN ('r', 'p')
+    UNION ALL SELECT 'expression', adrelid, relname, ROW(adnum, adbin)::text, {_REFERENCES_SQL}
+    FROM pg_attrdef AS item JOIN relations ON relations.oid = adrelid
+    UNION ALL SELECT 'expression', conrelid, conname, conbin::text, {_REFERENCES_SQL}
+    FROM pg_constraint AS item JOIN relations ON relations.oid = conrelid WHERE conbin IS NOT NULL
+    UNION ALL SELECT 'code', 0, name, definition, text FROM code
+    UNION ALL SELECT 'overloads', 0, name, array_agg(definition ORDER BY definition COLLATE "C")::text, ''
+    FROM code GROUP BY name)
+SELECT kind, table_oid::text, encode(sha256(convert_to(concat_ws(' ', kind, table_oid, regexp_replace(
+    definition, ' :(stmt_)?(location|len) -?[0-9]+', '', 'g')), getdatabaseencoding())), 'hex') AS digest,
+    name::text, coalesce(text, '') FROM items"""
+"""Its rows are `_Definition`s. It deparses nothing, because that would wait for the DDL's table locks."""
+USE_CATALOG_PATH_SQL = (
+    "SELECT WHERE pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true) IS NULL"
+)
+DIGEST_CALLS = [
+    calls.SAVEPOINT,
+    wire.build_call(USE_CATALOG_PATH_SQL.encode()),
+    wire.build_call(b"SET LOCAL jit = off"),
+    wire.build_call(f"SELECT table_oid, digest FROM ({DEFINITIONS_SQL}) AS definitions".encode()),
+    calls.ROLLBACK_TO,
+    calls.RELEASE,
+]
+
+
+class _Definition(NamedTuple):
+    kind: str
+    table_oid: str
+    """The table with which it may be dropped, or "0"."""
+    digest: str
+    name: str
+    text: str
+    """Has the names of the objects that it uses."""
+
+
+def check_protections(
+    committed_rows: Sequence[Any], digest_rows: Sequence[wire.RawRow], *, is_token: bool
+) -> None:
+    """Raise `StepError` if a transaction has changed a definition that its client may not change.
+
+    `committed_rows` come from `DEFINITIONS_SQL` outside it, and `digest_rows` from `DIGEST_CALLS` in it.
+    """
+    remaining = {"0", *((value or b"").decode() for row in digest_rows for value in row)}
+    definitions = [each for each in map(_Definition._make, committed_rows) if each.table_oid in remaining]
+    protected = _list_protected_code(definitions) if is_token else set()
+    for definition in (each for each in definitions if each.digest not in remaining):
+        if definition.kind == "access":
+            raise build_unsupported_error(
+                f"the SQL port does not change the privileges or the row security of {definition.name}"
+            )
+        if definition in protected:
+            raise build_forbidden_error(
+                f"a token cannot change {definition.name}, because a trigger or a use of {ORIGIN_FUNCTION}() "
+                "depends on it; use migration.sql, or a database role that owns it"
+            )
+
+
+def _list_protected_code(definitions: Sequence[_Definition]) -> set[_Definition]:
+    """Return the triggers of managed tables, whatever reads the origin, and the code that either runs."""
+    words = {each: set(re.findall(r"[\w$]+", each.text.lower())) for each in definitions}
+    references: dict[str, set[str]] = {}
+    for each in definitions:
+        if each.kind == "code":
+            references.setdefault(each.name.lower(), set()).update(words[each])
+    origin_names = add_referrers({ORIGIN_FUNCTION}, [references])
+    readers = {each for each in definitions if not words[each].isdisjoint(origin_names)}
+    triggers = {each for each in definitions if each.kind == "trigger"}
+    audit_names = _add_references(origin_names.union(*map(words.__getitem__, readers)), references)
+    trigger_names = _add_references(frozenset[str]().union(*map(words.__getitem__, triggers)), references)
+    audit_oids = {each.table_oid for each in readers}
+    return {
+        *readers,
+        *triggers,
+        *(each for each in definitions if each.kind == "code" and each.name.lower() in trigger_names),
+        *(
+            each
+            for each in definitions
+            if (each.kind in ("overloads", "trigger_list") and each.name.lower() in audit_names)
+            or (each.kind == "trigger_list" and each.table_oid in audit_oids)
+        ),
+    }
+
+
+def _add_references(names: frozenset[str], references: dict[str, set[str]]) -> frozenset[str]:
+    while len(larger := names.union(*(references.get(name, ()) for name in names))) > len(names):
+        names = larger
+    return names
