@@ -106,7 +106,7 @@ def test_client_role_is_accepted_only_if_the_server_verifies_its_password(server
     async def log_in(password):
         endpoint = create_endpoint(server_directory, user="md5").copy_for_user(method, password.encode())
         with closing(SessionConnection(endpoint, None)) as connection, suppress(RoleLoginError):
-            return await verify_role(connection, method)
+            return await verify_role(connection, method, {})
 
     assert uvloop.run(log_in("wrong")) is None
     assert uvloop.run(log_in(PASSWORD)) == (None if method == "trust" else (method, {}))

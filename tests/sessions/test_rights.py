@@ -303,3 +303,23 @@ def test_function_that_is_replaced_during_a_statement_cannot_change_the_role(
         administrator.execute(replacement)
         administrator.execute("SELECT pg_advisory_unlock(7)")
     assert result.result() == "42501"
+
+
+def test_policy_applies_to_the_table_that_a_role_creates_from_a_query(connect, create_role):
+    connect().execute("INSERT INTO ticket DEFAULT VALUES")
+    login = create_role("GRANT CREATE ON SCHEMA public TO {role}; GRANT SELECT, INSERT ON ticket TO {role}")
+    connection = connect(**login)
+    connection.execute("INSERT INTO ticket DEFAULT VALUES")
+    connection.execute(
+        "CREATE TABLE ticket_copy AS TABLE ticket; ALTER TABLE ticket_copy ADD PRIMARY KEY (id)"
+    )
+    assert get_result(connection, "SELECT author FROM ticket_copy") == [(login["user"],)]
+
+
+def test_role_cannot_read_a_shared_table_without_usage_on_its_schema(administrator, connect, create_role):
+    login = create_role("GRANT SELECT ON item TO {role}; REVOKE USAGE ON SCHEMA public FROM PUBLIC")
+    try:
+        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="permission denied for schema public"):
+            connect(**login).execute("TABLE forward_item")
+    finally:
+        administrator.execute("GRANT USAGE ON SCHEMA public TO PUBLIC")

@@ -15,7 +15,7 @@ from dejima.sql import wire
 SCRIPT_SETTINGS = (
     *("array_nulls", "bytea_output", "check_function_bodies", "DateStyle", "default_text_search_config"),
     *("extra_float_digits", "IntervalStyle", "lc_monetary", "lc_numeric", "lc_time", "search_path"),
-    *("TimeZone", "timezone_abbreviations", "xmlbinary", "xmloption"),
+    *("row_security", "TimeZone", "timezone_abbreviations", "xmlbinary", "xmloption"),
 )
 """The settings on which the meaning of DDL depends."""
 
