@@ -159,6 +159,9 @@ class StubPeer:
         is_known = any(request.idempotency_key == idempotency_key for request in self.requests)
         return Outcome(Status.COMMITTED, "id") if is_known else None
 
+    def get_position(self):
+        return self.status.position
+
     def open_reader(self):
         return StubReader(self)
 
