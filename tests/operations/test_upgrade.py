@@ -1,4 +1,4 @@
-"""Everything that release 0.1.0 stored opens whole. That release runs from this repository's history."""
+"""Everything that an earlier release stored opens whole. Each release runs from this repository's history."""
 
 import os
 import shutil
@@ -17,17 +17,16 @@ from tests.support.clusters import RunningCluster, wait_until
 from tests.support.deployments import invoke_command
 from tests.support.storage import list_storage_parts
 
-RELEASE_COMMIT = "befe0ab"
 INCREMENT = "UPDATE item SET value = value + 1 WHERE id = {}"
 SELECT_VALUES = "SELECT value FROM item WHERE id <= 3 ORDER BY id"
 
 
 @pytest.fixture(scope="module")
-def run_release(tmp_path_factory):
-    """A function that runs a command of the release."""
+def run_release(request, tmp_path_factory):
+    """A function that runs a command of the release at the commit in the parameter."""
     directory = tmp_path_factory.mktemp("release")
     archive = subprocess.check_output(
-        ["git", "archive", RELEASE_COMMIT, "src"], cwd=Path(__file__).parents[2]
+        ["git", "archive", getattr(request, "param", "befe0ab"), "src"], cwd=Path(__file__).parents[2]
     )
     subprocess.run(["tar", "-x"], input=archive, cwd=directory, check=True)
     environment = os.environ | {"PYTHONPATH": str(directory / "src")}
@@ -61,12 +60,20 @@ def kill_with_unfinished_attempts(cluster):
 
 
 @pytest.mark.parametrize(
-    ("database", "ordering"),
-    [("sqlite", "timestamps"), ("postgresql", "timestamps"), ("sqlite", "single_log")],
+    ("run_release", "database", "ordering"),
+    [
+        ("befe0ab", "sqlite", "timestamps"),
+        ("befe0ab", "postgresql", "timestamps"),
+        ("befe0ab", "sqlite", "single_log"),
+        ("683fc72", "sqlite", None),
+        ("683fc72", "postgresql", None),
+    ],
+    indirect=["run_release"],
 )
 def test_data_of_the_release_opens_after_a_kill(run_release, request, tmp_path, database, ordering):
     alliance = create_note_alliance("ab")
-    alliance.document["settings"]["ordering"] = ordering
+    if ordering:
+        alliance.document["settings"]["ordering"] = ordering
     if database == "postgresql":
         alliance.peers["a"]["database"] = request.getfixturevalue("postgresql_url")
     directory, backup = alliance.write_directory(tmp_path / "alliance"), tmp_path / "backup"
@@ -80,12 +87,20 @@ def test_data_of_the_release_opens_after_a_kill(run_release, request, tmp_path, 
     else:
         run_release("peer", "backup", directory, "a", backup)
     [first_event] = read_feed(cluster, 0, 1)
-    assert first_event.cursor == "1"
+    assert first_event.cursor.partition(".")[0] == "1"
+    if not ordering:  # The log then has a migration in the form of that release.
+        (directory / "peers/a/migration.sql").write_text(
+            "ALTER TABLE note ADD COLUMN author TEXT DEFAULT 'x';"
+        )
+        run_release("reconfigure", directory)
     for note_id in range(3):  # The log gets a second segment.
-        insert = {"sql": f"INSERT INTO note VALUES ({note_id}, :body)", "parameters": {"body": "x" * 200_000}}
+        insert = {
+            "sql": f"INSERT INTO note (id, body) VALUES ({note_id}, :body)",
+            "parameters": {"body": "x" * 200_000},
+        }
         cluster.commit_transaction("a", insert)
     kill_with_unfinished_attempts(cluster)
-    del alliance.document["settings"]["ordering"]
+    alliance.document["settings"].pop("ordering", None)
     alliance.write_directory(directory)
     shutil.rmtree(cluster.manifest.peers["b"].data_directory)  # Peer b has only its mirror.
 
@@ -98,6 +113,7 @@ def test_data_of_the_release_opens_after_a_kill(run_release, request, tmp_path, 
         assert cluster.commit_transaction("a", repeated, idempotency_key="item-1") == outcome
         assert cluster.query_all_peers(SELECT_VALUES) == {peer: [(1,), (1,), (1,)] for peer in "ab"}
         assert cluster.query_rows("a", "SELECT sum(length(body)) FROM note") == [(600_000,)]
+        assert ordering or cluster.query_rows("a", "SELECT DISTINCT author FROM note") == [("x",)]
         changes = [event.changes[0] for event in read_feed(cluster, first_event.cursor, 5)]
         assert [change.table for change in changes] == ["note"] * 3 + ["item"] * 2
 

@@ -13,7 +13,8 @@ from msgspec import Struct
 
 from dejima.errors import FormatVersionError, StorageError
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+"""Version 2 adds kinds of records and operations, so the segments of version 1 are read unchanged."""
 MAX_COPIED_BYTES = 1 << 20
 """A larger payload gets a write of its own, instead of being copied behind its header."""
 
@@ -83,7 +84,7 @@ def decode_segment(data: bytes, file: str) -> tuple[list[bytes], SegmentEncoder]
     if not header.startswith(_MAGIC) or stored_checksum != _CHECKSUM.pack(crc32(header)):
         raise CorruptLogError(f"{file}: the segment header is corrupt")
     _, format_version, first_sequence, marker = _HEADER.unpack(header)
-    if format_version != FORMAT_VERSION:
+    if not 1 <= format_version <= FORMAT_VERSION:
         raise FormatVersionError(file, format_version, FORMAT_VERSION)
 
     encoder = SegmentEncoder(first_sequence, marker)
