@@ -104,3 +104,12 @@ def test_search_path_of_a_function_is_extended_until_the_peer_is_uninstalled(pos
     with psycopg.connect(postgresql_url) as connection:
         [(settings,)] = connection.execute("SELECT proconfig FROM pg_proc WHERE proname = 'react'")
     assert settings == ["search_path=public"]
+
+
+def test_notifications_of_one_batch_arrive_in_commit_order(member, listener):
+    payloads = ["1", "2", "1", "1", "3", "2"]
+    trial = member.run_steps([build_step(f"UPDATE cab SET fare = {each} WHERE id = 1") for each in payloads])
+    sizes = {index: len(step.operations) for index, step in enumerate(trial.steps)}
+    commit = Commit("batch", trial.operations, [], step_sizes=sizes)
+    member.database.apply_commits([commit], member.database.get_applied_position() + 1, 1000.0)
+    assert collect_notifications(listener) == [("events", each) for each in payloads]

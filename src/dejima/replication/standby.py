@@ -141,6 +141,7 @@ class StandbyServer(MirrorServer):
                 self._keep_alive_connection, self.silent_tick_count = connection, 0
                 self.has_met_primary, self.successor_rank = True, successor_rank
                 self.has_lost_primary.clear()
+                self._store.record_contact()
                 try:
                     self._digests.store_primary_digest(digest)
                 except OSError as error:

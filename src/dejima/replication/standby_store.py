@@ -34,7 +34,7 @@ from dejima.storage.follower import LogFollower, read_needed_frames
 from dejima.storage.interface import LogFrame
 from dejima.storage.mirror import CompactionError, compute_schema_digest, is_snapshot_usable
 from dejima.storage.replacement import install_database, keep_database, replace_database
-from dejima.storage.retention_clock import RetentionClock
+from dejima.storage.retention_clock import StandbyClock
 
 APPLY_INTERVAL_SECONDS = 0.025
 BACKLOG_INTERVAL_SECONDS = 0.001
@@ -77,7 +77,7 @@ class StandbyStore:
         self.staging_path = Path(f"{self._path}.staging")
         self._database_lock = RLock()
         self._append_lock = Lock()
-        self._clock: RetentionClock | None = None
+        self._clock: StandbyClock | None = None
         """Set while the log is known to be the primary's."""
         self._follower: LogFollower | None = None
         self._synced_sequence = -1
@@ -116,7 +116,12 @@ class StandbyStore:
 
     def start_following(self, retention_time: float) -> None:
         """Apply the log, which has become that of a primary whose `RetentionClock` shows `retention_time`."""
-        self._clock = RetentionClock(retention_time)
+        self._clock = StandbyClock(retention_time)
+
+    def record_contact(self) -> None:
+        """The primary runs, so its results and feed entries age."""
+        if clock := self._clock:
+            clock.record_contact()
 
     def has_database(self) -> bool:
         """Return False if this replica's SQLite file is missing or known to be corrupt."""

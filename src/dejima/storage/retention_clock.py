@@ -2,6 +2,8 @@
 
 import time
 
+_MAX_SILENT_SECONDS = 2.0
+
 
 class RetentionClock:
     """Counts the seconds during which a peer has run, so that no change of the system clock expires a key."""
@@ -12,3 +14,17 @@ class RetentionClock:
 
     def read_time(self) -> float:
         return self._offset + time.monotonic()
+
+
+class StandbyClock(RetentionClock):
+    """Follows the clock of a primary, and stops soon after the last sign that it runs."""
+
+    def __init__(self, last_reading: float) -> None:
+        super().__init__(last_reading)
+        self._contact_time = super().read_time()
+
+    def record_contact(self) -> None:
+        self._contact_time = super().read_time()
+
+    def read_time(self) -> float:
+        return min(super().read_time(), self._contact_time + _MAX_SILENT_SECONDS)

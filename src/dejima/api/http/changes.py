@@ -12,9 +12,10 @@ from urllib.parse import parse_qs
 from dejima.api.context import ApiContext, InvalidRequestError
 from dejima.api.http.bodies import ChangeBody, CommitBody, encode_json, encode_row
 from dejima.api.http.exchange import Request, Responder
-from dejima.api.http.responses import encode_refusal, format_head
+from dejima.api.http.responses import STATUS_HEADS, encode_refusal, format_head
 from dejima.database.interface import Reader
 from dejima.database.timelines import TimelineHistory
+from dejima.runtime.service import create_not_primary_refusal
 from dejima.transactions import Refusal, Status
 
 PAGE_COMMIT_COUNT = 128
@@ -27,13 +28,17 @@ class Cursor(NamedTuple):
 
     position: int
     event_count: int = 0
+    counts_all: bool = True
+    """False for an id without the suffix `t`, which counts only the transactions of the selected tables."""
 
     def find_timeline(self, history: TimelineHistory) -> int | None:
         """Return the timeline of the last commit that the consumer has seen any part of."""
         return history.find_timeline(self.position + bool(self.event_count))
 
     def format_id(self, history: TimelineHistory) -> str:
-        text = f"{self.position}-{self.event_count}" if self.event_count else str(self.position)
+        text = str(self.position)
+        if self.event_count:
+            text += f"-{self.event_count}{'t' * self.counts_all}"
         timeline = self.find_timeline(history)
         return text if timeline is None else f"{text}.{timeline:x}"
 
@@ -54,12 +59,28 @@ class ChangeFeed:
         cursor, timeline = _parse_cursor(request, query, position)
         if cause := _find_expiry_cause(cursor, timeline, service.history, tables):
             refusal = Refusal(Status.INVALID, "cursor_expired", cause, service.name)
-            return connection.send_response(format_head(410), encode_refusal(refusal))
-        if cursor > Cursor(position):
-            raise InvalidRequestError("invalid_cursor", f"the cursor is past this peer's {position=}")
+            return self._refuse_cursor(connection, format_head(410), refusal)
+        if cursor[:2] > (position, 0):
+            message = f"the cursor is past this peer's {position=}"
+            refusal = Refusal(Status.INVALID, "invalid_cursor", message, service.name)
+            return self._refuse_cursor(connection, STATUS_HEADS[Status.INVALID], refusal)
         stream = ChangeStream(self, connection, request.token, cursor, tables)
         self.streams.add(stream)
         connection.start_stream(stream)
+
+    def _refuse_cursor(self, connection: Responder, head: bytes, refusal: Refusal) -> None:
+        """A primary that has been replaced does not know the cursors of its successor."""
+
+        def send_response(is_primary: bool) -> None:
+            if is_primary:
+                connection.send_response(head, encode_refusal(refusal))
+            else:
+                connection.send_refusal(create_not_primary_refusal(refusal.peer))
+
+        if (confirm_epoch := self.context.queries.confirm_epoch) is None:
+            send_response(is_primary=True)
+        else:
+            confirm_epoch(send_response)
 
     def _resume_streams(self) -> None:
         for stream in tuple(self.streams):
@@ -100,16 +121,23 @@ class ChangeStream:
         """Return the next cursor and the encoded events up to it."""
         cursor, events, history = self._cursor, [], self._feed.context.service.history
         for commit in reader.read_changes(cursor.position, PAGE_COMMIT_COUNT, self._tables):
-            transactions = [entry for entry in commit.transactions.items() if entry[1]]
-            sent_count, cursor = cursor.event_count, Cursor(commit.position)
-            for count, (transaction_id, rows) in enumerate(transactions[sent_count:], sent_count + 1):
-                event_cursor = cursor if count == len(transactions) else Cursor(commit.position - 1, count)
+            selected = [entry for entry in enumerate(commit.transactions.items(), 1) if entry[1][1]]
+            if cursor.counts_all:
+                remaining = [entry for entry in selected if entry[0] > cursor.event_count]
+            else:
+                remaining = selected[cursor.event_count :]
+            cursor = Cursor(commit.position)
+            for count, (transaction_id, rows) in remaining:
+                is_last = count == remaining[-1][0] and (
+                    not self._tables or count == len(commit.transactions)
+                )
+                event_cursor = cursor if is_last else Cursor(commit.position - 1, count)
                 event_id = event_cursor.format_id(history)
                 changes = [ChangeBody(table, encode_row(old), encode_row(new)) for table, old, new in rows]
                 origin = commit.origins.get(transaction_id)
                 data = encode_json(CommitBody(event_id, transaction_id, origin, commit.time, changes))
                 events.append(b"id: %b\ndata: %b\n\n" % (event_id.encode(), data))
-            if len(transactions) <= sent_count:
+            if not remaining or event_cursor != cursor:
                 events.append(f"id: {cursor.format_id(history)}\n\n".encode())
         return cursor, b"".join(events)
 
@@ -158,11 +186,12 @@ def _parse_cursor(request: Request, query: dict[str, list[str]], position: int) 
         raise InvalidRequestError(
             "invalid_cursor", f"unknown parameter {min(query)!r}; expected 'cursor' or 'table'"
         )
-    match = re.fullmatch(r"([0-9]{1,19})(?:-([0-9]{1,9}))?(?:\.([0-9a-f]{1,16}))?", text)
+    match = re.fullmatch(r"([0-9]{1,19})(?:-([0-9]{1,9})(t)?)?(?:\.([0-9a-f]{1,16}))?", text)
     if match is None:
         message = f"cursor={text!r} is neither an event id nor an integer from 0 to {position}"
         raise InvalidRequestError("invalid_cursor", message)
-    return Cursor(int(match[1]), int(match[2] or 0)), int(match[3], 16) if match[3] else None
+    cursor = Cursor(int(match[1]), int(match[2] or 0), bool(match[3] or not match[2]))
+    return cursor, int(match[4], 16) if match[4] else None
 
 
 def _find_expiry_cause(

@@ -6,8 +6,7 @@ search path reports its own arguments. Any other notification refuses the write.
 """
 
 import re
-from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence, Set
+from collections.abc import Iterable, Sequence, Set
 from typing import Any
 
 from msgspec import json
@@ -108,17 +107,19 @@ def _parse_payload(call_stack: str) -> str | None:
     return None
 
 
-def list_repetitions(commits: Sequence[Commit]) -> Iterator[tuple[str, bytes]]:
-    """Yield the statements that send again what several client transactions among `commits` have sent.
+def list_send_statements(commits: Sequence[Commit]) -> list[tuple[str, bytes]]:
+    """Return the statements that send the notifications of `commits` in order, one per server transaction.
 
-    The server merges the equal notifications of one transaction, so each statement needs its own.
+    The server merges the equal notifications of one transaction, so a repetition starts another.
     """
-    counts: Counter[tuple[str, ...]] = Counter()
+    groups: list[dict[tuple[str, ...], None]] = [{}]
     for commit in commits:
         for operations in split_operations(commit, commit.operations).values():
-            counts.update({tuple(new): 1 for table, _, new in operations if table == NOTIFICATION_TABLE})
-    for sent_count in range(1, max(counts.values(), default=0)):
-        yield SEND_SQL, json.encode([each for each, count in counts.items() if count > sent_count])
+            sent = {tuple(new): None for table, _, new in operations if table == NOTIFICATION_TABLE}
+            if not groups[-1].keys().isdisjoint(sent):
+                groups.append({})
+            groups[-1] |= sent
+    return [(SEND_SQL, json.encode(list(group))) for group in groups]
 
 
 def build_send_statement(operations: Iterable[Any]) -> tuple[str, bytes]:

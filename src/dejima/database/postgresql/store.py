@@ -23,7 +23,7 @@ from dejima.database.postgresql.errors import DEADLOCK_DETECTED, QUERY_CANCELED,
 from dejima.database.postgresql.expiry import RowExpiry
 from dejima.database.postgresql.installation import lock_database
 from dejima.database.postgresql.key_filter import KeyFilter
-from dejima.database.postgresql.notifications import SEND_SQL, list_repetitions
+from dejima.database.postgresql.notifications import SEND_SQL, list_send_statements
 from dejima.database.postgresql.prepared import DELETE_MARKER_SQL, PreparedTransactions
 from dejima.database.postgresql.queries import COMMITS_TABLE, OWN_SCHEMA, RESULTS_TABLE
 from dejima.database.postgresql.replay import ROW_COUNT_MISMATCH, Replayer
@@ -173,15 +173,18 @@ class PostgresqlStore:
             self._store_state(partial(self._try_prepared, commits[0], statements, replay), state)
             prepared_ids.discard(commits[0].transaction_id)
             return
+        later_sends: list[Statement] = []
+        if replay and replay[0][0] == SEND_SQL and not any(commit.chunks for commit in commits):
+            later_sends += [(sql, [rows]) for sql, rows in list_send_statements(commits)]
+            replay[0] = later_sends.pop(0)
         try:
             self._store_state(partial(self._try_statements, statements + replay), state)
         except LogGapError:
             if len(commits) < 2:
                 raise
             return self._apply_separately(commits, position, now)  # Keeps those before the refused one.
-        if replay and replay[0][0] == SEND_SQL:
-            for sql, rows in list_repetitions(commits):
-                self._try_statements([(sql, [rows])])
+        for statement in later_sends:
+            self._try_statements([statement])
 
     def _apply_separately(self, commits: Sequence[Commit], position: int, now: float) -> None:
         for commit_position, commit in enumerate(commits, position - len(commits) + 1):

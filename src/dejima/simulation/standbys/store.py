@@ -35,6 +35,9 @@ class SimulatedStore:
         self._follower = None
         self.log.retain_segments(first_sequences)
 
+    def record_contact(self) -> None:
+        """Nothing expires in a simulation."""
+
     def start_following(self, retention_time: float) -> None:
         self._retention_time = retention_time
         self._follower = self._follower or LogFollower(
