@@ -10,8 +10,6 @@ v(I, V) :- item(I, V). +item(I, V) :- v(I, V), not item(I, V). -item(I, V) :- it
 _|_ :- v(I, _), blocked(I)."""
 CAUSE = "violate the constraint on line 3"
 
-pytestmark = pytest.mark.xfail(strict=True, reason="existing rows are not checked")
-
 
 def write_rules(alliance, directory):
     share = alliance.get_share("b", "ab")

@@ -9,8 +9,6 @@ from dejima.tools import postgresql
 from tests.support.alliances import ITEM_VIEW, create_item_alliance
 from tests.support.clusters import run_command
 
-pytestmark = pytest.mark.xfail(strict=True, reason="explain differs from the peer")
-
 
 @pytest.mark.parametrize(
     "locale_options",

@@ -1,6 +1,6 @@
 """`dejima explain`."""
 
-from typing import Annotated, Any
+from typing import Annotated
 
 import typer
 
@@ -24,11 +24,11 @@ def explain_peer(
     """Print the SQL and the locks of a member's shares, or the effect of statements. Nothing is committed."""
     import msgspec
 
+    from dejima.api.http.bodies import decode_transaction
     from dejima.tools import explain
-    from dejima.transactions import Statement
 
     try:
-        values = msgspec.json.decode(parameters, type=dict[str, Any])
+        values = msgspec.json.decode(parameters, type=dict[str, msgspec.Raw])
     except msgspec.DecodeError as error:
         raise DejimaError(f"--parameters must be a JSON object: {error}") from None
     if origin is not None:
@@ -37,10 +37,8 @@ def explain_peer(
         if share or not statement:
             typer.echo("\n".join(explain.describe_shares(engine, share)))
         if statement:
-            typer.echo(
-                "\n".join(
-                    explain.describe_transaction(
-                        engine, [Statement(sql, values) for sql in statement], origin
-                    )
-                )
+            body = msgspec.json.encode(
+                {"statements": [{"sql": sql, "parameters": values} for sql in statement]}
             )
+            request, _ = decode_transaction(body, None, engine.get_catalog().dialect)
+            typer.echo("\n".join(explain.describe_transaction(engine, list(request.statements), origin)))

@@ -11,14 +11,23 @@ from dejima.values import InvalidValueError, RowCanonicalizer
 
 ViewQueries = dict[tuple[str, str], tuple[str, SharedTable]]
 """The result of `Database.describe_shared_table` for each (group, table)."""
+ConstraintQueries = dict[tuple[str, str], list[tuple[int, str]]]
+"""The result of `DatalogShare.render_constraints` for each (group, table) with Datalog constraints."""
 
 
 class ReadSnapshot:
     """The first query fixes the state that all later ones see."""
 
-    def __init__(self, database_url: str, views: ViewQueries, script: str = "") -> None:
+    def __init__(
+        self,
+        database_url: str,
+        views: ViewQueries,
+        script: str = "",
+        constraints: ConstraintQueries | None = None,
+    ) -> None:
         """Queries also see the effect of the migration `script`, which is never committed."""
         self._views, self._dialect = views, get_dialect(database_url)
+        self._constraints = constraints or {}
         self._value_errors: dict[str, str] = {}
         """By query, the cause of a row without a canonical form."""
         self.stream_rows: Callable[[str], Iterable[Row]]
@@ -69,4 +78,7 @@ class ReadSnapshot:
             if None in row:
                 return f"{group}.{table}: key column {definition.key[row.index(None)]} is NULL"
             return f"{group}.{table}: more than one row has the key {list(row)}"
+        for line, query in self._constraints.get((group, table), ()):
+            if list(self.stream_rows(query)):
+                return f"{group}.{table}: existing rows violate the constraint on line {line}"
         return ""

@@ -6,10 +6,10 @@ from contextlib import closing, suppress
 from functools import partial
 from typing import TYPE_CHECKING, Any, cast
 
-from dejima.config.model import Alliance, PeerConfig, SharedTable
+from dejima.config.model import Alliance, PeerConfig, Share, SharedTable
 from dejima.database.connect import get_dialect
 from dejima.database.managed import ManagedDatabase
-from dejima.database.read_snapshots import ReadSnapshot, ViewQueries
+from dejima.database.read_snapshots import ConstraintQueries, ReadSnapshot, ViewQueries
 from dejima.database.scans import (
     InlineScan,
     MigrationVerdict,
@@ -21,12 +21,24 @@ from dejima.database.scans import (
 )
 from dejima.runtime.jobs import JobRunner
 from dejima.server.verification.scanner import Scanner
+from dejima.sql.catalog import Catalog
 
 
 def _run_on_snapshot(
-    database_url: str, views: ViewQueries, job: Callable[[Snapshot], Iterator[Result]]
+    database_url: str,
+    views: ViewQueries,
+    datalog_shares: list[Share],
+    catalog: Catalog,
+    job: Callable[[Snapshot], Iterator[Result]],
 ) -> Iterator[Result]:
-    with closing(ReadSnapshot(database_url, views)) as snapshot:
+    """The checks of later transactions assume that Datalog constraints hold when their group starts."""
+    constraints: ConstraintQueries = {}
+    for share in datalog_shares:
+        from dejima.rules.datalog.compile import DatalogShare
+
+        rules = DatalogShare(share, views[share.group, share.table][1], catalog)
+        constraints[share.group, share.table] = rules.render_constraints(catalog.tables.keys())
+    with closing(ReadSnapshot(database_url, views, constraints=constraints)) as snapshot:
         yield from job(snapshot)
 
 
@@ -68,14 +80,18 @@ class ChildScanRunner:
         self._tasks: dict[_ChildScan, asyncio.Task[None]] = {}
 
     def start_scan(self, job: Callable[[Snapshot], Iterator[Result]], is_idle: bool = False) -> Scan[Result]:
-        if is_idle and self._database.position == 0 and self.job_runner is not None:
+        datalog_shares = [share for share in self._database.config.shares if share.datalog]
+        if is_idle and self._database.position == 0 and self.job_runner is not None and not datalog_shares:
             scan = InlineScan[Result]()
             run_job = partial(scan.run_job, job, self._database.adapter)
             self.job_runner.start_call(run_job, lambda _: self.schedule_poll())
             return scan
         names = [(share.group, share.table) for share in self._database.config.shares]
         views = {name: self.describe_shared_table(*name) for name in names}
-        return self._start_job(partial(_run_on_snapshot, self._database_url, views, job))
+        catalog = self._database.adapter.get_catalog()
+        return self._start_job(
+            partial(_run_on_snapshot, self._database_url, views, datalog_shares, catalog, job)
+        )
 
     def describe_shared_table(self, group: str, table: str) -> tuple[str, SharedTable]:
         return self._database.adapter.describe_shared_table(group, table)

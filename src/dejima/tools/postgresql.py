@@ -22,6 +22,16 @@ WHERE oid >= 16384 AND relkind IN ('r', 'p') AND relpersistence <> 't'
 AND NOT (has_table_privilege(oid, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE'))
 AND NOT EXISTS (SELECT FROM pg_depend WHERE objid = pg_class.oid AND deptype = 'e')"""
 """A peer's role needs no access to the tables that it does not manage, but pg_dump would lock them."""
+_LOCALE_OPTIONS_SQL = """SELECT format(
+    'TEMPLATE template0 ENCODING %L LC_COLLATE %L LC_CTYPE %L',
+    pg_encoding_to_char(encoding), datcollate, datctype
+) || CASE datlocprovider
+    WHEN 'i' THEN format(' LOCALE_PROVIDER icu ICU_LOCALE %L',
+        coalesce(j ->> 'datlocale', j ->> 'daticulocale'))
+    WHEN 'b' THEN format(' LOCALE_PROVIDER builtin BUILTIN_LOCALE %L', j ->> 'datlocale') ELSE ''
+END || coalesce(' ICU_RULES ' || quote_literal(j ->> 'daticurules'), '')
+FROM pg_database AS d, to_jsonb(d) AS j WHERE datname = current_database()"""
+"""The columns that are read as JSON exist only in some server versions."""
 SUPERUSER = "dejima"
 SERVICE_ACCOUNT = "postgres"
 """The operating-system user and group of a server that root starts: PostgreSQL refuses to run as root."""
@@ -87,20 +97,23 @@ def select_unix_socket(url: str) -> str:
     return f"{url}?host={quote(SOCKET_DIRECTORY)}"
 
 
-def create_database(directory: Path, name: str, *, durable: bool = True) -> str:
+def create_database(directory: Path, name: str, *, durable: bool = True, options_sql: str = "") -> str:
     """Return the URL of database `name`. Create it and start the server, on its previous port, if needed."""
     if find_spec("psycopg") is None:
         raise DejimaError("the PostgreSQL driver is not installed; pip install 'dejima-peer[postgres]'")
     if not is_server_running(directory):
         start_server(directory, _choose_port(directory), CLUSTER_SETTINGS if durable else {"fsync": "off"})
-    command = quote_text(f"CREATE DATABASE {quote_name(name)}")
+    command = quote_text(f"CREATE DATABASE {quote_name(name)} {options_sql}")
     is_missing = f"NOT EXISTS (SELECT FROM pg_database WHERE datname = {quote_text(name)})"
     run_script(get_database_url(directory, "postgres"), f"SELECT {command} WHERE {is_missing} \\gexec")
     return get_database_url(directory, name)
 
 
 def copy_schema(source_url: str, directory: Path, name: str, *, copies_rows: bool = False) -> str:
-    """Create database `name` with the schema, and optionally the rows, of `source_url`. Return its URL."""
+    """Create database `name` with the schema, and optionally the rows, of `source_url`. Return its URL.
+
+    A copy with rows also has the source's locale, which must therefore be installed on this machine.
+    """
     options = ["--no-owner", "--no-privileges", "--no-tablespaces", "--no-subscriptions"]
     options += [] if copies_rows else ["--schema-only"]
     unreadable_tables = run_script(source_url, _UNREADABLE_TABLES_SQL).splitlines()
@@ -118,7 +131,8 @@ def copy_schema(source_url: str, directory: Path, name: str, *, copies_rows: boo
         "SELECT format('SELECT set_config(%L, %L, false); ALTER DATABASE %I SET %1$s FROM CURRENT;', "
         f"name, setting, {quote_text(name)}) FROM pg_settings WHERE name IN ('search_path', 'TimeZone')",
     )
-    url = create_database(directory, name, durable=False)
+    locale_sql = run_script(source_url, _LOCALE_OPTIONS_SQL) if copies_rows else ""
+    url = create_database(directory, name, durable=False, options_sql=locale_sql)
     run_script(url, roles_sql + settings_sql + schema_sql)
     return url
 

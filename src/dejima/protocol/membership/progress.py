@@ -32,7 +32,9 @@ def describe_progress(proposal: Proposal, receiver: CopyReceiver | None) -> str:
 def _describe_refusal(proposal: Proposal, receiver: CopyReceiver | None) -> str:
     offer = proposal.offer
     if others := [party for party, each in proposal.offers.items() if each.has_invalid_rows]:
-        summary = f"existing rows of {', '.join(others)} violate the key or a column type of a shared table"
+        summary = (
+            f"existing rows of {', '.join(others)} violate the key, a column type or a constraint of a share"
+        )
         cause = proposal.copy.invalid_row_cause if proposal.copy else ""
         fix = "correct the rows, or make the view convert or exclude them"
         return "\n  ".join(filter(None, [summary, cause, fix]))
