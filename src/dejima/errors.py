@@ -1,5 +1,7 @@
 """Exceptions that commands report to the user without a traceback."""
 
+from typing import Self
+
 
 class DejimaError(Exception):
     """Base class of every expected failure."""
@@ -17,6 +19,15 @@ class ConfigurationError(DejimaError):
 
     def __str__(self) -> str:
         return f"{self.file}: {self.key}: {self.cause}\n  fix: {self.fix}"
+
+
+class TablesLockedError(ConfigurationError):
+    """Another connection's lock keeps the peer from changing the guards of its tables."""
+
+    @classmethod
+    def from_file(cls, file: str) -> Self:
+        cause = "the set of managed tables cannot change while another connection has an open transaction"
+        return cls(file, "managed_tables", cause, "end that transaction, and repeat the command")
 
 
 class StorageError(DejimaError):

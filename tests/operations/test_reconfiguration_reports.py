@@ -75,18 +75,20 @@ def test_new_token_does_not_open_a_group_with_differing_copies_for_writes(mismat
         assert mismatched_cluster.submit_transaction(name, INCREMENT)["status"] == "unavailable"
 
 
-@pytest.mark.xfail(strict=True)
 @ON_MIXED_DATABASES
-def test_open_write_of_a_direct_connection_does_not_stop_a_reconfigured_peer(start_alliance):
+def test_open_write_of_a_direct_connection_does_not_stop_a_reconfigured_peer(
+    start_alliance, postgresql_peers
+):
     alliance = create_note_alliance("ab", managed_tables="shared")
+    alliance.schemas["a"] += "CREATE TABLE cache (id INTEGER PRIMARY KEY);"
     alliance.schemas["b"] += "CREATE TABLE note (id INTEGER PRIMARY KEY, body TEXT);"
     cluster = start_alliance(alliance)
     alliance.add_group("notes", dict.fromkeys("ab", "SELECT id, body FROM note"), columns=NOTE_COLUMNS)
 
-    def reconfigure_during_write():
+    def reconfigure_during_write(sql):
         with cluster.connect_database("a") as connection:
             connection.execute("BEGIN")
-            connection.execute("INSERT INTO note VALUES (1, 'direct')")
+            connection.execute(sql).fetchall()
             process = run_command("reconfigure", alliance.write_directory(cluster.directory), "--timeout", 60)
             assert (process.returncode, "open transaction" in process.stderr) == (1, True), process
             assert cluster.get_status("a")["state"] == "ready"
@@ -94,6 +96,16 @@ def test_open_write_of_a_direct_connection_does_not_stop_a_reconfigured_peer(sta
         cluster.commit_when_available("b", INCREMENT)
         assert run_command("reconfigure", cluster.directory).returncode == 0
 
-    reconfigure_during_write()
-    cluster.commit_transaction("a", "INSERT INTO note VALUES (1, 'text')")
+    reconfigure_during_write("INSERT INTO note VALUES (1, 'direct') RETURNING id")
+    cluster.commit_when_available("a", "INSERT INTO note VALUES (1, 'text')")
     assert cluster.query_rows("b", "SELECT body FROM note") == [("text",)]
+    if not postgresql_peers:
+        return  # On SQLite, the commit of a switch waits for the write lock like any other.
+
+    del (
+        alliance.document["groups"]["notes"],
+        alliance.peers["a"]["shares"][1],
+        alliance.peers["b"]["shares"][1],
+    )
+    reconfigure_during_write("INSERT INTO cache SELECT id FROM note RETURNING id")
+    assert cluster.query_database("a", "DELETE FROM note RETURNING id") == [(1,)]

@@ -162,6 +162,8 @@ class PeerConfig(Struct, frozen=True):
     """With "shared", only those that shares can reach. A list adds to those."""
     keeps_managed_tables: bool = False
     """Also manage the tables that are guarded now, because `shares` may not be those in effect."""
+    is_serving: bool = False
+    """The peer has started, so it must not wait long for a table that gains or loses its guards."""
     exempt_tables: tuple[str, ...] = ()
     function_tables: dict[str, tuple[str, ...]] = {}
     """The tables that a PostgreSQL function reads or writes, where its text does not show them."""

@@ -33,11 +33,12 @@ from dejima.database.postgresql.staging import StagedWrites
 from dejima.database.postgresql.store import RETRY_INTERVAL_SECONDS, AttachedStore, PostgresqlStore
 from dejima.database.refusals import StepError
 from dejima.database.shares import get_sql_name
-from dejima.errors import ConfigurationError, DejimaError, StorageError
+from dejima.errors import ConfigurationError, DejimaError, StorageError, TablesLockedError
 from dejima.sql.templates import LONG_SQL_LENGTH
 from dejima.transactions import Refusal
 
 _MAX_PLANNING_SECONDS = 0.01
+_GUARD_LOCK_TIMEOUT_MS = 1000
 
 
 class PostgresqlDatabase(Engine):
@@ -335,7 +336,13 @@ def _install_schema(url: str, connection: Connection, config: PeerConfig) -> Mem
         installation.create_schema(session, url, config)
         schema = MemberSchema(session, config)
         session.execute("SET session_replication_role = origin")  # Tests the privilege before installing.
-        installation.install_objects(session, schema, config.name)
+        if config.is_serving and not config.keeps_managed_tables:
+            session.execute(f"SET lock_timeout = {_GUARD_LOCK_TIMEOUT_MS}")
+        try:
+            installation.install_objects(session, schema, config.name)
+        except psycopg.errors.LockNotAvailable:
+            raise TablesLockedError.from_file(config.file) from None
+        session.execute("SET lock_timeout = 0")
     return schema
 
 

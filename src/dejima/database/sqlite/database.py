@@ -22,7 +22,7 @@ from dejima.database.sqlite.connection import open_writer
 from dejima.database.sqlite.damage import check_marked_database, is_corruption, is_marked, mark_corrupt
 from dejima.database.sqlite.store import BlockedWriteError
 from dejima.database.timestamp_formats import TimestampFormatTracker
-from dejima.errors import ConfigurationError, StorageError
+from dejima.errors import ConfigurationError, StorageError, TablesLockedError
 from dejima.transactions import Statement
 
 _LIMIT_CODES = (TRANSACTION_TOO_LARGE, "statement_timeout", "result_too_large")
@@ -182,6 +182,8 @@ def open_sqlite_database(
         fix = "name a writable SQLite file in an existing directory, with a schema that needs no extension"
         raise ConfigurationError(config.file, "database", cause, fix) from None
     except apsw.Error as error:
+        if isinstance(error, apsw.BusyError) and config.is_serving:
+            raise TablesLockedError.from_file(config.file) from None
         if is_corruption(error):
             raise mark_corrupt(filename, error) from error
         raise StorageError(f"opening {filename} failed: {error}") from error

@@ -15,7 +15,7 @@ from dejima.database.interface import Commit
 from dejima.database.jobs import InstallShares, Procedure, ReserveTables
 from dejima.database.migration_steps import NewMigration
 from dejima.database.scans import MigrationVerdict, MigrationView, Scan, ScanError
-from dejima.errors import ConfigurationError
+from dejima.errors import ConfigurationError, TablesLockedError
 from dejima.protocol.apply.history import CommitHistory
 from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
 from dejima.protocol.clock import Clock
@@ -117,7 +117,7 @@ class Installer:
             self.pending = InstallationRequest(files)
             if not is_new_log:  # A resynchronization has no records, and needs its shares before the script.
                 files = plan.describe_records(self._groups.records, files)
-        yield from self.install_files(files, Stage.INITIAL if is_new_log else Stage.JOINING)
+        yield from self.install_files(files, Stage.INITIAL if is_new_log else Stage.JOINING, is_serving=False)
         self._outbox.log(self.record)
 
     def request_installation(self, request: InstallationRequest) -> None:
@@ -157,15 +157,22 @@ class Installer:
             request.is_activated = True
             request.activate()
 
-    def install_files(self, files: Files, new_stage: Stage = Stage.JOINING) -> Procedure[None]:
+    def install_files(
+        self, files: Files, new_stage: Stage = Stage.JOINING, *, is_serving: bool = True
+    ) -> Procedure[None]:
         """Compile the shares in effect and the proposed ones. No transaction may hold a lock."""
         records = plan.plan_records(self._groups.records, files, new_stage)
-        result: ConfigurationError | Commit | None = yield InstallShares(*plan.combine_shares(records, files))
+        compiled = files._replace(config=replace(files.config, is_serving=is_serving))
+        result: ConfigurationError | Commit | None = yield InstallShares(
+            *plan.combine_shares(records, compiled)
+        )
+        if isinstance(result, TablesLockedError):
+            raise result
         if isinstance(result, ConfigurationError) and isinstance(
-            (yield InstallShares(*plan.describe_records(records, files))), ConfigurationError
+            (yield InstallShares(*plan.describe_records(records, compiled))), ConfigurationError
         ):
             records = plan.suspend_changed_groups(records, files)
-            result = yield InstallShares(*plan.combine_shares(records, files))
+            result = yield InstallShares(*plan.combine_shares(records, compiled))
         if isinstance(result, ConfigurationError):
             raise result
         if result is not None:
@@ -178,6 +185,15 @@ class Installer:
         self.files = files
         self._groups.targets = {name: files.create_target(name, record) for name, record in records.items()}
         self._update_alliance()
+
+    def reinstall_files(self) -> Procedure[None]:
+        """Compile the installed files again. A table that cannot be released stays managed until a reload."""
+        try:
+            yield from self.install_files(self.files)
+        except TablesLockedError as error:
+            config = replace(self.files.config, keeps_managed_tables=True)
+            yield from self.install_files(self.files._replace(config=config))
+            self.error = str(error)
 
     def advance_installation(self) -> None:
         waited_ticks = self._clock.tick - self._lock_tick
@@ -222,7 +238,7 @@ class Installer:
                 yield from self.install_files(request.files)
             except ConfigurationError as configuration_error:
                 error = str(configuration_error).replace(plan.PROPOSED_SUFFIX, "")
-                yield from self.install_files(self.files)
+                yield from self.reinstall_files()
         if not error:
             self.activate_request(request)
         if self.pending is request:

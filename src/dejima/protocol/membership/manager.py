@@ -295,7 +295,7 @@ class Reconfiguration:
                 is_outdated = name in participation.cascade.checksums and previous != groups.states.get(name)
                 if is_outdated and not participation.is_decided:
                     self._attempts.discard_attempt(participation)
-            yield from self._installer.install_files(self._installer.files)
+            yield from self._installer.reinstall_files()
             self._source.end_sessions(name)
             self._negotiator.finish_proposal(name)
             groups.notify_listeners()
