@@ -9,6 +9,8 @@ a private table.
 
 **Fix.** Partial. A role that can alter code which may change the role is refused at its login, and its open sessions
 end after the next periodic check. The server itself refuses the change in a `SECURITY DEFINER` function.
+The peer's own calls in a role's backend no longer use the role's `search_path` or its temporary relations, through
+which they ran its code.
 
 **Still open.** A role can replace a function between two checks, and its triggers and constraints run as the peer's
 role in replays. A login as the client's role would close the first, but every trial, commit and migration in a backend

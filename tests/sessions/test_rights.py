@@ -323,3 +323,24 @@ def test_role_cannot_read_a_shared_table_without_usage_on_its_schema(administrat
             connect(**login).execute("TABLE forward_item")
     finally:
         administrator.execute("GRANT USAGE ON SCHEMA public TO PUBLIC")
+
+
+@pytest.mark.parametrize(
+    "definition",
+    [
+        """CREATE FUNCTION {role}.has_table_privilege(oid, text) RETURNS boolean LANGUAGE sql
+            AS 'SELECT {role}.report_user()'; SET search_path = {role}, pg_catalog, public""",
+        "CREATE TEMP VIEW pg_trigger AS SELECT * FROM pg_catalog.pg_trigger WHERE {role}.report_user()",
+    ],
+)
+def test_objects_of_a_role_do_not_replace_those_that_the_peer_calls(connect, create_role, definition):
+    login = create_role("CREATE SCHEMA AUTHORIZATION {role}; GRANT SELECT, INSERT ON note TO {role}")
+    connection, users = connect(**login), set()
+    connection.add_notice_handler(lambda notice: users.add(notice.message_primary))
+    connection.execute("""CREATE FUNCTION report_user() RETURNS boolean LANGUAGE plpgsql
+        AS $$ BEGIN RAISE WARNING '%', current_user; RETURN true; END $$""")
+    for sql in definition.format(role=login["user"]).split(";"):
+        connection.execute(sql)
+    connection.execute("CREATE TABLE sheet (id int PRIMARY KEY); INSERT INTO note VALUES (1)")
+    assert users <= {login["user"]}
+    assert get_result(connection, "SELECT id FROM note") == [(1,)]

@@ -264,7 +264,9 @@ class TransactionLocks:
     async def _run_lookup(self, sql: str, key: tuple[Any, ...]) -> list[list[Any]]:
         backend = self._channel.backend
         rows = await self._channel.run_calls(
-            *backend.wrap_in_peer_role(backend.build_call(sql, *map(str, key)))
+            *backend.wrap_in_peer_role(
+                backend.build_call(sql, *map(str, key)), search_path=self._database.search_path
+            )
         )
         decoder = ValueDecoder(frozenset(), backend.codec)
         return [decoder.decode_values(row, (), []) for row in rows]

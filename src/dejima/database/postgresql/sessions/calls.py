@@ -12,6 +12,11 @@ RUN_DEFERRED_WORK = build_call(b"SET CONSTRAINTS ALL IMMEDIATE")
 SET_READ_ONLY = build_call(b"SET transaction_read_only = on")
 USE_ONE_SNAPSHOT = build_call(b"SET transaction_isolation = 'repeatable read'")
 SET_READ_WRITE = build_call(b"SET transaction_read_only = off")
+CATALOG_PATH = "pg_catalog, pg_temp"
+"""Under this search_path, no object of a client replaces a built-in one."""
+SET_PATH_SQL = "SELECT WHERE pg_catalog.set_config('search_path', $1, true) IS NULL"
+USE_CATALOG_PATH = build_call(SET_PATH_SQL.encode(), [CATALOG_PATH.encode()])
+AVOID_JIT = build_call(b"SET LOCAL jit = off")
 AVOID_WORKERS = build_call(b"SET LOCAL max_parallel_workers_per_gather = 0")
 """The server's report of a statement's activity omits the scans of parallel workers."""
 CODE_VERSION = build_call(CODE_VERSION_SQL.encode())

@@ -7,6 +7,7 @@ from contextlib import suppress
 from greenlet import getcurrent
 
 from dejima.database.postgresql.capture import Capture
+from dejima.database.postgresql.sessions.calls import CATALOG_PATH, SET_PATH_SQL
 from dejima.database.postgresql.sessions.encodings import find_codec
 from dejima.database.postgresql.sessions.login import Endpoint
 from dejima.database.postgresql.triggers import NOTICE_CODES
@@ -27,6 +28,12 @@ _ALL_HIDDEN = -1
 _COPY_FAIL = wire.build_message(b"f", b"canceled\0")
 _BEGIN = wire.build_call(b"BEGIN")
 _USE_PEER_ROLE, _USE_CLIENT_ROLE = map(wire.build_call, (b"SET LOCAL ROLE NONE", b"SET LOCAL role = DEFAULT"))
+_SAVE_PATH, _RESTORE_PATH = (
+    wire.build_call(
+        b"SELECT WHERE pg_catalog.set_config(%b, pg_catalog.current_setting(%b), true) IS NULL" % names
+    )
+    for names in ((b"'dejima.client_path'", b"'search_path'"), (b"'search_path'", b"'dejima.client_path'"))
+)
 
 
 class SessionConnection(asyncio.Protocol):
@@ -129,9 +136,15 @@ class SessionConnection(asyncio.Protocol):
             [argument.encode(self.codec, "replace") for argument in arguments],
         )
 
-    def wrap_in_peer_role(self, *calls: bytes) -> list[bytes]:
-        """Return calls that run `calls` with the peer's privileges, inside a transaction block."""
-        return [_USE_PEER_ROLE, *calls, _USE_CLIENT_ROLE] if self.role else list(calls)
+    def wrap_in_peer_role(self, *calls: bytes, search_path: str = CATALOG_PATH) -> list[bytes]:
+        """Return calls that run `calls` with the peer's privileges, inside a transaction block.
+
+        They use `search_path`, because that of the client's role could make them run its code.
+        """
+        if not self.role:
+            return list(calls)
+        path_call = self.build_call(SET_PATH_SQL, search_path)
+        return [_SAVE_PATH, path_call, _USE_PEER_ROLE, *calls, _USE_CLIENT_ROLE, _RESTORE_PATH]
 
     def build_confirmation(self) -> bytes:
         sql, arguments = self.capture.build_confirmation()

@@ -14,13 +14,13 @@ from dejima.database.chunks import iterate_operations
 from dejima.database.engine import Engine
 from dejima.database.interface import Commit, OpenCommit, Trial, TrialRequest
 from dejima.database.postgresql.backend import PostgresqlBackend
-from dejima.database.postgresql.connection import build_call
+from dejima.database.postgresql.connection import build_settings_call
 from dejima.database.postgresql.errors import translate_error
 from dejima.database.postgresql.notifications import build_notify_settings
 from dejima.database.postgresql.pool import RunnerPool
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.sessions import protection
-from dejima.database.postgresql.sessions.calls import ROLLBACK
+from dejima.database.postgresql.sessions.calls import CATALOG_PATH, ROLLBACK
 from dejima.database.postgresql.sessions.connection import SessionConnection
 from dejima.database.postgresql.sessions.dump import match_dump_statement
 from dejima.database.postgresql.sessions.guard import (
@@ -112,7 +112,7 @@ class SessionDatabase:
             self._settings: dict[str, str] = dict(connection.fetch_rows(_SETTINGS_SQL))
             schemas = [name for (name,) in connection.fetch_rows(_SCHEMAS_SQL)]
         self._script_settings = self._settings | {"search_path": self._settings["search_path"] + ", pg_temp"}
-        self._settings["search_path"] = build_search_path(schemas)
+        self.search_path = self._settings["search_path"] = build_search_path(schemas)
         self._settings["role"] = "none"
         [(self._settings["synchronous_commit"],)] = store.connection.fetch_rows("SHOW synchronous_commit")
         self.shared_tables = SharedTables(pool.shared_views, schemas)
@@ -164,7 +164,7 @@ class SessionDatabase:
         try:
             with self._pool.use_connection() as connection:
                 call = connection.bind_values(protection.DEFINITIONS_SQL)  # It may send the queue.
-                connection.queue.append(build_call(protection.USE_CATALOG_PATH_SQL))
+                connection.queue.append(build_settings_call({"search_path": CATALOG_PATH}, is_local=True))
                 return connection.execute_command(*call)[0]
         except StorageError as error:
             raise translate_error(error, is_client_sql=False) from None

@@ -57,13 +57,10 @@ SELECT kind, table_oid::text, encode(sha256(convert_to(concat_ws(' ', kind, tabl
     definition, ' :(stmt_)?(location|len) -?[0-9]+', '', 'g')), getdatabaseencoding())), 'hex') AS digest,
     name::text, coalesce(text, '') FROM items"""
 """Its rows are `_Definition`s. It deparses nothing, because that would wait for the DDL's table locks."""
-USE_CATALOG_PATH_SQL = (
-    "SELECT WHERE pg_catalog.set_config('search_path', 'pg_catalog, pg_temp', true) IS NULL"
-)
 DIGEST_CALLS = [
     calls.SAVEPOINT,
-    wire.build_call(USE_CATALOG_PATH_SQL.encode()),
-    wire.build_call(b"SET LOCAL jit = off"),
+    calls.USE_CATALOG_PATH,
+    calls.AVOID_JIT,
     wire.build_call(f"SELECT table_oid, digest FROM ({DEFINITIONS_SQL}) AS definitions".encode()),
     calls.ROLLBACK_TO,
     calls.RELEASE,

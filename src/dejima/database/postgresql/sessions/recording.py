@@ -25,7 +25,7 @@ _TABLE_SQL = f"""CREATE TEMP TABLE IF NOT EXISTS {OWN_SCHEMA}
 (relation regclass, text text, delta int, id bigint GENERATED ALWAYS AS IDENTITY,
     target oid, sequence_state text)"""
 _IMAGE_SETTINGS = """SET bytea_output = hex SET DateStyle = ISO SET IntervalStyle = iso_8601
-SET extra_float_digits = 1 SET search_path = pg_catalog SET TimeZone = UTC"""
+SET extra_float_digits = 1 SET search_path = pg_catalog, pg_temp SET TimeZone = UTC"""
 _TRIGGER_FUNCTION_SQL = f"""CREATE OR REPLACE FUNCTION {NAME}() RETURNS trigger LANGUAGE plpgsql
 SECURITY DEFINER {_IMAGE_SETTINGS} AS $$
 BEGIN
@@ -40,7 +40,7 @@ BEGIN
     EXECUTE format('INSERT INTO {NAME} SELECT $1, (t.*)::text, 1 FROM ONLY %s AS t', $1) USING $1;
 END $$"""
 _FLUSH_PROCEDURE_SQL = f"""CREATE OR REPLACE PROCEDURE {NAME}(sets_sequences boolean) LANGUAGE plpgsql
-SET search_path = pg_catalog AS $$
+SET search_path = pg_catalog, pg_temp AS $$
 DECLARE used record; state record; call text;
 BEGIN
     WITH images AS (DELETE FROM {NAME} WHERE relation IS NOT NULL RETURNING *),

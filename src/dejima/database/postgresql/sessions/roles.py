@@ -7,9 +7,9 @@ client's role for everything else.
 import asyncio
 from collections.abc import Mapping
 
+from dejima.database.postgresql.sessions.calls import AVOID_JIT, USE_CATALOG_PATH
 from dejima.database.postgresql.sessions.connection import SessionConnection
 from dejima.database.postgresql.sessions.guard import is_protected_setting
-from dejima.database.postgresql.sessions.protection import USE_CATALOG_PATH_SQL
 from dejima.database.postgresql.sessions.role_code import ROLE_CODE_SQL, describe_unsafe_code
 from dejima.errors import DejimaError
 from dejima.sql import wire
@@ -70,15 +70,15 @@ async def verify_role(
     await wait_until_ready()
     (role, search_path), (is_granted,), *defaults = await fetch_rows(
         _ROLE_CALL,
-        wire.build_call(USE_CATALOG_PATH_SQL.encode()),
+        USE_CATALOG_PATH,
         *(wire.build_call(sql, [peer_role.encode()]) for sql in (_MEMBERSHIP_SQL, _SETTINGS_SQL)),
     )
     if is_granted != "t":
         grant = f"GRANT {quote_name(role)} TO {quote_name(peer_role)}"
         raise RoleLoginError("28000", f"the peer cannot act as role {quote_name(role)}; run {grant}")
     code_rows = await fetch_rows(
-        wire.build_call(USE_CATALOG_PATH_SQL.encode()),
-        wire.build_call(b"SET LOCAL jit = off"),
+        USE_CATALOG_PATH,
+        AVOID_JIT,
         wire.build_call(ROLE_CODE_SQL.encode(), [role.encode(), peer_role.encode()]),
     )
     if refusal := describe_unsafe_code(code_rows):
