@@ -73,6 +73,18 @@ class RecoveryRun:
             self.repair_peer(ages)
         self.check_recovered(cursor)
 
+    def replay_migration(self):
+        """Few random rounds restore a database that precedes an online migration and no offline one."""
+        self.cluster.stop_node("a")
+        copy = self.parts["database"].save_copy(self.case.directory / "before-migration")
+        self.cluster.start_node("a")
+        self.migrate_online()
+        self.note_states.append(self.query_notes())
+        self.cluster.kill_node("a")
+        self.parts["database"].restore_copy(copy)
+        self.cluster.start_node("a", wait=False)
+        assert wait_until(self.observe_peer) == "ready"
+
     def log_step(self, label):
         self.case.counts[label] += 1
         with (self.case.directory / "steps.txt").open("a") as file:
@@ -270,6 +282,7 @@ def run_case(case):
     run = RecoveryRun(case)
     for _ in range(ROUND_COUNT):
         run.run_round()
+    run.replay_migration()
 
 
 if __name__ == "__main__":
