@@ -6,10 +6,14 @@ could remove a unique index that had received another generated name.
 
 import json
 import re
+from collections.abc import Iterable, Sequence
 
 from dejima.database.postgresql.scans import open_scan_transaction
 from dejima.sql.text import quote_text
 from dejima.sql.tokens import fold_name
+
+INDEX_TABLE = "pg_catalog.pg_index"
+"""An operation on it logs a concurrent index command. Its new image has SQL that only a recovery runs."""
 
 _INDEXES_SQL = """pg_catalog.pg_index JOIN pg_catalog.pg_class AS c ON c.oid = indexrelid,
     format('%s.%I', relnamespace::regnamespace, relname) AS qualified_name
@@ -35,16 +39,37 @@ def build_index_preamble(url: str, script: str) -> str:
 
     It changes nothing in the current state of the database at `url`.
     """
-    # The patterns also find names in strings, such as the body of DO.
-    words = {*re.findall(r"[^\W\d][\w$]*", fold_name(script)), *re.findall(r'"([^"]{1,63})(?=")', script)}
-    if words.isdisjoint(("index", "unique")):
+    if _list_words(script).isdisjoint(("index", "unique")):
         return ""
-    words_sql = f"SELECT json_array_elements_text({_quote_json(sorted(words))})::name"
     with open_scan_transaction(url) as stream_rows:
-        list(stream_rows("SELECT set_config('search_path', '', true)"))  # Definitions get qualified names.
-        definitions = {row[0]: row[1] for row in stream_rows(_DEFINITIONS_SQL.format(words=words_sql))}
-    block = _RESTORE_BLOCK.format(definitions=_quote_json(definitions), words=words_sql)
-    return f"DO {quote_text(block)};\n"
+        rows = [row for sql in list_definition_queries(script) for row in stream_rows(sql)]
+    return f"{build_restoration(script, rows)};\n"
+
+
+def list_definition_queries(script: str) -> list[str]:
+    """Return queries for one transaction, whose rows are the definitions for `build_restoration`."""
+    # With an empty search path, definitions have qualified names.
+    return [
+        "SELECT WHERE set_config('search_path', '', true) IS NULL",
+        _DEFINITIONS_SQL.format(words=_select_words(script)),
+    ]
+
+
+def build_restoration(script: str, definitions: Iterable[Sequence[str]]) -> str:
+    """Return a command that gives the indexes which `script` may name or generate these `definitions`."""
+    block = _RESTORE_BLOCK.format(
+        definitions=_quote_json({row[0]: row[1] for row in definitions}), words=_select_words(script)
+    )
+    return f"DO {quote_text(block)}"
+
+
+def _list_words(script: str) -> set[str]:
+    """The patterns also find names in strings, such as the body of DO."""
+    return {*re.findall(r"[^\W\d][\w$]*", fold_name(script)), *re.findall(r'"([^"]{1,63})(?=")', script)}
+
+
+def _select_words(script: str) -> str:
+    return f"SELECT json_array_elements_text({_quote_json(sorted(_list_words(script)))})::name"
 
 
 def _quote_json(value: object) -> str:

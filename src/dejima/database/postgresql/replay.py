@@ -13,6 +13,7 @@ from typing import Any
 from msgspec import json
 
 from dejima.config.model import ColumnType
+from dejima.database.postgresql.indexes import INDEX_TABLE
 from dejima.database.postgresql.notifications import build_send_statement
 from dejima.database.postgresql.sequences import SEQUENCE_TABLE
 from dejima.database.postgresql.tables import StoredTable
@@ -268,6 +269,7 @@ class Replayer:
         for operation in operations:
             operations_by_table.setdefault(operation[0], []).append(operation)
         operations_by_table.pop(SEQUENCE_TABLE, None)
+        operations_by_table.pop(INDEX_TABLE, None)
         notifications = operations_by_table.pop(NOTIFICATION_TABLE, None)
         statements = [build_send_statement(notifications)] if notifications else []
         for table in sorted(operations_by_table, key=self._ranks.__getitem__):

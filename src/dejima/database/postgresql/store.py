@@ -21,6 +21,7 @@ from dejima.database.postgresql.attachment import Attachment
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.errors import DEADLOCK_DETECTED, QUERY_CANCELED, ServerError, describe_cause
 from dejima.database.postgresql.expiry import RowExpiry
+from dejima.database.postgresql.indexes import INDEX_TABLE
 from dejima.database.postgresql.installation import lock_database
 from dejima.database.postgresql.key_filter import KeyFilter
 from dejima.database.postgresql.notifications import SEND_SQL, list_send_statements
@@ -168,6 +169,8 @@ class PostgresqlStore:
         replay: list[Statement] = []
         for operations in _group_operations(commits):
             replay += [(sql, [rows]) for sql, rows in self.replayer.list_statements(operations)]
+            if self.is_recovering:
+                replay += [(new[0], ()) for table, _, new in operations if table == INDEX_TABLE]
             waiting.yield_if_due()
         if is_prepared:
             self._store_state(partial(self._try_prepared, commits[0], statements, replay), state)

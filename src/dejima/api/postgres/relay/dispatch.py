@@ -7,11 +7,11 @@ import asyncio
 import math
 import time
 from contextlib import suppress
-from functools import cached_property
+from functools import cached_property, partial
 
 from dejima.api.context import RelayContext
 from dejima.api.postgres import errors
-from dejima.api.postgres.errors import FatalError, SqlError, convert_refusal
+from dejima.api.postgres.errors import FatalError, SqlError, check_outcome, convert_refusal
 from dejima.api.postgres.relay.channel import BackendLostError, Channel, RelayedError
 from dejima.api.postgres.relay.commands import (
     MAX_INLINE_SQL_BYTES,
@@ -21,6 +21,7 @@ from dejima.api.postgres.relay.commands import (
 )
 from dejima.api.postgres.relay.commit import Committer
 from dejima.api.postgres.relay.hot_rows import HotRowWriter
+from dejima.api.postgres.relay.indexes import capture_index_command
 from dejima.api.postgres.relay.prepared import Execution, Prepared, PreparedStatements
 from dejima.api.postgres.relay.state import SessionState
 from dejima.api.postgres.relay.transaction import Transaction
@@ -344,8 +345,19 @@ class Dispatcher:
                     await self._channel.run_calls(
                         self._backend.build_call(f"SET ROLE {quote_name(self._backend.role)}")
                     )
+            if statement.keyword in ("create", "drop"):  # With CONCURRENTLY.
+                await self._log_index_command(execution.prepared.sql)
             if statement.keyword == "listen":
                 self._channel.client.idle_timeout_seconds = math.inf
+
+    async def _log_index_command(self, sql: str) -> None:
+        work = await capture_index_command(self._channel, sql)
+        session_id = self._service.begin_session(lambda _: None, 0)
+        check_outcome(
+            await self.committer.wait_for_outcome(
+                partial(self._service.commit_session, session_id, work, None)
+            )
+        )
 
     async def _begin_explicitly(self, execution: Execution, *, is_alone: bool) -> None:
         command = execution.command
