@@ -344,3 +344,30 @@ def test_objects_of_a_role_do_not_replace_those_that_the_peer_calls(connect, cre
     connection.execute("CREATE TABLE sheet (id int PRIMARY KEY); INSERT INTO note VALUES (1)")
     assert users <= {login["user"]}
     assert get_result(connection, "SELECT id FROM note") == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, reason="the server does not report a pending notification")
+def test_read_only_token_cannot_commit_a_computed_notification_with_a_setting(
+    administrator, connect, read_token
+):
+    administrator.execute("LISTEN jobs")
+    get_result(connect(password=read_token), "SET app.team = 'day'; SELECT run_command('NOTIFY jobs')")
+    assert receive_payloads(administrator) == []
+
+
+@pytest.mark.xfail(strict=True, reason="the peer's role runs the triggers of each table that it writes")
+def test_trigger_of_a_role_lacks_the_peers_privileges(cluster, connect, create_role):
+    cluster.commit_transaction("a", "INSERT INTO note (id, body) VALUES (1, 'private')")
+    connection = connect(**create_role("GRANT CREATE ON SCHEMA public TO {role}"))
+    connection.execute("""CREATE TABLE inbox (id int PRIMARY KEY, body text);
+        CREATE FUNCTION copy_note() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN NEW.body := (SELECT body FROM note); RETURN NEW; END';
+        CREATE TRIGGER copy_note BEFORE INSERT ON inbox FOR EACH ROW EXECUTE FUNCTION copy_note()""")
+    get_result(connect(), "INSERT INTO inbox VALUES (1)")
+    assert get_result(connection, "SELECT body FROM inbox") != [("private",)]
+
+
+@pytest.mark.xfail(strict=True, reason="the peer's role may not override this default")
+def test_role_lacks_a_privileged_default_of_the_peers_role(connect, create_role):
+    login = create_role("ALTER ROLE {peer} SET deadlock_timeout = '7s'")
+    assert get_result(connect(**login), "SHOW deadlock_timeout") == [("1s",)]
