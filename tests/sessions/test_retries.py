@@ -67,7 +67,6 @@ def test_interactive_retry_reports_a_lost_session_effect(cluster, connect, set_k
     assert get_values(cluster) == (100, 100, 100)
 
 
-@pytest.mark.xfail(strict=True, reason="the digest includes the result formats")
 @pytest.mark.parametrize("is_first_binary", [False, True])
 @pytest.mark.parametrize("sql", [f"{INCREMENT} + 0 * %s", "INSERT INTO note VALUES (%s)"])
 def test_retry_gets_its_first_rows_in_another_result_format(connect, set_key, sql, is_first_binary):

@@ -54,7 +54,6 @@ def test_unmanaged_write_after_a_recursive_query_commits(cluster, connect, claus
     assert (get_result(connection, "TABLE cache ORDER BY 1"), get_values(cluster)) == (expected, (100,) * 3)
 
 
-@pytest.mark.xfail(strict=False, reason="the peer notices a changed function only after a second")
 def test_call_follows_a_function_that_has_just_changed(cluster, connect):
     connection = connect()
     connection.execute("LISTEN credits; SELECT add_bonus()")
@@ -77,14 +76,12 @@ def test_prepared_call_follows_a_changed_function(cluster, connect):
     wait_until(receive_notification)
 
 
-@pytest.mark.xfail(strict=False, reason="only a volatile function counts as having effects")
 def test_setting_of_a_stable_function_commits_with_a_write(connect):
     connection = connect()
     connection.execute(f"SELECT set_level(); {INCREMENT}")
     assert get_result(connection, "SHOW app.level") == [("2",)]
 
 
-@pytest.mark.xfail(strict=True, reason="the peer reruns the function that takes the lock")
 def test_session_lock_of_a_function_is_taken_once_despite_a_conflict(cluster, connect):
     connection = connect()
     query = (

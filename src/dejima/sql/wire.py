@@ -19,6 +19,7 @@ def build_message(type_byte: bytes, payload: bytes = b"") -> bytes:
 
 
 SYNC, FLUSH = build_message(b"S"), build_message(b"H")
+_TEXT_FORMATS = COUNT.pack(0)
 _CALL_NAME = b"dejima_internal\0"
 _CLOSE_STATEMENT = build_message(b"C", b"S" + _CALL_NAME)
 _CLOSE_PORTAL = build_message(b"C", b"P" + _CALL_NAME)
@@ -35,13 +36,15 @@ def build_call(
     type_oids: Sequence[int] = (),
     *,
     describes: bool = False,
+    argument_formats: bytes = _TEXT_FORMATS,
+    result_formats: bytes = _TEXT_FORMATS,
 ) -> bytes:
-    """Return the messages that run one statement of the peer, with text arguments and results.
+    """Return the messages that run one statement of the peer. The counted lists of formats default to text.
 
     They leave the client's statements and portals as they were, also the unnamed ones.
     """
     types = struct.pack(f"!H{len(type_oids)}I", len(type_oids), *type_oids)
-    bind = b"".join([_CALL_NAME, _CALL_NAME, COUNT.pack(0), pack_values(arguments), COUNT.pack(0)])
+    bind = b"".join([_CALL_NAME, _CALL_NAME, argument_formats, pack_values(arguments), result_formats])
     parse = _CALL_NAME + sql + b"\0" + types
     describe = build_message(b"D", b"P" + _CALL_NAME) if describes else b""
     return _START_CALL + build_message(b"P", parse) + build_message(b"B", bind) + describe + _END_CALL

@@ -237,5 +237,12 @@ def get_result_formats(command: Command) -> list[int]:
     """Without a Bind message, the format is unknown. Its code then makes every value opaque."""
     if command.arguments is None:
         return [] if command.is_simple else [UNKNOWN_FORMAT]
-    offset = wire.unpack_values(command.arguments, wire.unpack_formats(command.arguments, 0)[1])[1]
-    return wire.unpack_formats(command.arguments, offset)[0]
+    return wire.unpack_formats(split_arguments(command)[1], 0)[0]
+
+
+def split_arguments(command: Command) -> tuple[bytes, bytes]:
+    """Return the parameters and the counted result formats of a Bind that the server has accepted."""
+    if (arguments := command.arguments) is None:
+        return b"", b""
+    offset = wire.unpack_values(arguments, wire.unpack_formats(arguments, 0)[1])[1]
+    return arguments[:offset], arguments[offset:]

@@ -57,6 +57,11 @@ class _RestartPoint(Struct, gc=False):
     """It has run again because its key may have been used by a trial."""
 
 
+def _may_follow_first_run(error: SqlError) -> bool:
+    """Return whether an earlier commit of the same transaction and key can have caused `error`."""
+    return isinstance(error, RelayedError) or "code=idempotency_key_reused" in error.detail
+
+
 class RelaySession:
     def __init__(self, context: RelayContext, client: SqlConnection, database: SessionDatabase) -> None:
         self._service = context.service
@@ -272,9 +277,12 @@ class RelaySession:
     async def _explain_error(self, error: SqlError) -> SqlError:
         """A repeated transaction may fail because its first run committed. Return the error to act on."""
         transaction = self._dispatcher.transaction
-        if not (transaction and transaction.key and isinstance(error, RelayedError)):
+        if not (transaction and transaction.key and _may_follow_first_run(error)):
             return error
         outcome = await self._service.get_outcome(transaction.key)
+        if not isinstance(error, RelayedError):
+            is_same = outcome is not None and transaction.transcript.has_same_requests(outcome.results)
+            return RepeatedKeyError(outcome.results) if outcome and is_same else error
         if outcome is not None and outcome.status is Status.PENDING:
             return errors.create_pending_error(outcome)
         if (
@@ -292,7 +300,7 @@ class RelaySession:
         transaction = self._dispatcher.transaction
         if transaction is None or not (transaction.key and transaction.is_implicit) or point.has_tried_trial:
             return False
-        if not (isinstance(error, RelayedError) or "code=idempotency_key_reused" in error.detail):
+        if not _may_follow_first_run(error):
             return False
         outcome = await self._service.get_outcome(transaction.key)
         if (

@@ -9,8 +9,13 @@ from msgspec.structs import replace
 from dejima.api.postgres.errors import SqlError
 from dejima.api.postgres.relay.channel import Channel, RelayedError
 from dejima.api.postgres.relay.claims import ClaimRun, add_claim_locks, add_recheck_locks
-from dejima.api.postgres.relay.commands import MAX_NAME_BYTES
-from dejima.api.postgres.relay.idempotency import Transcript, build_reuse_error, get_responses
+from dejima.api.postgres.relay.commands import MAX_NAME_BYTES, split_arguments
+from dejima.api.postgres.relay.idempotency import (
+    Transcript,
+    build_reuse_error,
+    convert_response,
+    get_responses,
+)
 from dejima.api.postgres.relay.locking import Parameters, TransactionLocks
 from dejima.api.postgres.relay.migration import Migration
 from dejima.api.postgres.relay.prepared import Execution, Prepared, PreparedStatements
@@ -306,7 +311,7 @@ class Transaction:
             if statement.changes_objects or not temporary_names.isdisjoint(statement.targets):
                 self.has_session_effect |= not self._drops_at_commit
         await self._statements.send_command(command, execution.prepared, executes=is_repeated)
-        response = transcript.take_stored_response() if command.execution else b""
+        response, formats = transcript.take_stored_response() if command.execution else (b"", b"")
         if response and statement.is_copy_in != response.startswith(b"G"):
             raise build_reuse_error()
         if response and statement.is_copy_in:
@@ -314,6 +319,7 @@ class Transaction:
             await self._channel.discard_copy_data(copy_response, needs_sync=not command.is_simple)
         self._add_request(execution)
         if response and not is_repeated:
+            response = await convert_response(self._channel, command, response, formats)
             self._backend.output += response
             if (last_message := wire.split_messages(response)[-1]).startswith(b"C"):
                 self._backend.completion = last_message
@@ -367,9 +373,8 @@ class Transaction:
     async def _execute_with_locks(self, execution: Execution, modes: Modes) -> None:
         command, statement = execution.command, execution.statement
         is_fetch = statement.keyword in ("fetch", "move")
-        if (is_fetch and self._has_audited_cursor) or not (
-            self._planner.is_known(statement) or await self._is_code_known()
-        ):
+        is_known = self._planner.is_known(statement) and not statement.calls_volatile_code
+        if (is_fetch and self._has_audited_cursor) or not (is_known or await self._is_code_known()):
             statement = replace(statement, runs_unknown_code=True)
             self.has_effect |= not is_fetch
         query = self._planner.plan_statement(statement, modes.foreign_names)
@@ -506,15 +511,19 @@ class Transaction:
             if statement.may_write:
                 self.transcript.add_streamed_response()
         elif command.execution and (statement.may_write or self.transcript.responses is not None):
-            self.transcript.add_response(response, is_write=statement.may_write, is_simple=command.is_simple)
+            self.transcript.add_response(command, response, is_write=statement.may_write)
 
     def _add_request(self, execution: Execution) -> None:
         command, statement = execution.command, execution.statement
         if command.is_simple or command.arguments is not None:
-            data = b"%d" % self._channel.copy_checksum if statement.is_copy_in else command.arguments
-            self.transcript.add_request(
-                execution.prepared.sql + statement.query, data or b"", is_write=statement.may_write
+            is_copy = statement.is_copy_in
+            data, formats = (
+                (b"%d" % self._channel.copy_checksum, b"") if is_copy else split_arguments(command)
             )
+            sql = execution.prepared.sql + statement.query
+            self.transcript.add_request(sql, data, is_write=statement.may_write, formats=formats)
+        else:
+            self.transcript.add_resumption()
 
     async def _take_operations(self, locks: LockSet) -> tuple[OperationLog, list[Any]]:
         """Record and lock the new captured rows. Return them if audited, and the writes to shared tables."""

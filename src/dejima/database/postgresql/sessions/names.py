@@ -68,6 +68,7 @@ class MemberNames:
         table_references: dict[str, set[str]] = {}
         volatile_names, writer_names, effect_names, notice_names = (set[str]() for _ in range(4))
         dynamic_names, setter_names, write_token_names = (set[str]() for _ in range(3))
+        lock_names: set[str] = set()
         self.view_names: set[str] = set()
         self.references = [references, table_references]
         """By name, the words of the definitions of functions and views, and of tables."""
@@ -84,7 +85,7 @@ class MemberNames:
                 write_token_names.add(name)
             if not is_readable:
                 self.opaque_names.add(name)
-            if is_volatile:
+            if is_volatile or (kind == "function" and "set_config" in words):  # STABLE does not prevent it.
                 volatile_names.add(name)
                 if not _WRITE_WORDS.isdisjoint(words):
                     writer_names.add(name)
@@ -92,6 +93,8 @@ class MemberNames:
                     dynamic_names.add(name)
             if _has_effect(words) if is_readable else is_volatile:
                 effect_names.add(name)
+            if any(map(is_session_lock_function, words)):
+                lock_names.add(name)
             if any(("raise", level) in pairwise(words) for level in ("info", "notice", "warning")):
                 notice_names.add(name)
         self.volatile_names = add_referrers(volatile_names, [references])
@@ -110,7 +113,13 @@ class MemberNames:
         """The words, tables, views and functions whose use may depend on the backend or its settings."""
         self.effect_names = add_referrers(effect_names, [references, table_references])
         """The tables, views and functions whose use in a write may do more than change managed rows."""
+        self.session_lock_names = add_referrers(lock_names, self.references)
+        """Those whose use may take or release an advisory lock that outlasts a rollback."""
         self.notice_names = add_referrers(notice_names, [references, table_references])
+
+
+def is_session_lock_function(name: str) -> bool:
+    return name.startswith("pg_") and "advisory" in name and "xact" not in name
 
 
 def _has_effect(words: list[str]) -> bool:

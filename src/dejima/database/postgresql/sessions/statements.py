@@ -10,7 +10,7 @@ from msgspec import Struct, structs
 
 from dejima.database.postgresql.sessions import ddl, guard
 from dejima.database.postgresql.sessions.guard import build_forbidden_error, build_unsupported_error
-from dejima.database.postgresql.sessions.names import MemberNames
+from dejima.database.postgresql.sessions.names import MemberNames, is_session_lock_function
 from dejima.database.postgresql.sessions.unmanaged import UnmanagedNames
 from dejima.sql.functions import split_names
 from dejima.sql.templates import CACHE_SIZE, LONG_SQL_LENGTH
@@ -59,6 +59,8 @@ class SessionStatement(Struct):
     """It is a write, has a locking clause, or calls a function with a write. It uses the idempotency key."""
     calls_writer: bool = False
     """It names a function of the member that writes."""
+    calls_volatile_code: bool = False
+    """It names a volatile function of the member, which another connection may have just replaced."""
     runs_unknown_code: bool = False
     has_effect: bool = False
     """It may do something that a rollback undoes and that captured rows do not reproduce."""
@@ -272,7 +274,9 @@ class StatementClassifier:
             statement.has_effect |= name == "pg_notify"
             statement.holds_locks |= "advisory_xact_lock" in name
             statement.needs_write_token |= name == "pg_notify"
-            statement.is_repeatable &= "advisory" not in name or "xact" in name
+            statement.is_repeatable &= not is_session_lock_function(name)
+        statement.is_repeatable &= names.isdisjoint(self._names.session_lock_names)
+        statement.calls_volatile_code = not names.isdisjoint(self._names.volatile_names)
         if "set_config" in names:
             if words.count("set_config") * len(words) > _MAX_SET_CONFIG_TOKEN_COUNT:
                 raise build_unsupported_error("the statement has too many calls of set_config for its length")
