@@ -63,7 +63,6 @@ def resynchronize_after(statement, *shares):
     return scenario
 
 
-@pytest.mark.xfail(strict=True)
 def test_join_keeps_rows_that_moved_to_a_parent_of_a_later_chunk():
     scenario = join_group(MOVED_ROWS, OLD_ROWS, {name: name for name in ("ride", "leg", "driver")})
 
@@ -77,7 +76,6 @@ def test_join_deletes_rows_that_cascade_only_to_rows_which_the_source_lacks(tabl
     assert scenario.select_rows("b", COUNT_SQL) == [(0, 0, 1)]
 
 
-@pytest.mark.xfail(strict=True)
 def test_resynchronization_keeps_rows_of_another_group_that_moved():
     shares = create_share("legs", "entry", "leg"), create_share("rides", "entry", "ride")
 
@@ -87,7 +85,6 @@ def test_resynchronization_keeps_rows_of_another_group_that_moved():
     assert scenario.select_rows("b", COUNT_SQL) == [(ROW_COUNT, ROW_COUNT, 1)]
 
 
-@pytest.mark.xfail(strict=True)
 def test_resynchronization_keeps_rows_that_left_only_one_group():
     shares = (
         create_share("first", "entry", "leg"),

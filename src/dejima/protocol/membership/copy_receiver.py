@@ -1,12 +1,12 @@
 """Makes this member's view show another member's rows, through its putbacks, one chunk at a time."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from random import Random
 
 from msgspec.structs import replace
 
-from dejima.changes import READ, LockSet, Row
+from dejima.changes import READ, LockSet, Row, RowChange
 from dejima.database.interface import Commit, Step, Trial, TrialRequest
 from dejima.database.jobs import Procedure, ReadSharedRows, RunTrials
 from dejima.database.scans import ScanRunner, TableKey
@@ -17,6 +17,7 @@ from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.locks import PEER_LOCK, LockOwner, LockTable
 from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT, KeyQueue
+from dejima.protocol.membership.plan import PROPOSED_SUFFIX
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.tracking import COPY_ID, TrackedCopy, Tracker
 from dejima.protocol.messages import CopyChunk, CopyRequest, CopyState
@@ -27,7 +28,10 @@ _RETRY_TICKS = 10
 
 @dataclass(eq=False)
 class RowWriter:
-    """Commits received rows as local writes. It skips a refused row, which may depend on a later one."""
+    """Commits received rows as local writes. It skips a refused row, which may depend on a later one.
+
+    A deletion that takes other shared rows with it runs only once the source is known to lack those too.
+    """
 
     _roster: Roster
     _jobs: JobQueue
@@ -48,8 +52,11 @@ class RowWriter:
         self.refused_keys: list[TableKey] = []
         """The latest ones."""
         self.refusal_cause = ""
+        self.postponed_keys: list[TableKey] = []
+        """Deletions to request again after all other keys."""
+        self._ever_postponed_keys: set[TableKey] = set()
 
-    def write_rows(self, view: str, *, is_join: bool, has_peer_lock: bool) -> bool:
+    def write_rows(self, copy: TrackedCopy, *, is_join: bool, has_peer_lock: bool) -> bool:
         """Continue with `rows`, and return whether all are applied or refused.
 
         With `is_join`, a row must pass the `reject` rules and change no other group. Otherwise the rows are
@@ -60,11 +67,13 @@ class RowWriter:
         elif self.rows and not self._is_busy:
             self._is_busy = True
             self._history.reader_count += 1
-            self._jobs.run_procedure(self._write_chunk(view, is_join, has_peer_lock))
+            self._jobs.run_procedure(self._write_chunk(copy, is_join, has_peer_lock))
         return not (self.rows or self._is_busy)
 
-    def _write_chunk(self, view: str, is_join: bool, has_peer_lock: bool) -> Procedure[None]:
-        rows, position = self.rows[: self._row_count], self._history.position
+    def _write_chunk(self, copy: TrackedCopy, is_join: bool, has_peer_lock: bool) -> Procedure[None]:
+        view, rows, position = copy.view, self.rows[: self._row_count], self._history.position
+        copy.absent_keys.difference_update(row[:2] for row in rows)
+        copy.absent_keys.update(row[:2] for row in rows if row[2] is None)
         lock_holders = self._locks.list_peer_lock_holders() if has_peer_lock else []
         own_rows = yield ReadSharedRows(view, [row[:2] for row in rows])
         pairs = zip(rows, own_rows or (), strict=False)
@@ -78,10 +87,15 @@ class RowWriter:
         )
         if not (is_valid and self._acquire_locks(trial.locks, lock_holders)):
             self._is_blocked = True
-        elif refusal := _describe_refusal(trial, is_join):
+        elif refusal := describe_refusal(trial, is_join):
             self._handle_refusal(len(rows), refusal)
+        elif refusal := describe_lost_row(trial, view, view_changes, self._tracker.is_absent_at_source):
+            if not self._postpone_deletions(rows):
+                self._handle_refusal(len(rows), refusal)
         else:
             del self.rows[: len(rows)]
+            copy.absent_keys.difference_update(row[:2] for row in rows)
+            self._ever_postponed_keys.difference_update(row[:2] for row in rows)
             self._row_count = min(2 * self._row_count, CHUNK_ROW_COUNT)
             self.written_count += len(changes)
             if changes:
@@ -97,6 +111,14 @@ class RowWriter:
             return True
         return self._locks.acquire(self._owner, locks)
 
+    def _postpone_deletions(self, rows: list[tuple[str, Row, Row | None]]) -> bool:
+        """Return False if each deletion among `rows`, which begin `self.rows`, was postponed before."""
+        keys = {row[:2]: None for row in rows if row[2] is None and row[:2] not in self._ever_postponed_keys}
+        self.rows[: len(rows)] = [row for row in rows if row[:2] not in keys]
+        self.postponed_keys += keys
+        self._ever_postponed_keys.update(keys)
+        return bool(keys)
+
     def _handle_refusal(self, row_count: int, cause: str) -> None:
         self._row_count = max(row_count // 2, 1)
         if row_count == 1:
@@ -110,12 +132,32 @@ class RowWriter:
         self._locks.release(self._owner)
 
 
-def _describe_refusal(trial: Trial, is_join: bool) -> str:
+def describe_refusal(trial: Trial, is_join: bool) -> str:
+    """Return why a copy cannot commit `trial`, whose changes are those of the groups in effect, or ""."""
     result = trial.steps[0]
     if result.refusal is not None:
         return result.refusal.message
     if result.changes and is_join:
         return f"it would also change group {', '.join(result.changes)}"
+    return ""
+
+
+def describe_lost_row(
+    trial: Trial,
+    view: str,
+    view_changes: Mapping[str, list[RowChange]],
+    is_absent_at_source: Callable[[str, TableKey], bool],
+) -> str:
+    """Name a shared row that `trial` deletes although the source may have it, or return "".
+
+    The copy would insert that row again, without its private columns and the rows that reference it.
+    """
+    if any(operation[2] is None for operation in trial.operations):
+        for name in (view, *trial.steps[0].changes):
+            for table, key, _, row in view_changes.get(name, ()):
+                if row is None and not is_absent_at_source(name, (table, key)):
+                    group = name.removesuffix(PROPOSED_SUFFIX)
+                    return f"it would also delete key {list(key)} of {group}_{table}, which the group has"
     return ""
 
 
@@ -169,12 +211,15 @@ class CopyReceiver:
                 self._send_request(request)
             return False
         is_written = self.writer.write_rows(
-            queue.copy.view, is_join=request.is_proposed, has_peer_lock=switch is not None
+            queue.copy, is_join=request.is_proposed, has_peer_lock=switch is not None
         )
         if not is_written or self.has_ended():
             return False
         is_source_drained = chunk.state is CopyState.DRAINED
         keys = queue.take_keys() if is_source_drained else []
+        if is_source_drained and not keys and queue.is_drained():
+            queue.keys.update(dict.fromkeys(self.writer.postponed_keys))
+            keys, self.writer.postponed_keys = queue.take_keys(), []
         if is_source_drained and not keys:
             self.is_caught_up |= queue.is_drained()
             if switch is not None and chunk.switch == switch and queue.is_drained():

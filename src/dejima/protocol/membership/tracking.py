@@ -58,6 +58,8 @@ class TrackedCopy:
         """Of each table as the database holds it now. None until the scan has finished."""
         self.key_queues: list[dict[TableKey, None]] = []
         """Each receives the key of every changed row."""
+        self.absent_keys: set[TableKey] = set()
+        """The keys that the source of a copy lacks, and that the copy has yet to delete here."""
         self.large_commit_count = 0
         """The changes of a large commit are not tracked, so it outdates the digests and the key queues."""
         self.invalid_row_cause = ""
@@ -120,6 +122,9 @@ class Tracker:
         if view not in self._copies:
             self._copies[view] = TrackedCopy(view, tables)
         return self._copies[view]
+
+    def is_absent_at_source(self, view: str, key: TableKey) -> bool:
+        return view in self._copies and key in self._copies[view].absent_keys
 
     def retain_copies(self, copies: list[TrackedCopy]) -> None:
         self.drop_copies(self._copies.keys() - {copy.view for copy in copies})
