@@ -14,7 +14,6 @@ from tests.support.alliances import create_note_alliance
 from tests.support.storage import list_storage_parts
 
 
-@pytest.mark.xfail(strict=True)
 def test_reopening_refuses_a_database_that_lacks_commits(start_alliance, postgresql_url, tmp_path):
     cluster = start_alliance(create_note_alliance("ab", database=postgresql_url))
     part = list_storage_parts(cluster, "a")["database"]

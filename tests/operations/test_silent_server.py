@@ -23,7 +23,6 @@ def own_server(tmp_path_factory):
     postgresql.stop_server(directory, "immediate")
 
 
-@pytest.mark.xfail(strict=True)
 def test_peer_and_partner_report_a_paused_server(own_server, start_alliance):
     alliance = create_item_alliance("ab")
     alliance.peers["a"]["database"], server = own_server
@@ -44,7 +43,6 @@ def test_peer_and_partner_report_a_paused_server(own_server, start_alliance):
     wait_until(lambda: not cluster.get_status("b")["groups"]["ab"])
 
 
-@pytest.mark.xfail(strict=True)
 def test_server_ends_a_lock_holder_that_acknowledges_no_reply(postgresql_url, tmp_path):
     """Keepalives do not cover that, because Linux sends none while data is unacknowledged."""
     alliance = load_alliance(create_item_alliance("ab").write_directory(tmp_path))

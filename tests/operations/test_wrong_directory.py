@@ -21,7 +21,6 @@ def run_peer_command(cluster, verb, *arguments):
     return invoke_command("peer", verb, cluster.directory / "a", "a", *arguments)
 
 
-@pytest.mark.xfail
 @pytest.mark.parametrize("verb", ["restore", "resynchronize", "uninstall"])
 def test_command_refuses_the_database_of_a_running_peer(cluster, tmp_path, verb):
     run_peer_command(cluster, "backup", tmp_path / "backup")
@@ -35,7 +34,6 @@ def test_command_refuses_the_database_of_a_running_peer(cluster, tmp_path, verb)
     cluster.assert_copies_equal()
 
 
-@pytest.mark.xfail
 def test_uninstall_refuses_a_directory_without_a_log(cluster, tmp_path):
     cluster.stop_node("a")
 
@@ -46,7 +44,6 @@ def test_uninstall_refuses_a_directory_without_a_log(cluster, tmp_path):
     cluster.commit_when_available("a", INCREMENT)
 
 
-@pytest.mark.xfail(strict=True)
 def test_diff_says_that_it_reads_the_schema_file(cluster, tmp_path):
     arguments = "diff", cluster.directory / "b", "b", "--export", tmp_path
 

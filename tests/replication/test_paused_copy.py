@@ -2,14 +2,11 @@
 
 from pathlib import Path
 
-import pytest
-
 from tests.support.clusters import wait_until
 from tests.support.replicas import REPLICAS, create_replicated_alliance, wait_until_in_sync
 from tests.support.storage import SQLITE_PREFIX
 
 
-@pytest.mark.xfail
 def test_standby_gets_direct_changes_while_another_is_paused_in_a_copy(start_alliance):
     alliance = create_replicated_alliance(exempt_tables=["ledger"])
     alliance.schemas["a"] += "CREATE TABLE ledger (id INTEGER PRIMARY KEY, body BLOB);"

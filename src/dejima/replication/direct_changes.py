@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from dejima.database.managed import ManagedDatabase
@@ -109,9 +109,18 @@ class DirectChangeCopier:
         return not stamps
 
     async def _run_upload(self, link: StandbyLink, upload: Callable[[StandbyClient], None]) -> bool:
+        request = BeginUpload(self._primary.epoch)
+
+        async def interrupt_if_silent(client: StandbyClient) -> None:
+            """The other standbys and a stop wait for this upload, whose own timeout is minutes."""
+            while True:
+                await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+                if not link.is_streaming:
+                    client.close()
+
         try:
-            with closing(self._primary.create_client(link.index)) as client:
-                request = BeginUpload(self._primary.epoch)
+            with closing(self._primary.create_client(link.index)) as client, ExitStack() as cleanup:
+                cleanup.callback(asyncio.create_task(interrupt_if_silent(client)).cancel)
                 await asyncio.to_thread(client.send_request, request, REQUEST_TIMEOUT_SECONDS)
                 await asyncio.to_thread(upload, client)
         except (MirrorUnavailableError, StorageError, OSError) as error:

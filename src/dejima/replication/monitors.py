@@ -1,7 +1,10 @@
 """The primary's periodic checks of its PostgreSQL server."""
 
 import asyncio
+import logging
+import time
 from contextlib import closing, suppress
+from typing import TYPE_CHECKING, cast
 
 from dejima.database.managed import ManagedDatabase
 from dejima.errors import StorageError
@@ -9,8 +12,15 @@ from dejima.replication.messages import ProbeDatabase, RequestSwitchover
 from dejima.replication.primary import Primary
 from dejima.storage.interface import MirrorUnavailableError
 
+if TYPE_CHECKING:
+    from dejima.database.postgresql.database import PostgresqlDatabase
+
 CHECK_INTERVAL_SECONDS = 1.0
 PROBE_TIMEOUT_SECONDS = 10.0
+MAX_SILENCE_SECONDS = 5.0
+"""The writer's connection sends a request every second, unless it waits for a reply."""
+
+logger = logging.getLogger(__name__)
 
 
 async def probe_database(url: str) -> bool:
@@ -22,6 +32,19 @@ async def probe_database(url: str) -> bool:
     except StorageError:
         return False
     return True
+
+
+async def watch_server_replies(url: str, database: ManagedDatabase) -> None:
+    """Set the store's problem if the server neither replies nor accepts a connection. A reply clears it."""
+    while True:
+        await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+        store = cast("PostgresqlDatabase", database.adapter).store
+        send_time = store.connection.send_time
+        if store.problem or time.monotonic() < send_time + MAX_SILENCE_SECONDS or await probe_database(url):
+            continue
+        if send_time == store.connection.send_time:
+            store.problem = "the database server does not answer"
+            logger.warning("database_problem", extra={"cause": store.problem})
 
 
 async def watch_database_server(primary: Primary, url: str, database: ManagedDatabase) -> None:

@@ -34,6 +34,7 @@ from dejima.server.sweeps import remove_database_copies
 from dejima.storage.backup import BackupManifest, create_backup, restore_backup
 from dejima.storage.coverage import Coverage, compute_coverage
 from dejima.storage.directory import LogDirectory
+from dejima.storage.files import create_directory, get_lock_path, lock_database_file
 from dejima.storage.interface import LogCopy
 from dejima.storage.mirror import read_definitions
 from dejima.storage.replacement import list_replaced_databases
@@ -72,7 +73,8 @@ def back_up_peer(launch: PeerLaunch, backup_directory: Path) -> BackupManifest:
 
 def restore_peer(launch: PeerLaunch, backup_directory: Path) -> tuple[BackupManifest, Path | None]:
     database_path = _get_database_path(launch)
-    with closing(_lock_log(launch)):
+    create_directory(database_path.parent)
+    with closing(_lock_log(launch)), lock_database_file(database_path):
         return restore_backup(backup_directory, get_directory_owner(launch), database_path)
 
 
@@ -169,6 +171,12 @@ def uninstall_peer(
             resources.enter_context(closing(PeerStorage(each, TlsIdentity(each)))) for each in launches
         ]
         copies = [copy for storage in storages for copy in _list_copies(storage)]
+        summary = storages[0].local.describe_log()
+        if not (summary.segments or summary.corruption or discards_log):
+            raise DejimaError(
+                f"{launch.data_directory} has no log of {launch.name}; pass the peer's --data-directory, "
+                "or --discard-log if its log is lost or it has never started"
+            )
         with closing(storages[0].managed_database):
             cause = _apply_log(launch, storages[0], copies, discards_log)
         _remove_objects(launch)
@@ -186,6 +194,8 @@ def uninstall_peer(
             kept_paths += filter(has_unmanaged_tables, replaced_paths)
             _erase_log(storage)
             remove_database_copies(replica, math.inf, kept_paths)
+            if path is not None:
+                get_lock_path(_get_database_path(replica)).unlink(missing_ok=True)
         return Uninstallation("", kept_paths, origin_readers)
 
 

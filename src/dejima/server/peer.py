@@ -12,13 +12,13 @@ from random import Random
 from dejima.api.server import ClientApis
 from dejima.config.idempotency_secret import read_idempotency_secret
 from dejima.config.launch import Launch, PeerLaunch
-from dejima.database.connect import get_sqlite_path
+from dejima.database.connect import get_dialect, get_sqlite_path
 from dejima.database.managed import ManagedDatabase
 from dejima.errors import ConfigurationError
 from dejima.protocol.membership.plan import Files, describe_records
 from dejima.protocol.peer import Peer
 from dejima.protocol.recovery import RecoveredState
-from dejima.replication.monitors import watch_database_server
+from dejima.replication.monitors import watch_database_server, watch_server_replies
 from dejima.replication.primary import Primary
 from dejima.replication.transport import PrimaryTransport
 from dejima.runtime.jobs import JobRunner
@@ -119,6 +119,9 @@ async def start_peer(
     create_service = RunningPeer if primary is None else partial(PrimaryService, primary)
     service = create_service(launch, peer, managed_database, driver, storage.history)
     resources.callback(asyncio.create_task(service.watch_database()).cancel)
+    if get_dialect(launch.database_url) == "postgres":
+        replies = watch_server_replies(launch.database_url, managed_database)
+        resources.callback(asyncio.create_task(replies).cancel)
     sweeps = run_sweeps(launch, driver, recovery.clock.read_time, service.is_ready)
     resources.callback(asyncio.create_task(sweeps).cancel)
     resources.callback(asyncio.create_task(storage.refresh_snapshots()).cancel)

@@ -32,6 +32,7 @@ from dejima.runtime.writer import LogWriter
 from dejima.server.process import get_directory_owner
 from dejima.server.snapshot_refreshes import run_snapshot_refreshes
 from dejima.storage.directory import LogDirectory
+from dejima.storage.files import lock_database_file
 from dejima.storage.follower import LogFollower
 from dejima.storage.interface import Expiry, Mirror, MirrorUnavailableError
 from dejima.storage.log import Log
@@ -62,6 +63,9 @@ class PeerStorage:
         self._identity = identity
         self._is_standby = is_standby
         self._ends_other_writers = False
+        self._is_database_known = False
+        """`managed_database` has been opened, so any later adapter must have its position."""
+        self._written_history: TimelineHistory | None = None
         self._gap_deadline = 0.0
         self._manages_replayed_tables = False
         """Set only after a failed replay, because finding those tables reads the log again."""
@@ -85,6 +89,8 @@ class PeerStorage:
                 archives_segments=launch.mirror == NO_MIRROR,
             )
             resources.callback(self.local.close)
+            if self._database_path is not None and self._database_path.parent.is_dir():
+                resources.enter_context(lock_database_file(self._database_path))
             self.mirror = _open_mirror(launch, identity)
             if self.mirror is not None:
                 resources.enter_context(closing(self.mirror))
@@ -107,7 +113,10 @@ class PeerStorage:
         """See `dejima.storage.recovery.recover_database`. `primary` is given for a promoted standby."""
         try:
             return self._recover_database(primary)
-        except LogGapError as error:
+        except Exception as error:
+            self._is_database_known = False  # A failed replay may have stored a part of its commits.
+            if not isinstance(error, LogGapError):
+                raise
             if self._database_path is None and not self._manages_replayed_tables:
                 self._manages_replayed_tables = True
                 return self.recover_database(primary)
@@ -155,8 +164,10 @@ class PeerStorage:
 
     def _open_database(self) -> ManagedDatabase:
         """An aborted transaction that the server still holds as prepared could block the replay."""
+        self._is_database_known = False
         with ExitStack() as cleanup:
             database = cleanup.enter_context(closing(self.managed_database.take_over()))
+            self._is_database_known = True
             if self._manages_replayed_tables:
                 self._manage_replayed_tables(database)
             adapter = database.adapter
@@ -220,6 +231,7 @@ class PeerStorage:
         )
         if not state.is_log_stale:
             write_history(database, self.history)
+            self._written_history = self.history
             database.sync_commits()
         return writer
 
@@ -253,10 +265,21 @@ class PeerStorage:
             with closing(Connection(url)) as connection:
                 end_other_writers(connection)
         database = open_database(alliance, config, url, is_standby=self._is_standby)
+        if self._is_database_known:
+            with ExitStack() as cleanup:
+                cleanup.callback(database.close)
+                self._check_history(database)
+                cleanup.pop_all()
         for warning in database.list_schema_warnings():
             logger.warning("schema_warning", extra={"cause": warning})
         self._update_header(database)
         return database
+
+    def _check_history(self, database: Database) -> None:
+        """A server may have failed over since the last adapter closed. Only a start can replay the log."""
+        position, history = database.get_applied_position(), self._written_history
+        if position != self.managed_database.position or history not in (None, read_history(database)):
+            raise DatabaseUnavailableError(f"the database has another history: {position=}")
 
     def _update_header(self, database: Database) -> None:
         """The header lists the tables of which the log has all writes."""

@@ -53,7 +53,7 @@ def lock_directory(path: Path, owner: str) -> int:
     create_directory(path)
     descriptor = os.open(path / "lock", os.O_RDWR | os.O_CREAT, 0o600)
     try:
-        _acquire_lock(descriptor, path)
+        _acquire_lock(descriptor, f"the directory {path}")
         _check_owner(path, owner)
         if (ready_file := path / "ready").exists() and ready_file.read_bytes() != b"%d" % os.getpid():
             ready_file.unlink()
@@ -63,14 +63,29 @@ def lock_directory(path: Path, owner: str) -> int:
     return descriptor
 
 
-def _acquire_lock(descriptor: int, path: Path) -> None:
+def get_lock_path(database_path: Path) -> Path:
+    return Path(f"{database_path.resolve()}.lock")
+
+
+@contextmanager
+def lock_database_file(path: Path) -> Iterator[None]:
+    """Reserve the SQLite file `path` for one peer or command, whatever its data directory.
+
+    The lock is on another file, because closing any descriptor of `path` would release SQLite's own locks.
+    """
+    with open_descriptor(get_lock_path(path), os.O_RDONLY | os.O_CREAT) as descriptor:
+        _acquire_lock(descriptor, f"the database {path}")
+        yield
+
+
+def _acquire_lock(descriptor: int, subject: str) -> None:
     deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
     while True:
         try:
             return fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             if time.monotonic() >= deadline:
-                raise StorageError(f"the directory {path} is in use by another process") from None
+                raise StorageError(f"{subject} is in use by another process") from None
             time.sleep(0.02)
 
 

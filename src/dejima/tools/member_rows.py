@@ -1,5 +1,6 @@
 """Reads a member's shared tables without its peer, and without writing its database."""
 
+import sys
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
@@ -29,6 +30,10 @@ def open_member_rows(
     url = _find_database_url(directory, peer, data_directory)
     with ExitStack() as resources:
         snapshot = _open_snapshot(url, resources) if url else None
+        if snapshot is None:
+            source = (url and get_sqlite_path(url)) or "its database"
+            note = f"note: the rows of {name} are those of schema.sql, because {source} has no table"
+            print(note, file=sys.stderr)
         peer = structs.replace(peer, database=url) if snapshot else peer
         space = resources.enter_context(create_scratch_space(alliance, [peer]))
         copy = resources.enter_context(closing(space.open_copy(peer, max_bytes=1 if snapshot else None)[0]))

@@ -29,6 +29,11 @@ WRITER_LOCK_KEY = int.from_bytes(b"deji")
 
 _RESTRICTION_PATTERN = re.compile(r"^\\(un)?restrict \w+\r?$", re.MULTILINE)
 """pg_dump encloses its output in these psql commands."""
+LOCK_HOLDER_SETTINGS = {"tcp_user_timeout": "10000"}
+"""Frees the locks of a lost connection whose last reply is unacknowledged, which suspends keepalives.
+
+It also ends a connection that stops reading a long result, so it is not for scans or SQL clients.
+"""
 _WRITER_LOCK_TIMEOUT = "2s"
 _METADATA_SQL = f"CREATE TABLE {OWN_SCHEMA}.metadata (name text PRIMARY KEY, value bytea NOT NULL)"
 _TABLES_SQL = f"""
@@ -66,6 +71,7 @@ WHERE nspname = '{OWN_SCHEMA}' AND role.oid <> nspowner AND NOT rolsuper AND rol
 def lock_database(connection: Connection) -> None:
     """Become the only writer. This also outwaits a commit that a killed predecessor has left running."""
     try:
+        connection.change_settings(LOCK_HOLDER_SETTINGS)
         connection.queue.append(build_settings_call({"lock_timeout": _WRITER_LOCK_TIMEOUT}, is_local=True))
         connection.execute_command(*build_call(f"SELECT pg_advisory_lock({WRITER_LOCK_KEY})"))
     except ServerError:

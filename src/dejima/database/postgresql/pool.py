@@ -10,6 +10,7 @@ from dejima.database.postgresql.attachment import Attachment
 from dejima.database.postgresql.audit import Auditor
 from dejima.database.postgresql.capture import Capture
 from dejima.database.postgresql.connection import Connection, build_call
+from dejima.database.postgresql.installation import LOCK_HOLDER_SETTINGS
 from dejima.database.postgresql.notifications import build_notify_settings
 from dejima.database.postgresql.reader import SharedViews
 from dejima.database.postgresql.schema import MemberSchema
@@ -180,7 +181,7 @@ class RunnerPool:
             self.release_runner(runner)
 
     def _open_runner(self) -> TrialRunner:
-        settings = {**self._pinned_settings, **build_trial_settings()}
+        settings = {**self._pinned_settings, **build_trial_settings(), **LOCK_HOLDER_SETTINGS}
         settings |= build_notify_settings(settings["search_path"], calls_notify=self._schema.calls_notify)
         connection = Connection(self._url, settings)
         with ExitStack() as cleanup:
