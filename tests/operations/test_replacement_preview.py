@@ -2,8 +2,6 @@
 
 import json
 
-import pytest
-
 from tests.support.alliances import AllianceBuilder
 from tests.support.clusters import run_command
 
@@ -39,7 +37,6 @@ def preview_join(alliance, tmp_path):
     return sorted(effects), [item["refusal"] for item in differences if "refusal" in item]
 
 
-@pytest.mark.xfail(strict=True)
 def test_rows_that_exchange_unique_values_are_updated(tmp_path):
     alliance = create_alliance(a="UPDATE ride SET value = -value; UPDATE ride SET value = 3 + value;")
 
@@ -49,7 +46,6 @@ def test_rows_that_exchange_unique_values_are_updated(tmp_path):
     assert effects == [("a", "keep", "leg"), ("a", "keep", "payment"), *[("a", "update", "ride")] * 2]
 
 
-@pytest.mark.xfail(strict=True)
 def test_each_distinct_copy_of_the_partners_is_previewed(tmp_path):
     deletion = f"DELETE FROM leg; {DELETE_RIDE}"
     alliance = create_alliance(a="UPDATE ride SET value = 5 WHERE id = 1;", b=deletion, c=deletion)
@@ -63,7 +59,6 @@ def test_each_distinct_copy_of_the_partners_is_previewed(tmp_path):
     ]
 
 
-@pytest.mark.xfail(strict=True)
 def test_change_of_another_group_is_refused(tmp_path):
     alliance = create_alliance(a="UPDATE ride SET value = 5 WHERE id = 1;").add_peer("b", SCHEMA)
     alliance.add_group("other", dict.fromkeys("bj", "SELECT id, value FROM ride"))
@@ -71,7 +66,6 @@ def test_change_of_another_group_is_refused(tmp_path):
     assert preview_join(alliance, tmp_path) == ([], ["it would also change group other"])
 
 
-@pytest.mark.xfail(strict=True)
 def test_deletion_that_cascades_to_a_row_of_the_group_is_refused(tmp_path):
     alliance = create_alliance(a=f"UPDATE leg SET value = 1; {DELETE_RIDE}")
     alliance.schemas["j"] += "CREATE TRIGGER keep BEFORE UPDATE ON leg BEGIN SELECT RAISE(ABORT, 'no'); END;"

@@ -3,7 +3,7 @@
 import os
 from collections import Counter
 from collections.abc import Iterable
-from contextlib import ExitStack, closing
+from contextlib import closing
 from functools import partial
 from itertools import chain
 from pathlib import Path
@@ -50,7 +50,7 @@ def list_differences(
     from dejima.tools.replacement import add_effects
 
     alliance = load_alliance(directory)
-    with closing(CopyStore(alliance, name)) as store, ExitStack() as resources:
+    with closing(CopyStore(alliance, name)) as store:
         with open_member_rows(directory, alliance, name, data_directory) as scan:
             store.add_member(name, scan)
         if export_directory is not None:
@@ -67,10 +67,8 @@ def list_differences(
             if (get_peer_directory(directory, partner) / "peer.toml").exists():
                 with open_member_rows(directory, alliance, partner, None) as scan:
                     store.add_member(partner, scan)
-        differences = store.list_differences()
-        if replace_rows:
-            copy = resources.enter_context(open_member_copy(directory, alliance, name, data_directory))
-            differences = add_effects(copy, differences)
+        open_copy = partial(open_member_copy, directory, alliance, name, data_directory)
+        differences = add_effects(open_copy, store) if replace_rows else store.list_differences()
         summary = _report_differences(name, differences, json_file) + [
             f"{group} is not compared with {partner}: pass its export as --partner-file"
             for partner in alliance.peers
