@@ -8,6 +8,7 @@
 
 **Fix.** The database stores the digests of its scripts, and a resynchronization carries them into the new log. A first start refuses any script, and
 a resynchronization without a log refuses one of the last start that the database has no digest of.
+The digest also ignored white space inside strings, so a script that differed only there never ran. New digests include it.
 
 **Option not taken.** Running the script would apply it twice where `schema.sql` or the database includes it.
 

@@ -16,6 +16,8 @@ from dejima.database.interface import Commit
 from dejima.database.managed import ManagedDatabase
 from dejima.database.migration import check_migration
 from dejima.database.migration_steps import NewMigration
+from dejima.database.sqlite.snapshots import open_snapshot
+from dejima.database.sqlite.store import BlockedWriteError
 from dejima.sql.catalog import Column, Table
 from dejima.transactions import RefusalError
 
@@ -335,3 +337,13 @@ def test_unmanaged_rows_stay_as_checked_until_the_apply(create_members):
         with pytest.raises(psycopg.errors.UniqueViolation):
             member.execute_directly("INSERT INTO staging VALUES ('late', 7)")
         assert database.get_applied_position() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=BlockedWriteError, reason="SQLite's unmanaged tables are not reserved")
+def test_direct_write_after_the_check_does_not_block_the_apply_on_sqlite(create_members):
+    member, _ = create_members("sqlite")
+    verdict = member.check_script("CREATE UNIQUE INDEX by_rank ON staging (rank)")
+    member.execute_directly("INSERT INTO staging VALUES ('late', 7)")
+    with closing(open_snapshot(get_sqlite_path(member.url))) as store:
+        store.apply_migration(NewMigration("migration", [], [], b"", verdict.logged_sql), 1, 0)
+        assert store.get_applied_position() == 1

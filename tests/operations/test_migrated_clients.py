@@ -100,3 +100,10 @@ def test_resynchronization_runs_each_script_once_or_refuses(start_alliance, tmp_
     assert "migration.sql" in resynchronize_without_log().stderr
     file.unlink()
     assert resynchronize_without_log().returncode == 0
+
+
+def test_scripts_are_equal_if_they_differ_only_in_blanks_outside_strings(start_alliance):
+    cluster = start_alliance(create_note_alliance("ab"))
+    for values in ("('a b')", "\n  ('a b')", "('a  b')"):
+        assert run_migration(cluster, f"INSERT INTO note (body) VALUES {values}").returncode == 0
+    assert cluster.query_rows("a", "SELECT body FROM note") == [("a b",), ("a  b",)]

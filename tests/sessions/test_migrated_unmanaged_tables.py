@@ -19,6 +19,10 @@ CREATE FUNCTION add_audit() RETURNS trigger LANGUAGE plpgsql
     AS 'BEGIN INSERT INTO public.audit VALUES (NEW.id); RETURN NULL; END';
 CREATE TRIGGER add_audit AFTER INSERT ON replicated FOR EACH ROW EXECUTE FUNCTION add_audit();
 ALTER TABLE replicated ENABLE ALWAYS TRIGGER add_audit;
+CREATE TABLE trip (id int);
+CREATE TABLE old_trip () INHERITS (trip);
+INSERT INTO trip VALUES (1);
+INSERT INTO old_trip VALUES (1);
 CREATE TABLE archive (id int);
 REVOKE TRIGGER ON archive FROM CURRENT_USER;
 """
@@ -35,6 +39,7 @@ def cluster(start_module_alliance):
     ("statements", "query", "expected_rows"),
     [
         ("INSERT INTO note VALUES (1); ALTER TABLE item ADD a int", "TABLE history", [(1,)]),
+        ("ALTER TABLE item ADD e int; UPDATE ONLY trip SET id = 2", "TABLE trip ORDER BY 1", [(1,), (2,)]),
         (
             """ALTER TABLE item ADD b int; UPDATE stop SET number = 2 WHERE name = 'first';
             ALTER TABLE item ADD c int; UPDATE stop SET number = 1 WHERE name = 'second'""",

@@ -1,5 +1,6 @@
 """Installs a member's files: compiles their rules and runs their migration, under the peer lock."""
 
+import re
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from functools import partial
@@ -33,14 +34,24 @@ from dejima.protocol.trial_runner import TrialRunner
 
 STALE_READ_CAUSE = "a transaction has changed the rows from which the migration was computed"
 
+_STRING_PATTERN = re.compile(r"'[^'\n]*'")
 _LOCK_WAIT_TICKS = 25
 _LOCK_RETRY_TICKS = 100
 """Writes queue behind a waiting installation, so it gives way if a transaction cannot finish."""
 
 
 def _list_migration_digests(files: Files) -> tuple[bytes, ...]:
-    script = " ".join((files.config.migration_sql or "").split())
-    return (blake2b(script.encode(), digest_size=16).digest(),) if script else ()
+    """White space counts only inside a string on one line, so that other line ends make no new script."""
+    script = files.config.migration_sql or ""
+    content = msgpack.encode([script.split(), _STRING_PATTERN.findall(script)])
+    return (blake2b(content, digest_size=16).digest(),) if script.strip() else ()
+
+
+def _is_applied(files: Files, applied_digests: Collection[bytes]) -> bool:
+    """Logs of earlier releases have digests that ignore all white space."""
+    text = " ".join((files.config.migration_sql or "").split())
+    earlier_digest = blake2b(text.encode(), digest_size=16).digest()
+    return earlier_digest in applied_digests or set(_list_migration_digests(files)).issubset(applied_digests)
 
 
 def get_migration_file(config: PeerConfig) -> str:
@@ -49,7 +60,7 @@ def get_migration_file(config: PeerConfig) -> str:
 
 def check_no_new_migration(files: Files, applied_digests: Collection[bytes]) -> None:
     """Raise `ConfigurationError` unless the migration.sql of `files`, if any, is known to have run."""
-    if not set(_list_migration_digests(files)).issubset(applied_digests):
+    if not _is_applied(files, applied_digests):
         cause = "the peer begins a new log, and has no record of whether its database includes this script"
         fix = "move the file away; to run it, put it back once the peer is ready, and reconfigure"
         raise ConfigurationError(get_migration_file(files.config), "SQL", cause, fix)
@@ -256,7 +267,7 @@ class Installer:
             request.on_finished(error)
 
     def _needs_migration(self, files: Files) -> bool:
-        return not set(_list_migration_digests(files)) <= set(self.record.migration_digests)
+        return not _is_applied(files, self.record.migration_digests)
 
     def _list_views(self, files: Files) -> list[MigrationView]:
         """Return the views whose rows the migration must preserve, each with its edited form."""
