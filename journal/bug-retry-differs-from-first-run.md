@@ -13,6 +13,8 @@ autocommit transaction keeps up to 512 KiB of responses, and one that could not 
 write. A one-shot retry commits its settings and `LISTEN`; any other loss of a session effect gives 08007 with
 `status=committed`.
 
+A function counts as having such an effect if its text has `LISTEN`, or a `SET` or `set_config` that is not local.
+
 **Cost.** A transaction with `ROLLBACK TO` that committed under the previous release has another digest, so its retry is
 refused and not applied.
 

@@ -4,6 +4,7 @@ import asyncio
 from uuid import uuid4
 
 import asyncpg
+import psycopg
 import pytest
 
 from tests.sessions.member import create_session_alliance, get_result, get_values
@@ -16,6 +17,10 @@ CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql
     AS 'BEGIN UPDATE job SET worker = 1; RETURN NEW; END';
 CREATE FUNCTION count_jobs() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM job';
 CREATE FUNCTION set_key(text) RETURNS text LANGUAGE sql AS $$ SELECT set_config('{KEY}', $1, false) $$;
+CREATE FUNCTION set_level() RETURNS text LANGUAGE sql
+    AS $$ SELECT set_config('app.level', abs(2)::text, false) $$;
+CREATE FUNCTION set_local_level() RETURNS text LANGUAGE sql
+    AS $$ SELECT set_config('app.level', abs(2)::text, true) $$;
 CREATE FUNCTION claim_job() RETURNS int LANGUAGE sql AS 'DELETE FROM job RETURNING id';
 """
 
@@ -135,6 +140,22 @@ def test_call_of_a_writer_uses_the_key_even_without_changed_rows(connect, key):
     connection.execute(f"SET {KEY} = '{key}'")
     connection.execute("SELECT claim_job()")
     assert (get_outcome(connection, key), get_result(connection, f"SHOW {KEY}")) == ("committed", [("",)])
+
+
+@pytest.mark.parametrize("is_interactive", [False, True])
+@pytest.mark.parametrize(("function", "expected"), [("set_level", "08007"), ("set_local_level", None)])
+def test_retry_reports_a_lost_setting_of_a_function(
+    cluster, connect, key, function, expected, is_interactive
+):
+    def run_transaction():
+        connection, sql = connect(), f"BEGIN; SELECT set_key('{key}'); SELECT {function}(); {INCREMENT};"
+        try:
+            for request in [sql, "COMMIT"] if is_interactive else [f"{sql} COMMIT"]:
+                connection.execute(request)
+        except psycopg.Error as error:
+            return error.sqlstate
+
+    assert [run_transaction(), run_transaction(), get_values(cluster)] == [None, expected, (100, 100, 100)]
 
 
 def test_key_of_the_startup_message_is_used_once(cluster, connect, key):

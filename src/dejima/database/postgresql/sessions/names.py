@@ -2,10 +2,11 @@
 
 import re
 from collections.abc import Iterable, Mapping
-from itertools import pairwise
+from itertools import accumulate, pairwise, takewhile
 
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.queries import OWN_SCHEMA
+from dejima.database.postgresql.sessions.guard import IDEMPOTENCY_KEY
 from dejima.sql.functions import split_names
 from dejima.sql.tokens import split_words
 
@@ -68,7 +69,7 @@ class MemberNames:
         table_references: dict[str, set[str]] = {}
         volatile_names, writer_names, effect_names, notice_names = (set[str]() for _ in range(4))
         dynamic_names, setter_names, write_token_names = (set[str]() for _ in range(3))
-        lock_names: set[str] = set()
+        lock_names, session_effect_names = set[str](), set[str]()
         self.view_names: set[str] = set()
         self.references = [references, table_references]
         """By name, the words of the definitions of functions and views, and of tables."""
@@ -93,6 +94,8 @@ class MemberNames:
                     dynamic_names.add(name)
             if _has_effect(words) if is_readable else is_volatile:
                 effect_names.add(name)
+            if kind == "function" and _has_session_effect(words):
+                session_effect_names.add(name)
             if any(map(is_session_lock_function, words)):
                 lock_names.add(name)
             if any(("raise", level) in pairwise(words) for level in ("info", "notice", "warning")):
@@ -115,6 +118,8 @@ class MemberNames:
         """The tables, views and functions whose use in a write may do more than change managed rows."""
         self.session_lock_names = add_referrers(lock_names, self.references)
         """Those whose use may take or release an advisory lock that outlasts a rollback."""
+        self.session_effect_names = add_referrers(session_effect_names, [references])
+        """The functions whose text listens, or changes a setting other than the key for the session."""
         self.notice_names = add_referrers(notice_names, [references, table_references])
 
 
@@ -130,6 +135,20 @@ def _has_effect(words: list[str]) -> bool:
         or "advisory_xact_lock" in word
         for previous, word in pairwise([";", *words])
     )
+
+
+def _has_session_effect(words: list[str]) -> bool:
+    for index, (previous, word) in enumerate(pairwise([";", *words])):
+        following = words[index + 1 : index + 4]
+        if word == "set_config" and following[:1] == ["("] and following[1:2] != [f"'{IDEMPOTENCY_KEY}'"]:
+            depths = accumulate((each == "(") - (each == ")") for each in words[index + 1 :])
+            if words[index + len(list(takewhile(bool, depths)))] != "true":  # The last argument.
+                return True
+        elif previous in _STATEMENT_PREFIXES and word in ("listen", "reset", "set", "unlisten"):
+            is_local = following[:1] in (["constraints"], ["local"], ["transaction"])
+            if not is_local and "".join(following) != IDEMPOTENCY_KEY:
+                return True
+    return False
 
 
 def _notifies_or_locks(text: str, words: list[str]) -> bool:

@@ -65,7 +65,7 @@ class SessionStatement(Struct):
     has_effect: bool = False
     """It may do something that a rollback undoes and that captured rows do not reproduce."""
     has_session_effect: bool = False
-    """It holds a cursor, or changes the channels that the session listens to."""
+    """It holds a cursor or listens, or calls a function that listens or changes a session setting."""
     holds_locks: bool = False
     """It takes server locks, or shows row versions, that must last until its changes are visible."""
     forbids_block: bool = False
@@ -276,6 +276,10 @@ class StatementClassifier:
             statement.needs_write_token |= name == "pg_notify"
             statement.is_repeatable &= not is_session_lock_function(name)
         statement.is_repeatable &= names.isdisjoint(self._names.session_lock_names)
+        if not names.isdisjoint(effect_names := self._names.session_effect_names):
+            statement.has_session_effect |= any(
+                word in effect_names and text == "(" for word, text in pairwise(words)
+            )
         statement.calls_volatile_code = not names.isdisjoint(self._names.volatile_names)
         if "set_config" in names:
             if words.count("set_config") * len(words) > _MAX_SET_CONFIG_TOKEN_COUNT:
