@@ -1,0 +1,82 @@
+"""A value stays at a peer while an input that hides it, there or at a later member, can still arrive."""
+
+import pytest
+from msgspec import structs
+
+from dejima.config.model import Share
+from dejima.protocol.messages import Delta
+from dejima.transactions import Status
+from tests.protocol.scenarios import SqlAction, create_rule_scenario
+
+SECRET = 424242
+SCHEMA = """CREATE TABLE item (id INTEGER PRIMARY KEY, secret INTEGER, is_public INTEGER);
+    INSERT INTO item VALUES (1, 0, 1);"""
+HIDDEN_COLUMN = "ALTER TABLE item ADD is_hidden INTEGER DEFAULT 0;"
+TRIGGER = "CREATE TRIGGER set_flag AFTER UPDATE OF is_public ON item BEGIN {} WHERE id = NEW.id; END;"
+
+pytestmark = pytest.mark.xfail(strict=True, reason="a peer does not wait for the input that hides a value")
+
+
+def share_columns(group, value, flag="0", condition="true"):
+    view = f"SELECT id, {value} AS value, {flag} AS flag FROM item WHERE {condition}"
+    assignments = [
+        f"{name} = new.{column}" for name, column in ((value, "value"), (flag, "flag")) if name != "0"
+    ]
+    on_update = f"UPDATE item SET {', '.join(assignments)} WHERE id = new.id"
+    return Share(group, "entry", view, on_insert="reject", on_update=on_update, on_delete="DELETE FROM item")
+
+
+def create_scenario(relay_schema, relay_share, **other_peers):
+    """A write at a reaches b with the secret directly, and with its flag through d."""
+    flag_shares = [share_columns(group, "is_public") for group in ("ad", "bd")]
+    return create_rule_scenario(
+        columns=("id", "value", "flag"),
+        a=(SCHEMA, share_columns("ab", "secret"), flag_shares[0]),
+        b=(SCHEMA + relay_schema, share_columns("ab", "secret"), flag_shares[1], relay_share),
+        c=(SCHEMA, share_columns("out", "secret")),
+        d=(SCHEMA, *flag_shares),
+        **other_peers,
+    )
+
+
+def check_secret_is_withheld(scenario):
+    held = scenario.hold_messages(Delta, sender="d")
+    transaction = scenario.submit_transaction(
+        "a", SqlAction(f"UPDATE item SET secret = {SECRET}, is_public = 0")
+    )
+    scenario.run_for(0.05)
+    scenario.release_messages(held)
+    assert scenario.wait_for_status(transaction) is Status.COMMITTED
+    deltas = scenario.list_messages(Delta, receiver="c")
+    assert [delta.steps for delta in deltas] == [{0: [("entry", (1,), (1, 0, 0), None)]}]
+
+
+@pytest.mark.parametrize(
+    "relay_schema",
+    [
+        "ALTER TABLE item ADD is_hidden INTEGER GENERATED ALWAYS AS (1 - is_public);",
+        HIDDEN_COLUMN + TRIGGER.format("UPDATE item SET is_hidden = 1 - NEW.is_public"),
+        HIDDEN_COLUMN
+        + "CREATE TABLE state (id INTEGER PRIMARY KEY, level INTEGER); INSERT INTO state VALUES (1, 1);"
+        + TRIGGER.format("UPDATE state SET level = NEW.is_public")
+        + "CREATE TRIGGER copy_level AFTER UPDATE ON state BEGIN UPDATE item SET is_hidden = 1 - NEW.level; END",
+    ],
+    ids=["generated", "trigger", "two_triggers"],
+)
+def test_filter_on_a_derived_column(relay_schema):
+    share = share_columns("out", "secret", condition="is_hidden = 0")
+    check_secret_is_withheld(create_scenario(relay_schema, share))
+
+
+def test_path_through_a_group_that_the_relay_does_not_know():
+    scenario = create_scenario("", share_columns("out", "secret", condition="is_public = 1"))
+    roster = scenario.nodes["b"].node._roster
+    groups = {name: group for name, group in roster.alliance.groups.items() if name != "ad"}
+    roster.alliance = structs.replace(roster.alliance, groups=groups)
+    check_secret_is_withheld(scenario)
+
+
+def test_filter_at_the_next_member():
+    wide_share = share_columns("be", "secret", "is_public")
+    filtered_share = share_columns("out", "secret", condition="is_public = 1")
+    check_secret_is_withheld(create_scenario("", wide_share, e=(SCHEMA, wide_share, filtered_share)))
