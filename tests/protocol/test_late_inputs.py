@@ -14,8 +14,6 @@ SCHEMA = """CREATE TABLE item (id INTEGER PRIMARY KEY, secret INTEGER, is_public
 HIDDEN_COLUMN = "ALTER TABLE item ADD is_hidden INTEGER DEFAULT 0;"
 TRIGGER = "CREATE TRIGGER set_flag AFTER UPDATE OF is_public ON item BEGIN {} WHERE id = NEW.id; END;"
 
-pytestmark = pytest.mark.xfail(strict=True, reason="a peer does not wait for the input that hides a value")
-
 
 def share_columns(group, value, flag="0", condition="true"):
     view = f"SELECT id, {value} AS value, {flag} AS flag FROM item WHERE {condition}"
@@ -59,7 +57,8 @@ def check_secret_is_withheld(scenario):
         HIDDEN_COLUMN
         + "CREATE TABLE state (id INTEGER PRIMARY KEY, level INTEGER); INSERT INTO state VALUES (1, 1);"
         + TRIGGER.format("UPDATE state SET level = NEW.is_public")
-        + "CREATE TRIGGER copy_level AFTER UPDATE ON state BEGIN UPDATE item SET is_hidden = 1 - NEW.level; END",
+        + "CREATE TRIGGER copy_level AFTER UPDATE ON state "
+        + "BEGIN UPDATE item SET is_hidden = 1 - NEW.level; END",
     ],
     ids=["generated", "trigger", "two_triggers"],
 )

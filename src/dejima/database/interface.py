@@ -96,6 +96,8 @@ class Accepted(Struct, gc=False):
     """For an alternative: an input of `awaited_groups` could hide a changed value without hiding its row."""
     replaced_keys: Sequence[tuple[str, Sequence[RowChange]]] = ()
     """By group, the markers of the key updates that `client_operations` have as deletions and insertions."""
+    completing_groups: dict[str, tuple[str, ...]] | None = None
+    """Like `awaited_groups`, for the tables whose missing input could hide or alter the changed rows."""
     refusal: ClassVar[None] = None
 
     def get_net_changes(self) -> dict[str, list[RowChange]]:

@@ -54,14 +54,19 @@ class TrialMerger(PackedEffects):
     def __init__(self, settings: Settings) -> None:
         super().__init__(settings)
         self.awaited_groups: dict[str, tuple[str, ...]] = {}
+        self.completing_groups: dict[str, tuple[str, ...]] = {}
 
     def add_result(self, step: Step, result: Accepted, source_chunk: bytes = b"") -> None:
         """`source_chunk` is the packed form of `step`. An equal chunk of the result shares its memory."""
         self.known_chunks[source_chunk] = source_chunk
         self.add_step(step, result.operations, result.changes)
         merge_side_effects(self.side_effects, (result.side_effects or {}).items())
-        for group, awaited in (result.awaited_groups or {}).items():
-            self.awaited_groups[group] = tuple(sorted({*awaited, *self.awaited_groups.get(group, ())}))
+        for merged, added in (
+            (self.awaited_groups, result.awaited_groups),
+            (self.completing_groups, result.completing_groups),
+        ):
+            for group, inputs in (added or {}).items():
+                merged[group] = tuple(sorted({*inputs, *merged.get(group, ())}))
 
     def build_trial(
         self,
@@ -73,6 +78,7 @@ class TrialMerger(PackedEffects):
         changes = {group: self._build_changes(chunks) for group, chunks in self.changes.items()}
         result = Accepted([], changes, results, [], tuple(self.operations.chunks), self.awaited_groups)
         result.side_effects, result.replaced_keys = self.side_effects or None, replaced_keys
+        result.completing_groups = self.completing_groups
         return Trial([result], locks)
 
     def _build_changes(self, chunks: ChunkList) -> list[RowChange]:

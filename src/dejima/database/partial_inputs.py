@@ -1,13 +1,13 @@
 """Finds the groups whose input, if it is still to come, could hide a row that a step would send."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from functools import cache, partial
 
 from msgspec import structs
 
 from dejima.database.projections import ViewChanges
 from dejima.database.shares import SharedView
-from dejima.rules.putbacks.effects import list_written_cells
+from dejima.rules.putbacks.effects import list_assigned_cells, list_written_cells
 from dejima.rules.views.visibility import Cell, list_hiding_cells, list_shown_cells
 from dejima.sql.catalog import Catalog
 
@@ -20,33 +20,43 @@ class PartialInputAnalysis:
         self._hiding_cells = {view: frozenset(list_hiding_cells(view.plan, catalog)) for view in views}
         self._written_tables: dict[SharedView, set[str]] = {view: set() for view in views}
         self._writers: dict[Cell, set[SharedView]] = {}
-        for view in views if any(self._hiding_cells.values()) else ():
+        for view in views if len(views) > 1 else ():
             for cell in list_written_cells(view.putback, self._shown_cells[view], catalog):
                 self._writers.setdefault(cell, set()).add(view)
                 self._written_tables[view].add(cell[0])
         self._get_writers = cache(self._find_writers)
+        self._get_assigned_cells = cache(lambda view: frozenset(list_assigned_cells(view.putback, catalog)))
         self._get_claimed_cells = cache(partial(_list_claimed_cells, catalog=catalog))
 
     def find_hiding_groups(self, source: SharedView, target: SharedView) -> frozenset[str]:
-        """Return the other groups that can hide from `target` what arrives through `source`."""
-        groups, siblings = self._find_writers(source, target)
-        return groups.union(each.group for each in siblings)
+        """Return the groups whose input `target` may need after a change that arrives through `source`."""
+        writers, siblings = self._get_writers(source, target, True)
+        return frozenset(each.group for each in writers | siblings)
 
-    def _find_writers(self, source: SharedView, target: SharedView) -> tuple[frozenset[str], set[SharedView]]:
-        """Return the groups that can hide any row, and the views that can hide only rows that they show."""
+    def _find_writers(
+        self, source: SharedView, target: SharedView, includes_outputs: bool
+    ) -> tuple[frozenset[SharedView], frozenset[SharedView]]:
+        """Return the views that can hide any row, and those that can hide only rows that they show.
+
+        With `includes_outputs`, also those that can change a column that `target` shows and `source` does not
+        assign. A receiver could filter on it.
+        """
         if source is target or target.base_tables.isdisjoint(self._written_tables[source]):
-            return frozenset(), set()
-        groups, siblings = set(), set()
+            return frozenset(), frozenset()
+        writers, siblings = set(), set()
         is_settled = self._are_siblings(source, target)  # Another sibling could only contradict it.
-        for cell in self._hiding_cells[target] - self._shown_cells[source]:
-            for writer in self._writers.get(cell, ()):
+        cells = self._hiding_cells[target]
+        if includes_outputs:
+            cells |= target.plan.output_columns - self._get_assigned_cells(source)
+        for cell in cells - self._shown_cells[source]:
+            for writer in self._writers.get(cell, set()) - {source}:
                 if self._are_siblings(writer, target) and (is_settled or writer.group == target.group):
                     continue
                 if self._writes_only_shown_rows(writer, target, cell):
                     siblings.add(writer)
                 else:
-                    groups.add(writer.group)
-        return frozenset(groups - {source.group}), {each for each in siblings if each.group != source.group}
+                    writers.add(writer)
+        return frozenset(writers), frozenset(siblings)
 
     def _are_siblings(self, left: SharedView, right: SharedView) -> bool:
         """Such views divide the same columns among groups."""
@@ -63,19 +73,31 @@ class PartialInputAnalysis:
         self, sources: Sequence[SharedView], changes: ViewChanges
     ) -> dict[str, tuple[str, ...]] | None:
         """Return `Accepted.awaited_groups` for a step that has input for `sources` and makes `changes`."""
-        if not self._writers:
-            return None
-        awaited: dict[str, tuple[str, ...]] = {}
-        for target in changes:
+        source_groups = {each.group for each in sources}
+        return _collect_groups(
+            (target, writer)
+            for target, writer in self._iterate_missing_inputs(sources, changes, False)
+            if writer.group not in source_groups
+        )
+
+    def find_completing_groups(
+        self, sources: Sequence[SharedView], changes: ViewChanges
+    ) -> dict[str, tuple[str, ...]] | None:
+        """Like `find_awaited_groups`, for `Accepted.completing_groups`."""
+        return _collect_groups(self._iterate_missing_inputs(sources, changes, True))
+
+    def _iterate_missing_inputs(
+        self, sources: Sequence[SharedView], changes: ViewChanges, includes_outputs: bool
+    ) -> Iterator[tuple[SharedView, SharedView]]:
+        """Yield each view of `changes` with each of its `_find_writers` that is not among `sources`."""
+        for target in changes if self._writers else ():
             for source in sources:
-                groups, siblings = self._get_writers(source, target)
+                writers, siblings = self._get_writers(source, target, includes_outputs)
                 for view in changes if siblings else ():
                     if view in siblings and self._shows_unsettled_row(view, sources, changes):
-                        groups |= {view.group}
-                if groups and any(change[3] for change in changes[target]):
-                    groups = groups.union(awaited.get(target.group, ())) - {each.group for each in sources}
-                    awaited.update({target.group: tuple(sorted(groups))} if groups else {})
-        return awaited or None
+                        writers |= {view}
+                if writers and any(change[3] for change in changes[target]):
+                    yield from ((target, writer) for writer in writers.difference(sources))
 
     def find_all_hiding_groups(self, changes: ViewChanges) -> dict[str, tuple[str, ...]]:
         """Like `find_awaited_groups`, if the groups that have sent input may send more."""
@@ -94,6 +116,13 @@ class PartialInputAnalysis:
         inputs = (changes.get(each, ()) for each in sources if self._are_siblings(each, view))
         settled_keys = {change[1] for each in inputs for change in each}
         return any(before and key not in settled_keys for _, key, before, _ in changes[view])
+
+
+def _collect_groups(pairs: Iterable[tuple[SharedView, SharedView]]) -> dict[str, tuple[str, ...]] | None:
+    groups: dict[str, set[str]] = {}
+    for target, writer in pairs:
+        groups.setdefault(target.group, set()).add(writer.group)
+    return {group: tuple(sorted(names)) for group, names in groups.items()} or None
 
 
 def _list_claimed_cells(view: SharedView, catalog: Catalog) -> set[Cell]:

@@ -152,6 +152,8 @@ class Vote(_Message, tag=2):
     """Of the last `RoundGrant` that the sender has received."""
     has_unapplied_predecessors: bool = False
     """A rejection must wait for them. It has no timestamp that would order it after them."""
+    completing_peers: tuple[str, ...] | None = None
+    """Set while the sender defers changes: the neighbors that are known to be able to complete them."""
 
 
 class Decision(_Message, tag=3):
@@ -200,6 +202,8 @@ class Proceed(_Message, tag=8):
     number: int
     keeps_hints: bool = False
     """Release only what the input of `Vote.awaited_peers` could hide."""
+    only_deferred: bool = False
+    """Release only the changes that `Vote.completing_peers` reports."""
 
 
 class RoundGrant(_Message, tag=74):

@@ -154,7 +154,7 @@ class ChunkTrials:
         """Let the receivers start, unless the complete step might not show them a change of `result` (P6)."""
         for group, changes in run.merger.changes.items():
             tables = {change[0] for change in result.changes.get(group, ())}
-            if group in run.merger.awaited_groups or any(
+            if group in run.merger.awaited_groups | run.merger.completing_groups or any(
                 (group, each) not in run.final_tables for each in tables
             ):
                 run.withheld_groups.add(group)

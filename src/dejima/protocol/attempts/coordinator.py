@@ -352,6 +352,9 @@ class Coordinator:
         """Act on a quiescent attempt in which not every vote is yes."""
         header = attempt.participation.header
         non_yes_votes = sorted(attempt.non_yes_votes.items())
+        deferring = [peer for peer, _ in non_yes_votes if attempt.votes[peer].completing_peers is not None]
+        if deferring:
+            return self._release_deferring_peers(attempt, deferring)
         limits = dict.fromkeys(attempt.proceeded, _MAX_HINT_REPETITIONS)
         hints = [hint for peer, _ in non_yes_votes for hint in attempt.votes[peer].hints]
         if new_hints := tuple(hint for hint in hints if header.hints.count(hint) < limits.get(hint[0], 1)):
@@ -368,6 +371,13 @@ class Coordinator:
                 self.abort_attempt(attempt, Failed(create_non_convergence_refusal(retracting[0], groups)))
         elif self._recheck_votes(attempt):
             self.abort_attempt(attempt, StepsRefused(attempt.collect_refusals()))
+
+    def _release_deferring_peers(self, attempt: CoordinatorState, deferring: list[str]) -> None:
+        """This precedes every other reaction to the votes, so a deferral acts only as a delay of deltas."""
+        if set(deferring).isdisjoint(attempt.undeferred):
+            for peer in attempt.select_deferring_peers(deferring):
+                attempt.undeferred += (peer,)
+                self._outbox.send(peer, Proceed(attempt.participation.header.number, only_deferred=True))
 
     def _release_waiting_peer(self, attempt: CoordinatorState, waiting: list[str]) -> None:
         """Send one of `waiting` a `Proceed`, unless an earlier one is unanswered."""

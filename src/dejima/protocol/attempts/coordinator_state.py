@@ -127,6 +127,8 @@ class CoordinatorState:
     """Peers that were told to stop withholding changes."""
     proceeded_with_hints: tuple[str, ...] = ()
     """Peers that were told to withhold only what their hints name."""
+    undeferred: tuple[str, ...] = ()
+    """Peers that were told to send the changes that they defer."""
     granted_rounds: dict[str, int] = field(default_factory=dict)
     """The last round of amendments that each peer was granted."""
 
@@ -183,6 +185,14 @@ class CoordinatorState:
                 if index not in refusals or refusals[index].code != AMENDMENT_PENDING:
                     refusals[index] = refusal
         return refusals
+
+    def select_deferring_peers(self, deferring: list[str]) -> list[str]:
+        """Return those of `deferring` whose known senders have all finished, or else the likeliest one."""
+        senders = {peer: set(self.votes[peer].completing_peers or ()) for peer in deferring}
+        finished = self.votes.keys() - set(deferring)
+        return [peer for peer in deferring if senders[peer] <= finished] or [
+            min(deferring, key=lambda peer: not senders[peer].isdisjoint(deferring))
+        ]
 
     def select_waiting_peer(self, waiting: list[str]) -> str:
         """Return the one of `waiting` that should stop withholding changes first."""

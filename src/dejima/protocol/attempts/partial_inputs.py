@@ -1,5 +1,7 @@
 """Keeps a row inside the member while a change that would hide it may still be on its way around a cycle."""
 
+from itertools import chain
+
 from msgspec import structs
 
 from dejima.changes import RowChange
@@ -33,6 +35,29 @@ class PartialInputFilter:
                         changes.pop(group, None)
                 released = released | {index: structs.replace(result, changes=changes)}
         return released, tuple(sorted(awaited_peers)) if awaited_peers else ()
+
+    def remove_deferred(
+        self, participation: ParticipantState, results: Results
+    ) -> tuple[Results, tuple[str, ...]]:
+        """Like `remove_withheld`, for the inputs that this peer cannot rule out.
+
+        Any neighbor may get the write through groups that this peer does not know, and any receiver may
+        filter on a column that is not final yet. The returned peers are those with a known path.
+        """
+        released, completing_peers = results, set[str]()
+        for index, result in results.items():
+            if type(result) is Accepted and (result.awaited_groups or result.completing_groups):
+                changes = result.changes.copy()
+                for group, inputs in chain(
+                    (result.awaited_groups or {}).items(), (result.completing_groups or {}).items()
+                ):
+                    if group in result.changes and not self._roster.alliance.groups.keys().isdisjoint(inputs):
+                        completing_peers.update(
+                            self._list_possible_senders(participation.header.coordinator, inputs)
+                        )
+                        changes.pop(group, None)
+                released = released | {index: structs.replace(result, changes=changes)}
+        return released, tuple(sorted(completing_peers))
 
     def filter_alternative(
         self,

@@ -114,8 +114,9 @@ class Participant:
     def handle_proceed(self, sender: str, message: Proceed) -> None:
         participation = self._attempts.participations.get((sender, message.number))
         if participation is not None and (participation.may_withhold or participation.awaited_hints):
-            participation.may_withhold = False
-            if not message.keeps_hints:
+            participation.may_defer = False
+            participation.may_withhold &= message.only_deferred
+            if not (message.keeps_hints or message.only_deferred):
                 participation.awaited_hints = ()
             if participation.phase in (Phase.EXECUTED, Phase.PREPARED):
                 self._executor.start_evaluation(participation)
@@ -165,6 +166,7 @@ class Participant:
             vote.has_unapplied_predecessors = participation.has_unapplied_predecessors()
         if execution is not None:
             vote.refusals, vote.awaited_peers = execution.refusals or None, execution.awaited_peers
+            vote.completing_peers = execution.completing_peers
         elif participation.failure is not None and participation.failure.refusal is not None:
             vote.refusals, vote.failed_steps = {0: participation.failure.refusal}, participation.failure.steps
         if vote.refusals and coordinator != self._roster.name:

@@ -62,6 +62,7 @@ class Execution(Struct, gc=False):
     awaited_peers: tuple[str, ...] = ()
     configuration: bytes = b""
     """What a switch commits in place of operations."""
+    completing_peers: tuple[str, ...] | None = None
 
 
 class Failure(NamedTuple):
@@ -113,6 +114,7 @@ class ParticipantState(LockOwner):
         "is_rechecked",
         "latch",
         "may_be_prepared",
+        "may_defer",
         "may_follow",
         "may_pipeline",
         "may_withhold",
@@ -179,7 +181,7 @@ class ParticipantState(LockOwner):
         self.latch = ApplyLatch()
 
         self.granted_round = 0
-        self.may_withhold = True
+        self.may_withhold = self.may_defer = True
         self.awaited_hints: tuple[Hint, ...] = ()
         self.hints: tuple[Hint, ...] = ()
         self.has_waited = False

@@ -72,7 +72,14 @@ class Propagator:
             released, execution.awaited_peers = self._partial_inputs.remove_withheld(participation, results)
         if participation.awaited_hints:
             released = self._hint_codec.remove_withheld(released, participation.awaited_hints)
+        if participation.may_defer:
+            undeferred = released
+            released, completing_peers = self._partial_inputs.remove_deferred(participation, undeferred)
         self._send_deltas(participation, released)
+        if participation.may_defer and not (
+            released is undeferred or participation.cascade.is_propagated(undeferred)
+        ):
+            execution.completing_peers = completing_peers
         if released is not results and not participation.cascade.is_propagated(results):
             execution.vote_type = VoteType.WAITING
 

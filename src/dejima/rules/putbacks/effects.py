@@ -6,7 +6,7 @@ from itertools import takewhile
 
 from dejima.rules.putbacks.form import Putback
 from dejima.rules.views.visibility import DELETION, INSERTION, Cell
-from dejima.sql.catalog import Catalog, Table
+from dejima.sql.catalog import Catalog, Table, Trigger
 from dejima.sql.names import get_table_name
 from dejima.sql.parsing import parse_statement
 from dejima.sql.text import quote_name
@@ -57,13 +57,18 @@ def list_assigned_cells(putback: Putback, catalog: Catalog) -> list[Cell]:
 
 def list_written_cells(putback: Putback, shown_cells: frozenset[Cell], catalog: Catalog) -> Iterator[Cell]:
     """Yield what an incoming change can decide. Of an inserted row, that is only what the view shows."""
-    for table, names in _list_writes(putback, catalog):
-        yield from ((table, name) for name in names)
-        if INSERTION in names or table not in catalog.tables:
-            yield from (cell for cell in shown_cells if cell[0] == table or table not in catalog.tables)
-        for other in _list_trigger_tables(table, catalog):
-            columns = (column.name for column in catalog.tables[other].columns)
-            yield from ((other, name) for name in (INSERTION, DELETION, *columns))
+    cells = list_assigned_cells(putback, catalog)
+    yield from cells
+    for target in (target for target, name in cells if name == INSERTION or target not in catalog.tables):
+        yield from (cell for cell in shown_cells if cell[0] == target or target not in catalog.tables)
+    tables = list(dict.fromkeys(target for target, _ in cells if target in catalog.tables))
+    for table in (catalog.tables[name] for name in tables):
+        yield from ((table.name, column.name) for column in table.columns if column.is_generated)
+        for trigger in table.triggers:
+            yield from ((table.name, name) for name in _list_own_writes(trigger, table, catalog))
+        for other in sorted(_list_trigger_tables(table, catalog)):
+            yield from ((other, name) for name in _list_cell_names(catalog.tables[other]))
+            tables += [] if other in tables else [other]
 
 
 def list_cascaded_deletions(putback: Putback, catalog: Catalog) -> set[str]:
@@ -99,7 +104,35 @@ def _list_deletion_triggers(table: Table) -> Iterator[str]:
             yield from (*trigger.statements, *(f"DELETE FROM {quote_name(name)}" for name in trigger.tables))
 
 
-def _list_trigger_tables(table: str, catalog: Catalog) -> set[str]:
-    triggers = catalog.tables[table].triggers if table in catalog.tables else ()
-    names = {name for each in triggers for name in each.tables or split_words(each.sql, catalog.dialect)}
-    return (names & catalog.tables.keys()) - {table}
+def _list_cell_names(table: Table) -> list[str]:
+    return [INSERTION, DELETION, *(column.name for column in table.columns)]
+
+
+def _list_trigger_words(trigger: Trigger, catalog: Catalog) -> list[str]:
+    """Return the words of the statements that `trigger` runs, if those are known."""
+    words = split_words(trigger.sql, catalog.dialect)
+    body = words[words.index("begin") :] if "begin" in words else words
+    return body + split_words(";".join(trigger.statements), catalog.dialect)
+
+
+def _list_trigger_tables(table: Table, catalog: Catalog) -> set[str]:
+    """Return the other tables that the triggers of `table` may write."""
+    names = {name for each in table.triggers for name in each.tables or _list_trigger_words(each, catalog)}
+    return ({catalog.qualified_names.get(name, name) for name in names} & catalog.tables.keys()) - {
+        table.name
+    }
+
+
+def _list_own_writes(trigger: Trigger, table: Table, catalog: Catalog) -> list[str]:
+    """Return the columns, `INSERTION` and `DELETION` that `trigger` may write in its own `table`."""
+    is_procedural = trigger.tables is not None
+    if is_procedural and (trigger.assigned_columns is None or table.name in (trigger.tables or ())):
+        return _list_cell_names(table)
+    words = set(_list_trigger_words(trigger, catalog))
+    if table.name.rpartition(".")[2] not in words:
+        words.clear()
+    keywords = {"insert": INSERTION, "delete": DELETION, "replace": DELETION}
+    names = (words - {INSERTION, DELETION}) | {keywords[word] for word in words & keywords.keys()}
+    return [
+        name for name in _list_cell_names(table) if name in names or name in (trigger.assigned_columns or ())
+    ]
