@@ -16,7 +16,11 @@ from dejima.simulation.safety import check_copies, check_safety
 from dejima.simulation.schema import STATE_QUERY, build_alliance, open_databases
 from dejima.transactions import Statement, Status
 
-send_partial_inputs = patch.object(PartialInputFilter, "_list_possible_senders", lambda *_: [])
+send_partial_inputs = patch.multiple(
+    PartialInputFilter,
+    _list_possible_senders=lambda *_: [],
+    remove_deferred=lambda _filter, _participation, results: (results, ()),
+)
 """Makes a test's peers send at once what they would withhold, as they do after a premature release."""
 
 

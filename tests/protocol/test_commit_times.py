@@ -14,8 +14,6 @@ SCHEMA = """CREATE TABLE entry (id INTEGER PRIMARY KEY, value INTEGER); INSERT I
 SHARED_WRITE = SqlAction("UPDATE entry SET value = value + 1")
 LOCAL_WRITE = SqlAction("INSERT INTO note DEFAULT VALUES")
 
-pytestmark = pytest.mark.xfail(strict=True, reason="commit times mix two clocks")
-
 
 @pytest.fixture
 def scenario():

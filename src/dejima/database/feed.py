@@ -52,10 +52,10 @@ def _create_entry(commit: Commit) -> tuple[Any, ...]:
     if commit.migration:
         events = [each for each in commit.operations if each[1] or each[2]]
         omitted_tables = [name for name, old, new in commit.operations if not (old or new)]
-        return split_operations(commit, events), commit.timestamp, None, omitted_tables
+        return split_operations(commit, events), commit.get_wall_timestamp(), None, omitted_tables
     if commit.chunks or len(commit.operations) > MAX_FEED_ROW_COUNT:
         return _create_bounded_entry(commit, MAX_ENTRY_BYTES)
-    return split_operations(commit, commit.operations), commit.timestamp, commit.delegated_origins
+    return split_operations(commit, commit.operations), commit.get_wall_timestamp(), commit.delegated_origins
 
 
 def _create_bounded_entry(commit: Commit, max_bytes: int) -> tuple[Any, ...]:
@@ -75,7 +75,7 @@ def _create_bounded_entry(commit: Commit, max_bytes: int) -> tuple[Any, ...]:
     for table, rows in _iterate_encoded_operations(commit) if row_counts else ():
         operations += map(Raw.copy, rows) if table in row_counts else [None] * len(rows)
     steps = {name: list(filter(None, each)) for name, each in split_operations(commit, operations).items()}
-    return steps, commit.timestamp, commit.delegated_origins, omitted_tables
+    return steps, commit.get_wall_timestamp(), commit.delegated_origins, omitted_tables
 
 
 def _iterate_encoded_operations(commit: Commit) -> Iterator[tuple[str, list[Raw]]]:

@@ -169,11 +169,17 @@ class Commit(Struct, array_like=True, omit_defaults=True, gc=False):
     step_sizes: dict[int, int] | None = None
     """For a batch, the number of `operations` by step index, in execution order."""
     timestamp: int = 0
-    """Microseconds since 1970. A shared commit has its timestamp in the global order, or 0 until decided."""
+    """Microseconds on the logical clock that orders commits. A shared commit has 0 until it is decided."""
     delegated_origins: dict[int, str] | None = None
     """By step index. The origin of any other step is the coordinator, which `transaction_id` names."""
     table_image: bytes = b""
     """An encoded `TableImage` of the tables that become managed, in place of `operations`."""
+    clock_offset_seconds: int = 0
+    """How far `timestamp` is ahead of the wall clock of the commit's coordinator."""
+
+    def get_wall_timestamp(self) -> int:
+        """Return the commit time that clients see, in microseconds since 1970, or 0 until decided."""
+        return self.timestamp and self.timestamp - self.clock_offset_seconds * 1_000_000
 
     def format_step_id(self, index: int) -> str:
         """Return the transaction id that clients see for step `index`."""

@@ -96,7 +96,7 @@ class PeerAssembly:
         self._fencing = fencing = Fencing(roster, clock, outbox, random, view, recovered)
         self._consensus = consensus = Consensus(roster, clock, outbox, random, view, detector, fencing)
         self._order = order = TimestampOrder(roster, clock, outbox, recovered.timestamp)
-        self._apply_queue = apply_queue = ApplyQueue(clock, outbox, jobs, history)
+        self._apply_queue = apply_queue = ApplyQueue(clock, outbox, jobs, history, order)
         self.barrier = SnapshotBarrier(roster, outbox, fencing, groups, order, apply_queue)
 
         digester = KeyDigester(idempotency_secret)

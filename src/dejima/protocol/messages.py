@@ -58,6 +58,8 @@ class Header(_Message):
     """Of the coordinator's links, if it or a peer that forwarded this header has found them slow."""
     may_follow_younger: bool = False
     """Whether the attempt may pipeline on a younger one. If that causes a deadlock, both abort."""
+    clock_offset_seconds: int = 0
+    """See `Commit.clock_offset_seconds`."""
 
 
 class Delta(_Message, tag=1):

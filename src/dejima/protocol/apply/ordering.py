@@ -21,6 +21,10 @@ _SLOW_MARGIN_SECONDS = 0.002
 _FLOOR_RETRY_SECONDS = 0.1
 _MAX_FLOOR_LEAD_SECONDS = 0.1
 """A floor lies as far in the future as its attempt is late, so that it is not requested for every commit."""
+_MIN_CLOCK_OFFSET_SECONDS = 5
+"""Leads and small clock errors cause a lower offset. Correcting that would only disorder commit times."""
+_MAX_LOCAL_LAG_SECONDS = 5
+"""An attempt that stays undecided for longer no longer keeps the times of local commits before its own."""
 
 
 class TimestampOrder:
@@ -33,6 +37,7 @@ class TimestampOrder:
         self.released_timestamp = 0
         """Every later proposal is above it."""
         self._last_created = 0
+        self._last_local = 0
         self._skew = 0
         """How far the fastest clock that this peer has heard of is ahead of its own."""
         self._lower_bounds: dict[AttemptId, int] = {}
@@ -58,6 +63,22 @@ class TimestampOrder:
         self._last_created = max(self._last_created + 1, self.read_clock())
         return self._last_created
 
+    def create_local_timestamp(self) -> int:
+        """Return the time of a commit without other peers, between those of the shared ones around it."""
+        timestamp = min(self.read_clock(-self._clock.typical_seconds / 2), self._find_lowest_timestamp())
+        self._last_local = max(
+            int(timestamp),
+            self._last_local,
+            self.released_timestamp,
+            self.read_clock(-_MAX_LOCAL_LAG_SECONDS),
+        )
+        return self._last_local
+
+    def compute_clock_offset(self) -> int:
+        """Return the seconds by which `read_clock` is ahead of the wall clock, as after a jump."""
+        offset_seconds = round(self.read_clock() / 1e6 - self._clock.wall_time)
+        return offset_seconds if offset_seconds >= _MIN_CLOCK_OFFSET_SECONDS else 0
+
     def observe_clock(self, timestamp: int) -> None:
         """Catch up with a result of another peer's `read_clock`."""
         if (skew := timestamp - int(self._clock.now * 1e6)) > self._skew:
@@ -72,7 +93,9 @@ class TimestampOrder:
         offset_seconds = (
             min(_LEAD_FACTOR * lead_seconds, _MAX_LEAD_SECONDS) or -self._clock.typical_seconds / 2
         )
-        return max(self.released_timestamp + 1, start_timestamp, self.read_clock(offset_seconds))
+        return max(
+            self.released_timestamp + 1, self._last_local, start_timestamp, self.read_clock(offset_seconds)
+        )
 
     def add_proposal(self, attempt_id: AttemptId, proposal: int, has_lead: bool = False) -> None:
         """Record a vote. The first revision's proposal stays the bound, since any revision may commit."""
@@ -117,8 +140,11 @@ class TimestampOrder:
             self._has_new_blockers = True
 
     def has_attempt_below_barrier(self) -> bool:
-        bounds = [*self._lower_bounds.values(), *(timestamp for timestamp, _ in self._decided)]
-        return min(bounds, default=math.inf) < self.barrier
+        return self._find_lowest_timestamp() < self.barrier
+
+    def _find_lowest_timestamp(self) -> float:
+        """Return the lowest timestamp at which an attempt that is not yet released can commit."""
+        return min((self._decided[0][0] if self._decided else math.inf, *self._lower_bounds.values()))
 
     def take_ready(self) -> list[tuple[int, AttemptId]]:
         """Remove and return the (timestamp, attempt id) pairs to apply, and ask for floors that are due."""

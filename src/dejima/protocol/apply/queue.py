@@ -12,6 +12,7 @@ from dejima.changes import LockSet, RowChange
 from dejima.database.interface import Commit, OpenCommit
 from dejima.database.jobs import Apply, Procedure, Sync
 from dejima.protocol.apply.history import CommitHistory
+from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.clock import Clock
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.outbox import Outbox
@@ -61,6 +62,7 @@ class ApplyQueue:
     _outbox: Outbox
     _jobs: JobQueue
     _history: CommitHistory
+    _order: TimestampOrder
 
     def __post_init__(self) -> None:
         self.queue: deque[QueuedCommit] = deque()
@@ -88,7 +90,8 @@ class ApplyQueue:
         self.queue.append(entry)
 
     def enqueue_local(self, entry: QueuedCommit) -> None:
-        entry.commit.timestamp = int(self._clock.wall_time * 1e6)
+        entry.commit.timestamp = self._order.create_local_timestamp()
+        entry.commit.clock_offset_seconds = self._order.compute_clock_offset()
         self._outbox.log(Written(self._history.position + len(self.queue) + 1, entry.commit))
         entry.record_count = self._outbox.request_sync()
         self.queue.append(entry)

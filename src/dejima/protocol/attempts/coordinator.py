@@ -160,6 +160,7 @@ class Coordinator:
         attempt.enter_phase(CoordinatorPhase.COLLECTING)
         self._attempts.renumber_attempt(participation, number)
         header.timestamp, header.round_trip_ms = self._order.read_clock(), self._links.own_round_trip_ms
+        header.clock_offset_seconds = self._order.compute_clock_offset()
         participation.start_tick = self._clock.tick
 
     def withdraw_attempt(self, participation: ParticipantState) -> None:

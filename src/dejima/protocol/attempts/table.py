@@ -350,6 +350,7 @@ def _build_commit(
     results, batch = execution.results, participation.header.batch
     commit = Commit(format_attempt_id(participation.attempt_id), execution.operations, [])
     commit.chunks, commit.configuration = execution.chunks, execution.configuration
+    commit.clock_offset_seconds = participation.header.clock_offset_seconds
     if batch is not None:
         commit.step_sizes = {
             index: len(result.operations) for index, result in results.items() if result.operations
