@@ -120,3 +120,11 @@ def test_chained_read_only_transaction_leaves_later_ones_writable(cluster, conne
     assert get_result(connection, "SHOW transaction_read_only") == [("on",)]
     connection.execute("COMMIT")
     assert get_result(connection, INCREMENT.format(1)) == "UPDATE 1"
+
+
+def test_commit_rolls_back_after_a_statement_has_reported_the_abort(cluster, connect):
+    connection = connect()
+    connection.execute(f"BEGIN; {INCREMENT.format(1)}")
+    abort_writer(cluster)
+    results = [get_result(connection, sql) for sql in ("SELECT 1", "COMMIT", INCREMENT.format(2))]
+    assert (results, get_values(cluster)) == (["40001", "ROLLBACK", "UPDATE 1"], (7, 7, 7))

@@ -74,6 +74,7 @@ class Transaction:
         """The peer opened the backend's transaction block, and the client knows of none."""
         self.has_savepoints = self.has_effect = self.holds_locks = self.may_write = False
         self.has_unlocked_reads = self.has_failed = self.is_committing = self.is_abort_reported = False
+        self._is_replaced = False
         self.has_write = False
         """It ran a statement with `SessionStatement.has_write`."""
         self.has_session_effect = False
@@ -114,17 +115,21 @@ class Transaction:
     def check_abort(self, kind: Kind, *, executes: bool) -> None:
         """Fail a command of `kind`, like the server in a transaction that it has marked for failure.
 
-        COMMIT always fails, because the client may have discarded an earlier error.
+        After the error has reached the client, COMMIT rolls back as in any failed transaction. It fails again
+        after a ROLLBACK TO, which has not restored the transaction.
         """
         assert self.locks.error is not None
         self.is_committing = kind is Kind.COMMIT and executes
         is_failed = self.is_abort_reported and self._backend.status == wire.FAILED
-        if self.is_committing or not (self.is_cleaning_up or is_failed):
+        if self.is_committing and (self._is_replaced or not is_failed):
+            raise self.locks.error
+        if not (self.is_cleaning_up or is_failed):
             raise self.locks.error
 
     async def replace_block(self) -> None:
         """After `abort`, leave the backend in an empty transaction that has not failed."""
-        self._is_rolled_back, self.is_abort_reported = True, False
+        self._is_rolled_back = self._is_replaced = True
+        self.is_abort_reported = False
         await self._channel.run_calls(ROLLBACK, BEGIN)
 
     async def fail(self) -> None:
