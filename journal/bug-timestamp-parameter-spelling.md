@@ -16,4 +16,9 @@ while it refuses an unknown field.
 
 **Cost.** Each execution with such a parameter takes a read on a query thread. A column of mixed formats still compares as text.
 
+**Failed attempts.** An independent tester (a model, clients) broke the first version. One form for all uses of a parameter cut the
+time off a value that also went into a date column, so each use now has its own. The fingerprint of a keyed write changed with the
+column's format, so it now takes the statement as sent. A column with `Z` and optional fractions has no spelling that sorts, and a
+derived table hides the column, so both get the collation after all, without an index.
+
 **Test.** `tests/api/test_typed_values.py::test_each_type_keeps_its_meaning`, for seven clients at both kinds of member

@@ -1,9 +1,10 @@
 """What a client submits and what it gets back, independent of the client protocol."""
 
+from contextlib import suppress
 from enum import StrEnum
 from typing import Any
 
-from msgspec import Struct
+from msgspec import DecodeError, Struct, msgpack
 
 from dejima.errors import DejimaError
 
@@ -12,6 +13,7 @@ CHANGES_PARAMETER = "dejima_changes"
 """The parameters with which a connection to the SQL port continues these two SQLite functions."""
 SHORT_LIMIT_PARAMETER = "dejima_short_time_limit"
 """On SQLite, a statement with this parameter gets `statement_timeout` before it delays other writes much."""
+_ORIGINAL_PARAMETER = "dejima_original_statement"
 
 
 class Status(StrEnum):
@@ -27,6 +29,29 @@ class Statement(Struct, forbid_unknown_fields=True, gc=False):
     sql: str
     parameters: dict[str, Any] = {}
     expected_row_count: int | None = None
+
+
+def attach_original(converted: Statement, original: Statement) -> Statement:
+    """Let `restore_original` undo the conversion of parameters, which can depend on the stored rows."""
+    if converted != original:
+        values = {
+            name: value for name, value in original.parameters.items() if converted.parameters[name] != value
+        }
+        added_names = list(converted.parameters.keys() - original.parameters.keys())
+        converted.parameters[_ORIGINAL_PARAMETER] = msgpack.encode((original.sql, values, added_names))
+    return converted
+
+
+def restore_original(statement: Statement) -> Statement:
+    """Return `statement` as its client sent it."""
+    if _ORIGINAL_PARAMETER not in statement.parameters:
+        return statement
+    with suppress(TypeError, ValueError, DecodeError):  # A client may use that name itself.
+        sql, values, added_names = msgpack.decode(statement.parameters[_ORIGINAL_PARAMETER])
+        names = statement.parameters.keys() - {_ORIGINAL_PARAMETER, *added_names}
+        parameters = {name: statement.parameters[name] for name in names} | values
+        return Statement(sql, parameters, statement.expected_row_count)
+    return statement
 
 
 class StatementResult(Struct, omit_defaults=True, gc=False):

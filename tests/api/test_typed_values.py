@@ -82,6 +82,10 @@ def cluster(start_module_alliance, create_postgresql_database):
         alliance.peers[peer]["managed_tables"] = "all"
     alliance.schemas["a"] += """CREATE TABLE event (id INTEGER PRIMARY KEY, wide INTEGER, price TEXT,
         created_at DATETIME DEFAULT CURRENT_TIMESTAMP, seen_at DATETIME);
+        CREATE VIEW doubled AS SELECT id, 2 * id AS total FROM sample;
+        CREATE TABLE trip (day DATE, at TIMESTAMP, amount DECIMAL(10, 2), label TEXT);
+        CREATE TABLE ping (at TIMESTAMP);
+        INSERT INTO ping VALUES ('2027-01-08T11:00:00.123456Z'), ('2027-01-08T10:00:00Z');
         CREATE TABLE visit (at DATETIME); INSERT INTO visit VALUES ('2027-01-08T12:00:00.000+02:00');"""
     return start_module_alliance(alliance)
 
@@ -206,6 +210,19 @@ def test_jdbc_reads_rows_in_the_types_of_its_first_description(cluster, connecti
         ("SELECT id FROM sample WHERE a_date >= %s", [datetime(2027, 1, 9)], [(2,)]),
         ("SELECT count(*) FROM sample WHERE datetime(a_timestamp) < %s", [datetime(2027, 1, 8, 11)], [(1,)]),
         ("SELECT count(*) FROM visit WHERE at = %s", [datetime(2027, 1, 8, 10, tzinfo=UTC)], [(1,)]),
+        (
+            "SELECT id FROM sample, visit WHERE %s IN (at, a_timestamp)",
+            [datetime(2027, 1, 8, 10)],
+            [(1,), (2,)],
+        ),
+        ("SELECT id FROM sample WHERE a_timestamp = %s", ["2027-01-08T09:59:59.999999999Z"], [(1,)]),
+        ("SELECT count(*) FROM ping WHERE at < %s", [datetime(2027, 1, 8, 11)], [(1,)]),
+        (
+            "WITH bounds AS (SELECT %s AS since) SELECT id FROM sample, bounds WHERE a_timestamp > since",
+            [datetime(2027, 1, 8, 11)],
+            [(2,)],
+        ),
+        ("SELECT id FROM sample WHERE printf('%%.2f', a_decimal) = %s", [Decimal("12.50")], [(2,)]),
         ("SELECT id FROM sample WHERE a_json ->> 'a' = %s::bigint", ["2"], [(2,)]),
     ],
 )
@@ -218,7 +235,7 @@ def test_parameter_takes_the_type_of_its_context(connection, sql, parameters, ex
     [
         ("SELECT id FROM sample WHERE a_json ->> 'a' = %(p)s", "2", r"\$1::bigint"),
         ("SELECT id FROM sample WHERE a_date = %(p)s", "January 9", "invalid input for type date"),
-        ("SELECT id FROM sample, visit WHERE %(p)s IN (at, a_timestamp)", datetime(2027, 1, 8), "formats"),
+        ("SELECT id FROM doubled WHERE total > %(p)s", "3", r"\$1::bigint"),
     ],
 )
 def test_parameter_of_unknown_meaning_is_refused(connection, sql, value, message):
@@ -258,3 +275,34 @@ def test_client_keeps_the_scale_of_a_decimal_in_a_text_column(cluster, connectio
 )
 def test_tagged_element_of_a_postgresql_array_is_decoded(cluster, column, element):
     assert cluster.query_rows("b", f"SELECT id FROM sample WHERE {column} <> ALL (:p)", p=[element]) == [(2,)]
+
+
+def test_each_use_of_a_parameter_has_its_own_form(cluster):
+    node, parameters = (
+        cluster.manifest.peers["a"],
+        {"at": datetime(2027, 1, 9, 11, 30), "fare": Decimal("12.50")},
+    )
+    with Client(node.http_url, node.token) as client:
+        sql = "INSERT INTO trip VALUES (:at, :at, :fare, :fare) RETURNING *, 'paid ' || :fare"
+        rows = client.execute_statement(sql, parameters).results[0].rows
+    assert rows == [("2027-01-09", "2027-01-09T11:30:00", 12.5, "12.50", "paid 12.50")]
+
+
+@pytest.mark.xfail(strict=True, reason="the fingerprint has the converted parameters")
+@pytest.mark.parametrize("port", ["http", "sql"])
+def test_key_is_recognized_after_the_format_of_a_column_has_changed(cluster, connection, port):
+    node, sql = cluster.manifest.peers["a"], "DELETE FROM event WHERE seen_at < {} RETURNING id"
+    connection.execute("INSERT INTO event (id, seen_at) VALUES (1, '2027-01-08 10:00:00')")
+    with Client(node.http_url, node.token) as client:
+        for _ in range(2):
+            if port == "http":
+                parameters = {"at": datetime(2027, 1, 8, 11)}
+                rows = (
+                    client.execute_statement(sql.format(":at"), parameters, idempotency_key=port)
+                    .results[0]
+                    .rows
+                )
+            else:
+                connection.execute(f"SET dejima.idempotency_key = '{port}'")
+                rows = connection.execute(sql.format("%s"), [datetime(2027, 1, 8, 11)]).fetchall()
+            assert rows == [(1,)]

@@ -148,6 +148,9 @@ class SqliteReader:
             self._timestamp_formats[table, column] = found
         return found
 
+    def is_view(self, name: str) -> bool:
+        return name in self._catalog.views
+
     def _fetch_rows(self, sql: str) -> list[Any]:
         return self._connection.execute(self._get_statement(sql).sql).fetchall()
 

@@ -6,22 +6,26 @@ SQLite has no decimal, date or timestamp type. It orders all text after numbers,
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 from decimal import Decimal
-from typing import TYPE_CHECKING, Any, cast
+from functools import cache
+from typing import TYPE_CHECKING, Any, NamedTuple, cast
 
 from msgspec import Struct
 
 from dejima.api.postgres.emulation.inference import Description, describe_statement
-from dejima.api.postgres.emulation.type_resolver import DATETIME_RESULT
+from dejima.api.postgres.emulation.type_resolver import DATETIME_RESULT, StoredColumn
 from dejima.config.model import ColumnType
 from dejima.database.interface import Reader
+from dejima.database.timestamp_comparisons import rewrite_timestamp_comparisons
 from dejima.database.timestamp_formats import NATIVE_FORMAT, TimestampFormat
-from dejima.transactions import Refusal, RefusalError, Statement, Status
-from dejima.values import InvalidValueError, canonicalize_value
+from dejima.sql.tokens import replace_parameters
+from dejima.transactions import RefusalError, Statement, attach_original
+from dejima.values import InvalidValueError, canonicalize_value, get_collation_name
 
 if TYPE_CHECKING:
     from dejima.database.sqlite.reader import SqliteReader
 
 TEMPORAL_TYPES = ("date", "timestamp", "timestamptz")
+_COLLATION = get_collation_name(ColumnType.TIMESTAMP)
 _MIDNIGHT_SUFFIX = "T00:00:00+00:00"
 
 
@@ -36,52 +40,107 @@ def convert_numeric(text: str) -> int | float | str:
     return text
 
 
-class ParameterBinder(Struct, frozen=True):
-    description: Description
-    formats: dict[str, TimestampFormat] = {}
-    """By name, the format of the timestamps that a date or a timestamp meets."""
+class Use(NamedTuple):
+    """The context of one occurrence of a parameter."""
 
-    def convert_value(self, name: str, value: Any, type_name: str) -> Any:
-        """Return what to bind for the parameter `name`, whose `value` has `type_name`."""
-        context_type = self.description.parameter_types.get(name)
+    type_name: str | None = None
+    format: TimestampFormat | None = None
+    is_compared: bool = False
+    needs_collation: bool = False
+    """No spelling of a timestamp compares by value here."""
+
+    def convert_value(self, value: Any, type_name: str) -> Any:
+        """Return what to bind for `value`, which has `type_name`."""
         if type(value) is not str:
             return value
         if type_name == "decimal":
-            return value if context_type in ("text", "varchar") else convert_numeric(value)
-        if type_name in TEMPORAL_TYPES:
-            with suppress(InvalidValueError):
-                instant: str = canonicalize_value(value, ColumnType.TIMESTAMP)
-                is_compared = name in self.description.compared_parameters
-                if context_type == "date" and (instant.endswith(_MIDNIGHT_SUFFIX) or not is_compared):
-                    return instant.partition("T")[0]
-                if name in self.formats:
-                    return self.formats[name].format_value(instant)
+            return value if self.type_name in ("text", "varchar") else convert_numeric(value)
+        with suppress(InvalidValueError):
+            instant: str = canonicalize_value(value, ColumnType.TIMESTAMP)
+            if self.type_name == "date" and (instant.endswith(_MIDNIGHT_SUFFIX) or not self.is_compared):
+                return instant.partition("T")[0]
+            if self.format:
+                return self.format.format_value(instant)
+            if value.endswith("Z") and self.type_name in TEMPORAL_TYPES:
+                return instant  # A whole second with Z would sort after its fractions.
         return value
+
+
+class ParameterBinder(Struct, frozen=True):
+    description: Description
+    uses: dict[str, list[Use]] = {}
+    """By parameter name, in the order of the text."""
+    ambiguous_names: set[str] = set()
+    """The parameters that have no type, and are compared with a value to which SQLite converts nothing."""
+
+    def convert_statement(self, statement: Statement, type_names: Mapping[str, str]) -> Statement:
+        """Return `statement` with its parameters of `type_names` converted for each of their uses."""
+        parameters, texts = statement.parameters.copy(), dict[str, list[str]]()
+        for name, type_name in type_names.items():
+            uses = self.uses.get(name) or [Use()]
+            values = [use.convert_value(statement.parameters[name], type_name) for use in uses]
+            parameters[name] = values[0]
+            for index, (use, value) in enumerate(zip(uses, values, strict=True)):
+                own_name = name if value == values[0] else _get_use_name(name, index)
+                parameters[own_name] = value
+                is_collated = use.needs_collation and type_name != "decimal"
+                texts.setdefault(name, []).append(
+                    f"(:{own_name} COLLATE {_COLLATION})" if is_collated else f":{own_name}"
+                )
+        sql = statement.sql
+        if any(text != f":{name}" for name in texts for text in texts[name]):
+            remaining = {name: iter(each) for name, each in texts.items()}
+            sql = replace_parameters(
+                sql, "sqlite", lambda name: next(remaining.get(name, iter(())), f":{name}")
+            )
+            sql = rewrite_timestamp_comparisons(sql)
+        return Statement(sql, parameters, statement.expected_row_count)
+
+
+def _get_use_name(name: str, index: int) -> str:
+    return f"{name}_use_{index}" if index else name
 
 
 def create_binder(reader: Reader, sql: str, temporal_names: Collection[str]) -> ParameterBinder:
     """Describe `sql`, whose parameters `temporal_names` are dates or timestamps whatever their context."""
-    description, formats = describe_statement(reader, sql), {}
-    columns_by_name = {
-        name: columns
-        for name, columns in description.parameter_columns.items()
-        if name in temporal_names or description.parameter_types.get(name) in TEMPORAL_TYPES
-    }
+    use_names: dict[str, list[str]] = {}
+
+    def rename_use(name: str) -> str:
+        names = use_names.setdefault(name, [])
+        names.append(_get_use_name(name, len(names)))
+        return f":{names[-1]}"
+
+    description, split_sql = describe_statement(reader, sql), replace_parameters(sql, "sqlite", rename_use)
+    split = description if split_sql == sql else describe_statement(reader, split_sql)
     sqlite_reader = cast("SqliteReader", reader)
-    column_formats = {
-        column: NATIVE_FORMAT if column == DATETIME_RESULT else sqlite_reader.find_timestamp_format(*column)
-        for column in set().union(*columns_by_name.values())
-    }
-    for name, columns in columns_by_name.items():
-        if len(found := set(filter(None, map(column_formats.get, columns)))) > 1:
-            message = (
-                f"parameter {name} is used with timestamps of different formats: "
-                "pass it once for each column, or compare by julianday()"
+
+    @cache
+    def find_format(column: StoredColumn) -> TimestampFormat | None:
+        return NATIVE_FORMAT if column == DATETIME_RESULT else sqlite_reader.find_timestamp_format(*column)
+
+    def describe_use(name: str, is_temporal: bool) -> Use:
+        type_name, is_compared = split.parameter_types.get(name), name in split.compared_parameters
+        formats = set(map(find_format, split.parameter_columns.get(name, ()))) if is_temporal else set()
+        found = formats.pop() if len(formats) == 1 else None
+        is_ordered = found is not None and (found.suffix != "Z" or found.min_fraction_digit_count > 0)
+        needs_collation = is_compared or name in split.derived_parameters
+        return Use(type_name, found, is_compared, needs_collation and not is_ordered and type_name != "date")
+
+    uses = {
+        name: [
+            describe_use(
+                each, name in temporal_names or description.parameter_types.get(name) in TEMPORAL_TYPES
             )
-            raise RefusalError(Refusal(Status.INVALID, "unsupported_feature", message, ""))
-        if found:
-            formats[name] = found.pop()
-    return ParameterBinder(description, formats)
+            for each in names
+        ]
+        for name, names in use_names.items()
+    }
+    ambiguous_names = description.ambiguous_parameters | {
+        name
+        for name in description.compared_parameters
+        if any(sqlite_reader.is_view(each.table) for each in description.parameter_columns[name])
+    }
+    return ParameterBinder(description, uses, ambiguous_names - description.parameter_types.keys())
 
 
 def bind_statement(reader: Reader, statement: Statement, type_names: Mapping[str, str]) -> Statement:
@@ -90,11 +149,6 @@ def bind_statement(reader: Reader, statement: Statement, type_names: Mapping[str
         reader.describe_statement(statement.sql)
     except RefusalError:  # Its execution reports that.
         return statement
-    binder = create_binder(
-        reader, statement.sql, [name for name in type_names if type_names[name] != "decimal"]
-    )
-    parameters = {
-        name: binder.convert_value(name, value, type_names.get(name, ""))
-        for name, value in statement.parameters.items()
-    }
-    return Statement(statement.sql, parameters, statement.expected_row_count)
+    temporal_names = [name for name in type_names if type_names[name] != "decimal"]
+    converted = create_binder(reader, statement.sql, temporal_names).convert_statement(statement, type_names)
+    return attach_original(converted, statement)

@@ -1,7 +1,7 @@
 """Runs COPY FROM STDIN as multi-row INSERT statements of the current transaction."""
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import partial
 from itertools import chain, islice
@@ -20,7 +20,7 @@ from dejima.api.postgres.emulation.values import CONVERTED_TYPES, OIDS_BY_NAME, 
 from dejima.api.postgres.errors import FatalError, SqlError, check_limit
 from dejima.database.interface import Reader
 from dejima.sql.text import quote_name, quote_names
-from dejima.transactions import RefusalError, Statement
+from dejima.transactions import RefusalError, Statement, attach_original
 
 VALUES_PER_INSERT = 500
 NUMBER_OIDS = (
@@ -42,10 +42,14 @@ async def receive_copy(
     columns = list(column_oids)
     format_code = int(statement.format == "binary")
     await connection.send_data(messages.CopyInResponse(format_code, [format_code] * len(columns)).to_wire())
-    rows = _decode_rows(statement, await _receive_data(connection), list(column_oids.values()), binder)
+    rows = _decode_rows(statement, await _receive_data(connection), list(column_oids.values()))
     row_count, execution = 0, None
     while batch := list(islice(rows, max(1, VALUES_PER_INSERT // len(columns)))):
-        execution = Execution(_create_insert(statement.table, columns, batch), is_write=True, tag="INSERT 0")
+        converted = [_convert_times(row, column_oids.values(), binder) for row in batch]
+        insert = attach_original(
+            *(_create_insert(statement.table, columns, each) for each in (converted, batch))
+        )
+        execution = Execution(insert, is_write=True, tag="INSERT 0")
         transactions.queue_execution(execution)
         row_count += len(batch)
         check_limit(
@@ -87,29 +91,28 @@ async def _receive_data(connection: SqlConnection) -> bytes:
                 raise FatalError(errors.PROTOCOL_VIOLATION, f"{type(unexpected).__name__} during COPY")
 
 
-def _decode_rows(
-    statement: CopyStatement, data: bytes, oids: list[int], binder: ParameterBinder
-) -> Iterator[list[Any]]:
+def _decode_rows(statement: CopyStatement, data: bytes, oids: list[int]) -> Iterator[list[Any]]:
     row_number = 1
-    temporal_types = {
-        index: name
-        for index, oid in enumerate(oids)
-        if (name := CONVERTED_TYPES.get(oid, "")) in TEMPORAL_TYPES
-    }
     try:
         for fields in parse_rows(statement, data):
             if len(fields) != len(oids):
                 raise SqlError(errors.BAD_COPY_FILE_FORMAT, f"{len(fields)} fields; expected {len(oids)}")
-            row = [
+            yield [
                 _decode_field(field, oid, statement.format == "binary")
                 for field, oid in zip(fields, oids, strict=True)
             ]
-            for index, type_name in temporal_types.items():
-                row[index] = binder.convert_value(get_parameter_name(index), row[index], type_name)
-            yield row
             row_number += 1
     except SqlError as error:
         raise SqlError(error.sqlstate, f"COPY {statement.table}, row {row_number}: {error}") from None
+
+
+def _convert_times(row: list[Any], oids: Iterable[int], binder: ParameterBinder) -> list[Any]:
+    return [
+        uses[0].convert_value(value, type_name)
+        if (type_name := CONVERTED_TYPES.get(oid, "")) in TEMPORAL_TYPES
+        else value
+        for value, oid, uses in zip(row, oids, binder.uses.values(), strict=True)
+    ]
 
 
 def _decode_field(field: bytes | None, oid: int, is_binary: bool) -> Any:

@@ -30,6 +30,8 @@ class Description(Struct, frozen=True):
     """The parameters that are operands of a comparison."""
     ambiguous_parameters: set[str] = set()
     """Those without a type that are compared with a computed value."""
+    derived_parameters: set[str] = set()
+    """Those in a column of a derived table, whose uses are not followed."""
 
 
 def describe_statement(reader: Reader, sql: str) -> Description:
@@ -94,6 +96,8 @@ def _describe_parameter(placeholder: exp.Expr, resolver: TypeResolver, descripti
     description.parameter_columns.setdefault(name, set()).update(resolver.find_columns(placeholder))
     if find_predicate(placeholder):
         description.compared_parameters.add(name)
+    elif not description.parameter_columns[name] and placeholder.find_ancestor(exp.CTE, exp.From, exp.Join):
+        description.derived_parameters.add(name)
 
 
 def _get_outputs(statement: exp.Expr) -> list[exp.Expr]:

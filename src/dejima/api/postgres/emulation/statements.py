@@ -6,6 +6,7 @@ from functools import lru_cache, partial
 from itertools import zip_longest
 from typing import Any
 
+from msgspec import structs
 from pygwire import messages
 
 from dejima.api.postgres import errors
@@ -19,7 +20,7 @@ from dejima.api.postgres.emulation.inference import (
 )
 from dejima.api.postgres.emulation.transaction import Execution, TransactionManager
 from dejima.api.postgres.errors import SqlError
-from dejima.transactions import Statement, StatementResult
+from dejima.transactions import Statement, StatementResult, attach_original
 
 WRITE_TAGS = {
     "INSERT": "INSERT 0",
@@ -95,7 +96,7 @@ class PreparedStatement:
             raise SqlError(errors.PROTOCOL_VIOLATION, message)
         if self._binder and self._find_temporal_names():  # A column may have got its first values since.
             binder = await self._fetch_binder(transactions)
-            self._binder = ParameterBinder(self._binder.description, binder.formats)
+            self._binder = structs.replace(self._binder, uses=binder.uses)
         elif self._untyped_indexes or self._find_converted_types():
             await self.describe(transactions)
         parameters: dict[str, Any] = dict(self.translation.constants)
@@ -105,19 +106,22 @@ class PreparedStatement:
             if (cast := self.translation.casts.get(index)) and cast != (oid, ()):
                 value = cast.convert_value(value)
             parameters[syntax.get_parameter_name(index)] = value
-        if self._binder:
-            self._check_untyped_values(parameters, self._binder.description)
-            for name, type_name in self._find_converted_types().items():
-                parameters[name] = self._binder.convert_value(name, parameters[name], type_name)
-        return Statement(self.translation.sql, parameters)
+        statement = Statement(self.translation.sql, parameters)
+        if self._binder is None:
+            return statement
+        self._check_untyped_values(parameters, self._binder.ambiguous_names)
+        types = self._find_converted_types()
+        converted = self._binder.convert_statement(statement, types)
+        # A stored key's fingerprint has a decimal as it was bound, which depends only on the schema.
+        parameters |= {name: converted.parameters[name] for name in types if types[name] == "decimal"}
+        return attach_original(converted, statement)
 
-    def _check_untyped_values(self, parameters: dict[str, Any], description: Description) -> None:
+    def _check_untyped_values(self, parameters: dict[str, Any], ambiguous_names: set[str]) -> None:
         """Refuse a text that may stand for a number or a boolean, where SQLite would compare it as text."""
         for index in self._untyped_indexes:
             name = syntax.get_parameter_name(index)
             if (
-                name in description.ambiguous_parameters
-                and name not in description.parameter_types
+                name in ambiguous_names
                 and (text := parameters[name])
                 and (values.NUMBER_PATTERN.fullmatch(text) or text in ("true", "false"))
             ):
@@ -206,7 +210,8 @@ class Portal:
                 for index, (declared_type, is_binary) in enumerate(columns)
             ]
         names, column_types = self.prepared.sent_columns
-        if names != result.columns:
+        is_rewritten = self.execution.statement.sql != self.prepared.translation.sql
+        if len(names) != len(result.columns) or not (is_rewritten or names == result.columns):
             raise SqlError(errors.FEATURE_NOT_SUPPORTED, "the result columns changed after Describe")
         return column_types
 

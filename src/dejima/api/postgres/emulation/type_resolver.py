@@ -30,7 +30,7 @@ TYPE_PRESERVING_NODES = (
     *(exp.Coalesce, exp.Nullif, exp.Max, exp.Min, exp.Greatest, exp.Least),
 )
 """Nodes whose operands have the type of their result."""
-FUNCTION_TYPES = {"julianday": "float", "total": "float", "unixepoch": "decimal"}
+FUNCTION_TYPES = {"julianday": "float", "total": "float", "unixepoch": "decimal", "printf": "text"}
 """Of SQLite's functions that sqlglot lacks. With `subsec`, `unixepoch` has a fraction."""
 
 Columns = tuple[tuple[str, str | None], ...]
@@ -119,7 +119,7 @@ class TypeResolver:
             yield self.get_type(parent) or "text"
         elif isinstance(parent, exp.Limit | exp.Offset) or node.arg_key in ("start", "length", "decimals"):
             yield "bigint"
-        elif isinstance(parent, exp.Like | exp.ILike | exp.Glob):
+        elif isinstance(parent, exp.Like | exp.ILike | exp.Glob | exp.DPipe | exp.Concat | exp.ConcatWs):
             yield "text"
         elif isinstance(parent, exp.Connector | exp.Not | exp.Where | exp.Having) or node.arg_key == "on":
             yield "boolean"

@@ -63,6 +63,9 @@ def _parse_instant(text: str) -> Any:
     """Convert a time with an offset to UTC. A number stays, as SQLite applications may store times so."""
     if NUMBER_PATTERN.fullmatch(text):
         return text
+    if excess := re.search(r"(?<=\.[0-9]{6})[0-9]++", text):  # PostgreSQL rounds to microseconds.
+        truncated = datetime.fromisoformat((text[: excess.start()] + text[excess.end() :]).strip())
+        text = (truncated + MICROSECOND * (excess[0] >= "5")).isoformat()
     instant = canonicalize_value(text.strip(), ColumnType.TIMESTAMP)
     return text if _remove_offset(text) == text else instant
 
@@ -84,7 +87,7 @@ def _parse_date(text: str) -> str:
 
 def _parse_time(text: str) -> str:
     text = _remove_offset(re.sub(r"\d{4}-\d\d-\d\d[ T]", "", text, count=1))
-    if not NUMBER_PATTERN.fullmatch(text):
+    if not NUMBER_PATTERN.fullmatch(text) and text not in ("24:00", "24:00:00"):
         time.fromisoformat(text)
     return text
 
