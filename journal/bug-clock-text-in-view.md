@@ -15,4 +15,7 @@ write that stores such a word in a column that reaches a conversion is rejected.
 **Cost.** Tables with such a column take no column-copy shortcut. On SQLite, a word that an expression assembles or extracts from
 a longer text is not found.
 
+**Follow-up.** An independent tester (a model, rules) found that JSON columns were not checked, and that free text with the word
+was rejected. The check now takes a whole value or a whole JSON string.
+
 **Test.** `tests/database/test_equal_copies.py::test_view_with_a_clock_literal_is_refused` and the next test

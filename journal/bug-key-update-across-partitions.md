@@ -14,4 +14,7 @@ notice, on which the capture merges the two operations into one update.
 **Cost.** One more notice per moved row. A move is refused if a `BEFORE INSERT` trigger writes the same table in between. In a
 large statement, a write of any managed table there can cause that refusal.
 
+**Failed attempt.** The notice first had no image, so a trigger's deletion of another row was taken for the move's. An
+independent tester (a model, rules) showed that.
+
 **Test.** `tests/database/test_key_updates.py::test_key_update_across_partitions`

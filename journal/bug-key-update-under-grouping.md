@@ -15,4 +15,7 @@ its group.
 
 **Cost.** None measured.
 
+**Follow-up.** An independent tester (a model, rules) found that join equalities and casts of integers hid the unique key, and
+that a receiver whose view merges rows never counted as having private data. Both are fixed.
+
 **Test.** `tests/database/test_key_updates.py::test_key_update_under_a_view_that_groups_by_a_unique_key`

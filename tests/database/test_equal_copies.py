@@ -154,3 +154,15 @@ def test_derived_putback_converts_to_the_type_of_the_column(
     for before, after in [(None, (1, first)), ((1, first), (1, second))]:
         member.apply_trial(member.run_incoming(("g", [("t", (1,), before, after)])))
         assert list(member.database.scan_shared_table("g", "t")) == [after]
+
+
+@ON_POSTGRESQL
+@pytest.mark.parametrize("sql_type", ["jsonb", "text"])
+def test_only_a_whole_json_string_stands_for_the_current_time(open_member, sql_type):
+    view = "SELECT id, CAST(CAST(details AS jsonb) ->> 'at' AS timestamptz) AS at FROM item"
+    member = open_member(
+        f"CREATE TABLE item (id int PRIMARY KEY, details {sql_type})",
+        define_share("g.t", "id, at:timestamp", view, **READ_ONLY),
+    )
+    member.commit_statements("""INSERT INTO item VALUES (1, '{"at": "2027-01-09", "now": "call me now"}')""")
+    assert member.get_refusal("""INSERT INTO item VALUES (2, '{"at": "now"}')""").code == "invalid_value"

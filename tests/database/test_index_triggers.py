@@ -182,3 +182,16 @@ def test_index_statements_do_not_count_toward_the_limit_of_the_feed(tmp_path, mo
         member.commit_statements(STATEMENTS[0])
         [commit] = member.reader.read_changes(0, 10)
     assert [len(changes) for changes in commit.transactions.values()] == [3]
+
+
+def test_replayed_statement_keeps_the_affinity_and_the_collation_of_its_values(sqlite_url):
+    schema = """CREATE TABLE page (id INTEGER PRIMARY KEY, visibility TEXT COLLATE NOCASE);
+        CREATE VIRTUAL TABLE search USING fts5(page_id);
+        CREATE TRIGGER add_page AFTER INSERT ON page BEGIN
+            INSERT INTO search SELECT CAST(new.id AS TEXT) WHERE new.visibility = 'public'; END;
+        CREATE TRIGGER remove_page AFTER DELETE ON page
+            BEGIN DELETE FROM search WHERE page_id = old.id; END;"""
+    with closing(Member(sqlite_url, schema)) as member:
+        member.commit_statements("INSERT INTO page VALUES (1, 'public'), (2, 'Public'), (3, 'private')")
+        member.commit_statements("DELETE FROM page WHERE id = 1")
+        assert member.select_rows("SELECT page_id FROM search") == [("2",)]

@@ -41,6 +41,7 @@ def open_origin(open_member):
     [
         "SELECT DISTINCT id, note FROM item",
         "SELECT id, max(note) AS note FROM item GROUP BY id",
+        "SELECT DISTINCT CAST(id AS bigint) AS id, note FROM item",
         "SELECT id, note FROM (SELECT DISTINCT id + 0 AS id, note FROM item) AS inner_item",
     ],
 )
@@ -209,3 +210,64 @@ def test_conflict_clause_does_not_replace_a_row(open_member, open_origin, sql, e
     refusal = submit_statements(origin, receiver, sql)
     assert (refusal and refusal.code) == expected_code
     assert receiver.select_rows("SELECT id, cost FROM item WHERE id < 4") == [(1, 10), (2, 20), (3, 30)]
+
+
+def test_key_update_under_a_view_that_groups_by_a_joined_key(open_member):
+    legs = """CREATE TABLE leg (id int PRIMARY KEY, item_id int REFERENCES item ON UPDATE CASCADE);
+        INSERT INTO leg VALUES (1, 1), (2, 2)"""
+    view = "SELECT item_id AS id, max(note) AS note FROM leg JOIN item ON item.id = item_id GROUP BY item_id"
+    origin = open_member(ITEM_SCHEMA + legs, define_share("g.t", "id, note:text", view, **READ_ONLY))
+    receiver = open_member(REPAIR_SCHEMA, ITEM_SHARE, url=MEMORY_URL)
+    assert submit_statements(origin, receiver, "UPDATE item SET id = 3 WHERE id = 1") is None
+    assert receiver.select_rows(REPAIR_QUERY) == [(3, "x", 50), (2, "y", 60)]
+
+
+@pytest.mark.parametrize(
+    "view",
+    [
+        "SELECT DISTINCT item_id AS id, note FROM label",
+        "SELECT id, label.note FROM item LEFT JOIN label ON item_id = id AND kind = 'day'",
+    ],
+)
+def test_replacement_is_refused_for_private_data_in_a_merged_or_filtered_table(
+    open_member, open_origin, view
+):
+    schema = """CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1), (2);
+        CREATE TABLE label (item_id int, kind text, note text, cost int, PRIMARY KEY (item_id, kind));
+        INSERT INTO label VALUES (1, 'day', 'x', 50), (2, 'day', 'y', 60)"""
+    options = {
+        "on_insert": """INSERT INTO item VALUES (new.id);
+            INSERT INTO label VALUES (new.id, 'day', new.note, NULL)""",
+        "on_delete": f"{WRITTEN_DELETE}; DELETE FROM label WHERE item_id = old.id",
+    }
+    receiver = open_member(schema, define_share("g.t", "id, note:text", view, **options))
+    origin = open_origin(ITEM_SCHEMA, "id, note:text")
+    assert (
+        submit_statements(origin, receiver, "UPDATE item SET id = 3 WHERE id = 1").code == "putback_rejected"
+    )
+
+
+@pytest.mark.parametrize("database_url", ["postgresql"], indirect=True)
+def test_move_is_not_paired_with_the_deletion_of_a_trigger(open_member):
+    trigger = """CREATE FUNCTION purge() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN DELETE FROM item WHERE id = 2; RETURN NEW; END $$;
+        CREATE TRIGGER t BEFORE INSERT ON item FOR EACH ROW EXECUTE FUNCTION purge()"""
+    member = open_member(PARTITIONED_SCHEMA + trigger, ITEM_SHARE)
+    assert member.get_refusal("UPDATE item SET id = 11 WHERE id = 1").code == "uncaptured_effect"
+
+
+@pytest.mark.parametrize("database_url", ["sqlite"], indirect=True)
+@pytest.mark.parametrize(
+    ("body", "key", "expected_code"),
+    [
+        ("UPDATE item SET cost = 0 WHERE id = 4", 3, "unique_violation"),
+        ("DELETE FROM item WHERE id = 4", 5, None),
+    ],
+)
+def test_trigger_neither_hides_nor_imitates_a_replaced_row(open_member, body, key, expected_code):
+    schema = f"""CREATE TABLE item (id INTEGER PRIMARY KEY ON CONFLICT REPLACE, pooled boolean, cost int);
+        INSERT INTO item VALUES (3, false, 30), (4, false, 40);
+        CREATE TRIGGER t BEFORE INSERT ON item BEGIN {body}; END"""
+    member = open_member(schema, define_share("g.t", "id", "SELECT id FROM item WHERE pooled"))
+    refusal = member.run_incoming(("g", [("t", (key,), None, (key,))])).steps[0].refusal
+    assert (refusal and refusal.code) == expected_code

@@ -98,10 +98,24 @@ class SharedView:
             return self._execute_rule(sql, parameters)
         start = len(self._backend.operations)
         rows = self._execute_rule(sql, parameters)
-        operations = (each for each in self._backend.operations[start:] if each[0] in self.replacing_tables)
-        if (first := next(operations, None)) and first[2] is None:
-            raise StepError(*UNIQUE_VIOLATION, f"ON CONFLICT REPLACE would delete a row of {first[0]}")
+        deleted: list[tuple[str, Row]] = []
+        for table, old, new in self._backend.operations[start:]:
+            if old and not new and table in self.replacing_tables:
+                deleted.append((table, old))
+            elif new and any(name == table and self._may_conflict(table, row, new) for name, row in deleted):
+                raise StepError(*UNIQUE_VIOLATION, f"ON CONFLICT REPLACE would delete a row of {table}")
         return rows
+
+    def _may_conflict(self, table: str, left: Row, right: Row) -> bool:
+        """Return whether two images may have the same value in a unique index."""
+        columns = self._backend.layouts[table].columns
+        equal_columns = {
+            name
+            for name, *values in zip(columns, left, right, strict=True)
+            if None not in values and len({_fold_text(value) for value in values}) == 1
+        }
+        indexes = (index for index in self._catalog.tables[table].indexes if index.is_unique)
+        return any(equal_columns.issuperset(filter(None, index.columns)) for index in indexes)
 
     @cached_property
     def _written_statements(self) -> set[str]:
@@ -160,6 +174,11 @@ class SharedView:
 
     def build_duplicate_error(self, key: Row) -> StepError:
         return StepError("duplicate_key", f"{self.label}: two rows have the same key", f"key={key!r:.200}")
+
+
+def _fold_text(value: object) -> object:
+    """Remove the differences that SQLite's NOCASE and RTRIM ignore."""
+    return value.lower().rstrip(" ") if isinstance(value, str) else value
 
 
 def get_sql_name(share: Share) -> str:

@@ -229,8 +229,8 @@ class Capture:
         if self.is_over_limit or (table == _NOTIFICATION_TABLE and not self.get_handler_functions):
             return
         try:
-            if message == b"M":
-                self._merge_move(table)
+            if message.startswith(b"M"):
+                self._merge_move(table, message[1:])
                 return
             if not self._may_continue_move(table, message):
                 self._pack_notices()
@@ -255,11 +255,12 @@ class Capture:
         last_table, _, last_message = self._row_notices[-1] if self._row_notices else (b"", b"", b"")
         return last_table == table and (last_message[:1], message[:1]) == (b"D", b"I")
 
-    def _merge_move(self, table: bytes) -> None:
+    def _merge_move(self, table: bytes, old_image: bytes) -> None:
         """Make one update of the deletion and the insertion that have moved a row to another partition."""
         notices = self._row_notices
         indexes = list(islice((n for n in reversed(range(len(notices))) if notices[n][0] == table), 2))
-        if [notices[index][2][:1] for index in indexes] != [b"I", b"D"]:
+        changes = [notices[index][2] for index in indexes]
+        if changes[1:] != [b"D" + old_image] or not changes[0].startswith(b"I"):
             raise build_effect_error("a trigger writes other rows while a row moves to another partition")
         (_, new_row_id, new), (_, old_row_id, old) = map(notices.pop, indexes)
         notices.append((table, old_row_id + _ROW_ID_SEPARATOR + new_row_id, b"M" + old[1:] + new[1:]))

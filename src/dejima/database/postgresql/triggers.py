@@ -152,7 +152,7 @@ def define_capture_trigger(table: StoredTable, event: str) -> TriggerDefinition:
     if event == "UPDATE" and table.is_partitioned:
         # A row that changes partition is deleted and inserted, and then also updated in the root.
         is_partition = f"OLD.tableoid NOT IN (0, {quote_text(table.sql_name)}::regclass::oid)"
-        move_arguments = f"{quote_text(table.name)}, 'M', 0, NULL, NULL, ''::text, ''::text"
+        move_arguments = f"{quote_text(table.name)}, 'M', 0, NULL, NULL, OLD.*, NULL::text"
         move = f"{OWN_SCHEMA}.dejima_capture_row({move_arguments})"
         call = f"CASE WHEN OLD.tableoid = NEW.tableoid AND {is_partition} THEN {call} ELSE NOT {move} END"
     return TriggerDefinition(

@@ -9,6 +9,7 @@ from typing import Any
 
 from dejima.database.backend import Operation
 from dejima.database.origin import ORIGIN_FUNCTION
+from dejima.database.sqlite.schema import StoredTable
 from dejima.sql.catalog import INDEX_STATEMENT_TABLE
 from dejima.sql.text import quote_text
 from dejima.sql.tokens import Tokens
@@ -18,12 +19,14 @@ EMPTY_INDEX_STATEMENT: Operation = INDEX_STATEMENT_TABLE, None, ("",)
 RECORD_FUNCTION = "dejima_internal_record_index_statement"
 EXECUTE_FUNCTION = "dejima_internal_execute_index_statement"
 """Both take the new image of an operation."""
+_COMPARISON_TOKENS = ("=", "==", "<", ">", "<=", ">=", "<>", "!=", "!", "is")
 
 
 class IndexStatement:
     """One INSERT, UPDATE or DELETE of a trigger, in a form that can run outside the trigger."""
 
-    def __init__(self, trigger_sql: str) -> None:
+    def __init__(self, trigger_sql: str, table: StoredTable | None) -> None:
+        """`table` is that of the trigger, or None for a view."""
         tokens = Tokens(trigger_sql)
         self._is_insert = tokens[0] in ("insert", "replace")
         self.arguments: list[str] = []
@@ -34,7 +37,8 @@ class IndexStatement:
             if stop := _find_argument_end(tokens, index):
                 if (argument := tokens.get_text(index, stop)) not in self.arguments:
                     self.arguments.append(argument)
-                replacement = f" ?{self.arguments.index(argument) + 1} "
+                parameter = f"?{self.arguments.index(argument) + 1}"
+                replacement = f" {_add_column_properties(parameter, tokens, index, table)} "
             elif (tokens[index], tokens[index + 1]) == ("raise", "("):  # The trial has not reached it.
                 stop, replacement = tokens.find_token(index + 2) + 1, " NULL "
             else:
@@ -69,6 +73,28 @@ def _find_argument_end(tokens: Tokens, index: int) -> int:
     name, following = tokens.get_name(index), tokens[index + 1]
     is_column = name in ("old", "new") and following == "." and tokens[index - 1] != "."
     return index + 3 if is_column or (name, following) == (ORIGIN_FUNCTION, "(") else 0
+
+
+def _add_column_properties(parameter: str, tokens: Tokens, index: int, table: StoredTable | None) -> str:
+    """Make `parameter` compare like the value of OLD or NEW at token `index`.
+
+    Such a value has the collation of its column, which yields to a column on the left. Only a rowid has an
+    affinity.
+    """
+    if table is None or tokens[index + 1] != ".":
+        return parameter
+    name = tokens.get_name(index + 2)
+    column = next((each for each in table.definition.columns if each.name == name), None)
+    if column is None or name == table.rowid_column:
+        return f"CAST({parameter} AS INTEGER)"
+    operator_start = index
+    while tokens[operator_start - 1] in _COMPARISON_TOKENS:
+        operator_start -= 1
+    left = tokens[operator_start - 1]
+    follows_column = operator_start < index and (left.isidentifier() or left[:1] in '"`[')
+    return (
+        f"({parameter} COLLATE {column.collation})" if column.collation and not follows_column else parameter
+    )
 
 
 def has_index_statement(operations: Iterable[Any]) -> bool:

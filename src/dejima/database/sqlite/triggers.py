@@ -49,7 +49,7 @@ def create_trigger_copies(
 
 def create_replay_copies(connection: apsw.Connection, tables: dict[str, StoredTable]) -> set[str]:
     """Create or replace the replay copies, and return the names of both copies of their triggers."""
-    build_copy = partial(_build_replay_copy, list_virtual_tables(connection))
+    build_copy = partial(_build_replay_copy, tables, list_virtual_tables(connection))
     trigger_lists = [table.definition.triggers for table in tables.values()]
     names = _create_copies(connection, _REPLAY_PREFIX, trigger_lists, build_copy)
     return {prefix + name for prefix in (_COPY_PREFIX, _REPLAY_PREFIX) for name in names}
@@ -86,6 +86,7 @@ class _TriggerParts(NamedTuple):
     header: str
     condition: str
     body: str
+    table: str
 
 
 def _split_trigger(trigger: Trigger) -> _TriggerParts:
@@ -97,7 +98,10 @@ def _split_trigger(trigger: Trigger) -> _TriggerParts:
     header_end = min(tokens.find_token(table, "when"), body)
     condition = tokens.get_text(header_end + 1, body) if header_end < body else "1"
     return _TriggerParts(
-        tokens.get_text(3, header_end), condition, tokens.get_text(body + 1, len(tokens.items) - 2)
+        tokens.get_text(3, header_end),
+        condition,
+        tokens.get_text(body + 1, len(tokens.items) - 2),
+        tokens.get_name(table + 2 * (tokens[table + 1] == ".")),
     )
 
 
@@ -106,17 +110,22 @@ def _build_trial_copy(
 ) -> str:
     body = parts.body
     if index_statements := _list_index_statements(virtual_tables, parts):
+        table = tables.get(parts.table)
         body = "".join(
-            f"{sql}; {IndexStatement(sql).build_recording()}; " if sql in index_statements else f"{sql}; "
+            f"{sql}; {IndexStatement(sql, table).build_recording()}; "
+            if sql in index_statements
+            else f"{sql}; "
             for sql in split_statements(body, "sqlite")
         )
     sql = f"{parts.header} WHEN {IS_CAPTURING_FUNCTION}() AND ({parts.condition}) BEGIN {body} END"
     return rewrite_inserts(sql, tables)
 
 
-def _build_replay_copy(virtual_tables: Collection[str], parts: _TriggerParts) -> str:
+def _build_replay_copy(
+    tables: dict[str, StoredTable], virtual_tables: Collection[str], parts: _TriggerParts
+) -> str:
     calls = [
-        IndexStatement(sql).build_call(EXECUTE_FUNCTION)
+        IndexStatement(sql, tables.get(parts.table)).build_call(EXECUTE_FUNCTION)
         for sql in _list_index_statements(virtual_tables, parts)
     ]
     condition = f"{NEEDS_REPLAY_COPIES_FUNCTION}() AND ({parts.condition})"

@@ -13,16 +13,20 @@ from dejima.sql.tokens import split_tokens
 from dejima.sql.tree import exp
 
 _POSTGRES_CLOCK_PATTERN = re.compile(r"\b(now|today|tomorrow|yesterday)\b", re.IGNORECASE)
-_SQLITE_CLOCK_TEXTS = SQLITE_CLOCK_ARGUMENTS | {"subsec", "subsecond"}
-_TEXT_TYPE_PATTERN = re.compile("text|char")
+_STORED_PATTERNS = {
+    dialect: re.compile(rf'(\A|")\s*+({words})\s*+(\Z|"(?!\s*:))', re.IGNORECASE)
+    for dialect, words in (
+        ("sqlite", "|".join([*sorted(SQLITE_CLOCK_ARGUMENTS), "subsecond", "subsec"])),
+        ("postgres", r"[\d:. ]*+(now|today|tomorrow|yesterday)[-+\d:., ]*+(am|pm|z|utc|allballs)?"),
+    )
+}
+_TEXT_TYPE_PATTERN = re.compile("text|char|json")
 
 
 def is_clock_text(value: object, dialect: str) -> bool:
-    if not isinstance(value, str):
-        return False
-    if dialect == "sqlite":
-        return value.strip().lower() in _SQLITE_CLOCK_TEXTS
-    return _POSTGRES_CLOCK_PATTERN.search(value) is not None
+    """Return whether the stored `value`, or a JSON string in it, stands for the current time."""
+    text = value.decode(errors="replace") if isinstance(value, bytes) else value
+    return isinstance(text, str) and _STORED_PATTERNS[dialect].search(text) is not None
 
 
 def check_clock_literals(sql: str, query: Query, catalog: Catalog, run_query: RunQuery) -> None:
@@ -45,7 +49,7 @@ def check_clock_literals(sql: str, query: Query, catalog: Catalog, run_query: Ru
     literals = [
         token
         for index, token in enumerate(tokens)
-        if token.endswith(("'", "$")) and is_clock_text(token, catalog.dialect)
+        if token.endswith(("'", "$")) and _POSTGRES_CLOCK_PATTERN.search(token)
         if not is_valid_with(index, "x") and is_valid_with(index, "2000-01-01")
     ]
     inputs = _list_time_inputs(query, catalog)

@@ -5,7 +5,7 @@ maintained by finding the keys that a changed row can affect and evaluating the 
 """
 
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import partial
 
 from msgspec import Struct
@@ -21,7 +21,12 @@ from dejima.rules.views.differences import filter_operands
 from dejima.rules.views.images import Branch, Guard, find_guards, includes_unique_key, plan_branch
 from dejima.rules.views.lineage import Lineage, trace_query
 from dejima.rules.views.memberships import rewrite_memberships
-from dejima.rules.views.private_data import find_determined_columns, has_private_data, is_joined_on_key
+from dejima.rules.views.private_data import (
+    find_equal_columns,
+    has_private_data,
+    is_joined_on_key,
+    is_unique_key,
+)
 from dejima.rules.views.query import Block, Query, resolve_query
 from dejima.rules.views.syntax import UnsupportedViewError, parse_select
 from dejima.sql.catalog import Catalog, format_parameter
@@ -150,7 +155,9 @@ def compile_view(
     plan.identifying_columns = frozenset(
         (lineage.table, name)
         for lineage in lineages
-        for name in _list_identifying_columns(lineage, key_indexes, catalog, _merges_rows(query, tree))
+        for name in _list_identifying_columns(
+            lineage, key_indexes, catalog, query if _merges_rows(query, tree) else None
+        )
     )
     keyed = [
         lineage
@@ -158,6 +165,7 @@ def compile_view(
         if lineage.table in plan.row_tables or is_joined_on_key(lineage, query, key_indexes, catalog)
     ]
     plan.keyed_tables = frozenset(lineage.table for lineage in keyed)
+    keyed += (lineage for lineage in lineages if _list_key_inputs(lineage, key_indexes))
     plan.has_private_data = any(has_private_data(lineage, query, catalog) for lineage in keyed)
     return plan
 
@@ -181,16 +189,22 @@ def _list_output_columns(lineage: Lineage) -> list[str]:
     return [names[0] for names in inputs if len(names) == 1]
 
 
-def _list_identifying_columns(
-    lineage: Lineage, key_indexes: Iterable[int], catalog: Catalog, merges_rows: bool
-) -> list[str]:
-    """A view that merges rows identifies one only if the key determines a unique key of its table."""
-    outputs = [output for index in key_indexes if (output := lineage.outputs[index])]
-    if merges_rows and not includes_unique_key(
-        list(find_determined_columns(lineage, outputs, catalog)), catalog.tables[lineage.table]
-    ):
-        return []
+def _list_key_inputs(lineage: Lineage, key_indexes: Iterable[int]) -> list[str]:
+    outputs = (output for index in key_indexes if (output := lineage.outputs[index]))
     return [name for output in outputs for name in _find_columns(output, lineage.alias)]
+
+
+def _list_identifying_columns(
+    lineage: Lineage, key_indexes: Collection[int], catalog: Catalog, merging_query: Query | None
+) -> list[str]:
+    """A query that merges rows identifies one only if the key determines a unique key of its table."""
+    own_columns = _list_key_inputs(lineage, key_indexes)
+    if merging_query is None:
+        return own_columns
+    outputs = [output for index in key_indexes if (output := lineage.outputs[index])]
+    columns = find_equal_columns(lineage, outputs, catalog)
+    is_joined = any(each.alias == lineage.alias for block in merging_query.blocks for each in block.sources)
+    return sorted(columns) if (own_columns or is_joined) and is_unique_key(columns, lineage, catalog) else []
 
 
 def _plan_queries(
@@ -204,7 +218,7 @@ def _plan_queries(
     """Complete the `plan` of a view that cannot be computed from row images."""
     key_indexes = {name: indexes[name] for name in shared_table.key}
     plan.dependencies = dependencies = [
-        _plan_dependency(lineage, tree, key_indexes, catalog, _merges_rows(query, tree))
+        _plan_dependency(lineage, tree, key_indexes, catalog, query if _merges_rows(query, tree) else None)
         for lineage in trace_query(query)
     ]
     for dependency in dependencies:
@@ -330,7 +344,11 @@ def _find_copied_columns(
 
 
 def _plan_dependency(
-    lineage: Lineage, tree: exp.Expr, key_indexes: dict[str, int], catalog: Catalog, merges_rows: bool
+    lineage: Lineage,
+    tree: exp.Expr,
+    key_indexes: dict[str, int],
+    catalog: Catalog,
+    merging_query: Query | None,
 ) -> Dependency:
     comparisons = Comparisons(lineage.inner_sources, catalog)
     outputs = {
@@ -351,7 +369,7 @@ def _plan_dependency(
         join_columns=[equal_columns[column] for column in columns if column[0] != lineage.alias],
         key_query="" if is_direct else _build_key_query(lineage, list(outputs.values()), catalog),
         alias=lineage.alias,
-        identifying_columns=_list_identifying_columns(lineage, key_indexes.values(), catalog, merges_rows),
+        identifying_columns=_list_identifying_columns(lineage, key_indexes.values(), catalog, merging_query),
     )
 
 
