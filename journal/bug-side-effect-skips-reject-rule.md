@@ -14,4 +14,7 @@ row of a view with other keys.
 **Cost.** Still inexact: a join or an aggregate with other keys than the input's. A change of another row there is a side effect
 only if its column is.
 
+**Follow-up.** An independent tester (a model, rules) found that a change of another row's key had no author. The key columns now
+count as sources of a row's existence.
+
 **Test.** `tests/database/test_reject_rules.py::test_change_of_another_row_is_a_side_effect`

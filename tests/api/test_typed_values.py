@@ -216,6 +216,8 @@ def test_jdbc_reads_rows_in_the_types_of_its_first_description(cluster, connecti
             [(1,), (2,)],
         ),
         ("SELECT id FROM sample WHERE a_timestamp = %s", ["2027-01-08T09:59:59.999999999Z"], [(1,)]),
+        ("SELECT id FROM sample WHERE a_date < CASE WHEN id THEN %s END", [datetime(2027, 1, 8, 11)], [(1,)]),
+        ("SELECT id FROM sample WHERE a_date < (SELECT %s)", [datetime(2027, 1, 8, 11)], [(1,)]),
         ("SELECT count(*) FROM ping WHERE at < %s", [datetime(2027, 1, 8, 11)], [(1,)]),
         (
             "WITH bounds AS (SELECT %s AS since) SELECT id FROM sample, bounds WHERE a_timestamp > since",

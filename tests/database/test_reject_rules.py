@@ -122,3 +122,13 @@ def test_column_that_nothing_sets_to_the_time_is_not_generated(open_member, defa
     share = define_share("g.t", "id, at:timestamp", "SELECT * FROM ride", amends=("at",))
     volatility = open_member(schema, share).database.views["g_t"].volatile_columns.get(1, Volatility.NONE)
     assert Volatility.GENERATED not in volatility
+
+
+@ON_SQLITE
+def test_key_update_of_another_row_is_a_side_effect(open_member):
+    trigger = """CREATE TRIGGER t AFTER UPDATE OF fare ON ride WHEN NEW.id = 1
+        BEGIN UPDATE ride SET id = 52, fare = -5 WHERE id = 2; END"""
+    member = open_member(RIDE_SCHEMA + trigger, define_share("g.t", "id, fare", RIDE_VIEW))
+    step = Step(incoming=[("g", [("t", (1,), (1, 800), (1, 801))])], origin="other")
+    [result] = member.run_steps([step]).steps
+    assert [sorted(keys) for keys in result.side_effects.values()] == [[(2,), (52,)]]

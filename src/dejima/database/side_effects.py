@@ -146,7 +146,7 @@ class SideEffectAnalysis:
             for index, cells in enumerate(view.column_sources.base_columns)
         }
         existence = product(view.plan.row_tables or view.base_tables, (INSERTION, DELETION))
-        return sources | {WHOLE_ROW: frozenset((*existence, *view.filter_columns))}
+        return sources | {WHOLE_ROW: view.plan.identifying_columns.union(existence, view.filter_columns)}
 
     def _find_unexplained_cells(
         self, source: SharedView, target: SharedView, is_input_group: bool

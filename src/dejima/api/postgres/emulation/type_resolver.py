@@ -218,7 +218,9 @@ def _list_rows(node: exp.Expr) -> Iterator[exp.Expr]:
 
 def find_predicate(node: exp.Expr) -> exp.Expr | None:
     """Return the comparison that receives the value of `node`. An assignment is none."""
-    while isinstance(node.parent, (*TYPE_PRESERVING_NODES, exp.Tuple)):
+    while isinstance(
+        node.parent, (*TYPE_PRESERVING_NODES, exp.Tuple, exp.If, exp.Case, exp.Select, exp.Subquery)
+    ):
         node = node.parent
     parent = node.parent
     is_assignment = parent is not None and isinstance(parent.parent, exp.Update | exp.OnConflict)
