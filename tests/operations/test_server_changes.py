@@ -42,7 +42,6 @@ def run_sql(url, *statements):
             connection.execute(sql)
 
 
-@pytest.mark.xfail(strict=True)
 def test_server_that_lacks_the_last_timeline_has_another_history(postgresql_url):
     with closing(Member(postgresql_url, SCHEMA)) as member:
         database = member.database
@@ -58,7 +57,6 @@ def test_server_that_lacks_the_last_timeline_has_another_history(postgresql_url)
             database.check_server()
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("is_applying", [False, True])
 def test_read_only_host_is_left_for_a_writable_one(start_server, is_applying, monkeypatch):
     (_, first_port, first_url), (_, second_port, second_url) = start_server(), start_server()
@@ -76,7 +74,6 @@ def test_read_only_host_is_left_for_a_writable_one(start_server, is_applying, mo
             database.apply_commits([Commit("t", [], [])], 1, 0.0) if is_applying else database.check_server()
 
 
-@pytest.mark.xfail(strict=True)
 def test_keyed_requests_end_while_the_server_is_down(start_server, start_alliance):
     directory, port, url = start_server()
     cluster = start_alliance(create_note_alliance("ab", database=url))

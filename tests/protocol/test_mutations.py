@@ -115,7 +115,7 @@ def presume_abort(original, self, participation):
 
 
 @replace_method(TransactionTable, "find_key")
-def ignore_stored_results(original, transactions, key, on_found):
+def ignore_stored_results(original, transactions, key, on_found, timeout_seconds, on_timeout):
     on_found(transactions.by_key.get(key))
 
 

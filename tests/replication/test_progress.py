@@ -31,7 +31,6 @@ def stop_witnesses(scenario):
         witness.crash()
 
 
-@pytest.mark.xfail(strict=True)
 def test_paused_standby_resumes_without_witnesses():
     def inject_faults(scenario):
         stop_witnesses(scenario)
@@ -55,7 +54,6 @@ def test_restarted_standby_does_not_follow_without_witnesses():
         assert not scenario.other.server.is_verified
 
 
-@pytest.mark.xfail(strict=True)
 def test_first_primary_that_loses_its_disk_overwrites_an_unused_log():
     with closing(StandbyRun(1, None, (1, 2))) as run:
         scheduler, (primary, standby) = run.cluster.scheduler, run.replica_sets[0].replicas
@@ -76,7 +74,6 @@ def test_first_primary_that_loses_its_disk_overwrites_an_unused_log():
         assert primary.has_state("ready")
 
 
-@pytest.mark.xfail(strict=True)
 def test_snapshot_that_would_fill_the_disk_is_refused(tmp_path, monkeypatch):
     path, upload_path = tmp_path / "database.db", tmp_path / "snapshot.upload"
     with closing(apsw.Connection(str(path))) as connection:
@@ -89,7 +86,6 @@ def test_snapshot_that_would_fill_the_disk_is_refused(tmp_path, monkeypatch):
     assert not upload_path.exists()
 
 
-@pytest.mark.xfail(strict=True)
 def test_failed_temporary_copy_is_a_failure_of_the_link(tmp_path):
     """Any other error stops the primary."""
     path, upload_path = tmp_path / "database.db", tmp_path / "snapshot.upload"
@@ -101,7 +97,6 @@ def test_failed_temporary_copy_is_a_failure_of_the_link(tmp_path):
         RemoteMirror("", None, upload_path).store_snapshot(path)
 
 
-@pytest.mark.xfail(strict=True)
 def test_standby_whose_compilation_waits_for_a_lock_takes_over(start_alliance, postgresql_url):
     cluster = start_alliance(create_replicated_alliance(database=postgresql_url))
     former = wait_until_in_sync(cluster)

@@ -53,8 +53,12 @@ class DiscardStage(Struct, gc=False):
     stage_id: int
 
 
+UNREADABLE_RESULT = b""
+"""The database is unreachable, and may have a result for the key."""
+
+
 class LookUpResults(Struct, gc=False):
-    """Result: for each key, its stored result or None."""
+    """Result: for each key, its stored result, None or `UNREADABLE_RESULT`."""
 
     idempotency_keys: list[str]
 

@@ -141,6 +141,7 @@ class Peer(PeerAssembly):
             self._order.released_timestamp,
             self._delivery.list_unreleased(),
             list(self._transactions.unacknowledged),
+            self._transactions.list_pending_results(),
         )
         return [
             checkpoint,

@@ -150,6 +150,13 @@ class KeyDigestGaps(_Record, tag=19):
     """Of the last resynchronization that followed the loss of its log."""
 
 
+class PendingResults(Struct, array_like=True, gc=False):
+    """The stored results of a committed attempt that some participant may not have applied."""
+
+    start_time: float
+    results: list[tuple[str, bytes]]
+
+
 class PeerCheckpoint(_Record, tag=9):
     """Replaces all earlier records, together with the records that `create_checkpoint` puts after it."""
 
@@ -157,6 +164,7 @@ class PeerCheckpoint(_Record, tag=9):
     timestamp: int
     unreleased: dict[int, CommitRecord]
     unacknowledged: list[AttemptId]
+    pending_results: dict[AttemptId, PendingResults] = {}
 
 
 # A witness's log.

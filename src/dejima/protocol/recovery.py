@@ -20,6 +20,7 @@ from dejima.protocol.records import (
     KeyDigestsSaved,
     LogHeader,
     PeerCheckpoint,
+    PendingResults,
     Prepared,
     RecentCommitsSaved,
     Record,
@@ -67,7 +68,7 @@ class RecoveredState:
     """The revisions of each attempt without a logged outcome."""
     unreleased: dict[int, CommitRecord] = field(default_factory=dict)
     retained_positions: dict[str, bytes] = field(default_factory=dict)
-    unacknowledged: dict[AttemptId, None] = field(default_factory=dict)
+    unacknowledged: dict[AttemptId, PendingResults | None] = field(default_factory=dict)
     groups: dict[str, GroupRecord] = field(default_factory=dict)
     installed: Installed | None = None
     recent_commits: RecentCommits = field(default_factory=RecentCommits)
@@ -133,7 +134,9 @@ class RecoveredState:
                 self.position, self.timestamp = record.position, record.timestamp
                 self.prepared = {}
                 self.unreleased = dict(record.unreleased)
-                self.unacknowledged = dict.fromkeys(record.unacknowledged)
+                self.unacknowledged = {
+                    each: record.pending_results.get(each) for each in record.unacknowledged
+                }
         return None
 
     def _add_applied(self, record: Applied) -> Commit:
@@ -148,7 +151,7 @@ class RecoveredState:
         if record.record is not None:
             self.unreleased[record.attempt_id[1]] = record.record
         if commit.results:
-            self.unacknowledged[record.attempt_id] = None
+            self.unacknowledged[record.attempt_id] = PendingResults(record.timestamp / 1e6, commit.results)
         return commit
 
 

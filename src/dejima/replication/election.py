@@ -85,6 +85,7 @@ class Election:
         if not server.is_verified and (obstacle := await self._compare_logs(expected)) is not None:
             return obstacle
         server.is_campaigning, self.former_primary = True, expected.primary
+        server.verified_epoch = 0
         server.close_connection()
         epoch = (expected.epoch >> _EPOCH_RANDOM_BITS) + 1 << _EPOCH_RANDOM_BITS
         epoch |= self._register.random.getrandbits(_EPOCH_RANDOM_BITS)

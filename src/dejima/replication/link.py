@@ -7,7 +7,7 @@ from contextlib import closing
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
-from dejima.runtime.mirror_client import RemoteMirror
+from dejima.runtime.mirror_client import RemoteMirror, TemporaryCopyError
 from dejima.storage.interface import LogFrame, MirrorUnavailableError
 from dejima.storage.log import repair_copy
 
@@ -15,6 +15,7 @@ if TYPE_CHECKING:
     from dejima.replication.replicator import Replicator
 
 RETRY_SECONDS = 0.1
+COPY_RETRY_SECONDS = 5.0
 PING_SECONDS = 0.25
 POLL_SECONDS = 0.002
 MAX_QUEUED_BYTES = 256 << 20
@@ -72,15 +73,18 @@ class LogLink(ABC):
 
     async def replicate_log(self) -> None:
         while True:
+            retry_seconds = RETRY_SECONDS
             try:
                 with closing(self._client):
                     await self._catch_up()
                     await self._stream_frames()
             except MirrorUnavailableError as error:
                 self._handle_failure(str(error))
+                if isinstance(error, TemporaryCopyError):
+                    retry_seconds = COPY_RETRY_SECONDS
             finally:
                 self._frames, self.is_streaming, self._is_idle = None, False, False
-            await asyncio.sleep(RETRY_SECONDS)
+            await asyncio.sleep(retry_seconds)
 
     async def _catch_up(self) -> None:
         local, sent_frame = self._replicator.local, self._replicator.last_frame

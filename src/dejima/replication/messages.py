@@ -101,6 +101,8 @@ class StandbyState(_Message):
     """Set only in the reply to `Inspect`."""
     is_database_reachable: bool = False
     """Set only in the reply to `ProbeDatabase`."""
+    verified_epoch: int = 0
+    """See `StandbyServer.verified_epoch`."""
 
 
 class StandbyClient(RemoteMirror):

@@ -10,12 +10,12 @@ from msgspec.structs import replace
 
 from dejima.config.launch import PeerLaunch
 from dejima.database.connect import get_sqlite_path
-from dejima.errors import ReplacedError
+from dejima.errors import ReplacedError, StorageError
 from dejima.protocol.interface import ReplicaStatus
 from dejima.protocol.recovery import recover_state
 from dejima.protocol.witness_messages import ReplicaConfiguration
 from dejima.replication.keep_alive import KeepAliveSender
-from dejima.replication.messages import KeepAlive, StandbyClient
+from dejima.replication.messages import KeepAlive, StandbyClient, StandbyState
 from dejima.replication.register import ConfigurationRegister
 from dejima.replication.replicator import Replicator
 from dejima.replication.standby_link import StandbyLink
@@ -73,6 +73,8 @@ class Primary(Replicator[StandbyLink]):
         self._was_promoted_alone = not self._in_sync
         self._has_unlisted_replica = len(self._in_sync) + 1 < len(configuration.in_sync)
         self._silent_tick_counts = dict.fromkeys(self.links, 0)
+        self._used_logs: set[tuple[int, int]] = set()
+        """The replica index and next sequence number of each log that is known to have commits or votes."""
         self._review_event = asyncio.Event()
         self._loop_time = time.monotonic()
         self._keep_alive_senders = {
@@ -152,15 +154,22 @@ class Primary(Replicator[StandbyLink]):
 
     # For the links.
 
-    async def authorize_repair(self, index: int, next_sequence: int) -> None:
+    async def authorize_repair(self, link: StandbyLink, state: StandbyState) -> None:
         """Return if this replica may overwrite the log of a standby that has just begun to follow it."""
+        if state.verified_epoch == self.epoch:
+            return  # It has followed no other primary since this one last overwrote its log.
+        index, next_sequence = link.index, state.next_sequence
         # Unless this replica may write alone, one more frame is a first frame that it had not synced.
         max_sequence = self.local.next_sequence + (self._min_copy_count > 1)
         # The election has compared the logs of the other in-sync replicas with this one.
-        is_uncompared = self._was_promoted_alone or all(link.index != index for link in self._in_sync)
+        is_uncompared = self._was_promoted_alone or link not in self._in_sync
         is_at_risk = is_uncompared and next_sequence > 0 and not self.is_vouched()
-        if is_at_risk and (next_sequence > max_sequence or self._is_log_fenced()):
-            # If this disk is old, that standby has the best remaining copy.
+        may_be_best_copy = is_at_risk and (next_sequence > max_sequence or self._is_log_fenced())
+        log_id = index, next_sequence
+        if may_be_best_copy and (
+            log_id in self._used_logs or await asyncio.to_thread(_is_log_used, link.client)
+        ):
+            self._used_logs.add(log_id)
             raise MirrorUnavailableError(f"replica {index} keeps its log until this one is vouched for")
         await self._validate_epoch()
 
@@ -260,6 +269,15 @@ class Primary(Replicator[StandbyLink]):
     def _check_epoch(self, configuration: ReplicaConfiguration) -> None:
         if configuration.epoch != self.epoch:
             raise ReplacedError(f"replica {configuration.primary} has taken over")
+
+
+def _is_log_used(client: StandbyClient) -> bool:
+    """Return False if the standby's log has only starts that ended before any commit or vote."""
+    try:
+        state = recover_state(read_current_records(client))
+    except StorageError:
+        return True
+    return bool(state.position or state.last_revision or state.identity.is_vouched)
 
 
 def _log_availability(is_available: bool) -> None:

@@ -46,6 +46,9 @@ class StandbyServer(MirrorServer):
         """The latest that this process has heard of."""
         self.is_verified = False
         """A primary has compared this disk with its own since this process started."""
+        self.verified_epoch = 0
+        """That primary's epoch, until this process hears of a later one or proposes its own."""
+        self._followed_epoch = 0
         self.has_met_primary = False
         self.is_campaigning = False
         self.wants_switchover = False
@@ -61,6 +64,7 @@ class StandbyServer(MirrorServer):
             self.wants_switchover,
             self._digests.is_outdated(),
             self._store.is_warm,
+            verified_epoch=self.verified_epoch,
         )
 
     def inspect_state(self) -> messages.StandbyState:
@@ -88,7 +92,7 @@ class StandbyServer(MirrorServer):
         """Stop following earlier primaries, and give that of a new `epoch` a whole timeout to connect."""
         if epoch > self.epoch:
             self.epoch, self.silent_tick_count, self.wants_switchover = epoch, 0, False
-            self._keep_alive_connection = None
+            self._keep_alive_connection, self.verified_epoch = None, 0
             self.has_lost_primary.clear()
             self.close_connection()
 
@@ -117,6 +121,7 @@ class StandbyServer(MirrorServer):
         except (DejimaError, OSError) as error:
             logger.warning("direct_changes_not_copied", extra={"cause": str(error)})
             connection.abort()
+            self._store.staging_path.unlink(missing_ok=True)  # It may have filled the log's disk.
         finally:
             self._upload_task = None
 
@@ -135,6 +140,7 @@ class StandbyServer(MirrorServer):
                 return None
             case messages.Follow(epoch):
                 self.adopt_epoch(epoch)
+                self._followed_epoch = epoch
                 super().handle_established(connection)
             case messages.KeepAlive(epoch, successor_rank, digest):
                 self.adopt_epoch(epoch)
@@ -156,6 +162,7 @@ class StandbyServer(MirrorServer):
                 return None
             case messages.MarkVerified(retention_time) if connection is self._connection:
                 self.is_verified = self.has_met_primary = True
+                self.verified_epoch = self._followed_epoch
                 self._store.start_following(retention_time)
             case _:
                 if connection is self._connection:

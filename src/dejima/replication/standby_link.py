@@ -36,7 +36,7 @@ class StandbyLink(LogLink):
         self.failure, self.is_following, self.next_sequence = "", True, state.next_sequence
         self.connection_count += 1
         self._primary.review_standbys()
-        await self._primary.authorize_repair(self.index, state.next_sequence)
+        await self._primary.authorize_repair(self, state)
 
     async def _copy_database(self) -> None:
         self.has_log = self.is_waiting_for_database = True

@@ -40,6 +40,7 @@ APPLY_INTERVAL_SECONDS = 0.025
 BACKLOG_INTERVAL_SECONDS = 0.001
 CHECK_INTERVAL_SECONDS = 0.5
 SERVER_CHECK_INTERVAL_SECONDS = 2.0
+UNBLOCK_INTERVAL_SECONDS = 0.1
 MAX_STEP_FRAME_COUNT = 256
 
 logger = logging.getLogger(__name__)
@@ -202,6 +203,18 @@ class StandbyStore:
                 if self._clock is None or self._stop_event.is_set() or (follower and not follower.payloads):
                     raise StorageError(f"this standby has not reached {position=}")
             time.sleep(APPLY_INTERVAL_SECONDS)
+
+    def stop_for_promotion(self) -> None:
+        """End the thread, whose compilation may be waiting for a table lock of the former primary."""
+        self._stop_event.set()
+        self._thread.join(UNBLOCK_INTERVAL_SECONDS)
+        while self._path is None and self._thread.is_alive():
+            from dejima.database.postgresql.connection import Connection
+            from dejima.database.postgresql.takeover import end_blocking_writers
+
+            with suppress(StorageError), closing(Connection(self._get_launch().database_url)) as connection:
+                end_blocking_writers(connection)
+            self._thread.join(UNBLOCK_INTERVAL_SECONDS)
 
     def stop_following(self) -> LogFollower | None:
         """End the thread, and return its progress. The database stays open."""

@@ -2,16 +2,20 @@
 
 import asyncio
 import select
+import shutil
 import socket
 import ssl
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
+from threading import Lock
 
 from msgspec import Struct, msgpack
 
+from dejima.database.sqlite.damage import CorruptDatabaseError
 from dejima.database.sqlite.snapshots import copy_database
+from dejima.errors import StorageError
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.runtime import mirror_protocol as requests
 from dejima.runtime.exchanges import EventLoopExchange, Exchange, retry_until_ready, wait_for_reply
@@ -26,6 +30,15 @@ WRITE_TIMEOUT_SECONDS = 1.0
 MIN_WRITE_BYTES_PER_SECOND = 5_000_000
 RECOVERY_TIMEOUT_SECONDS = 300.0
 """A recovery request may wait for a compaction or for the sync of a whole snapshot."""
+FREE_SPACE_FACTOR = 1.25
+"""Of the database's size. The excess is for the log, which grows during an upload."""
+
+_copy_lock = Lock()
+"""Makes each check of the free space account for the temporary copies of other uploads."""
+
+
+class TemporaryCopyError(MirrorUnavailableError):
+    """This machine cannot store the copy of a database that an upload needs."""
 
 
 class RemoteMirror:
@@ -99,7 +112,7 @@ class RemoteMirror:
 
     def store_snapshot(self, database_path: Path) -> None:
         try:
-            copy_database(database_path, self._upload_path)
+            self._create_temporary_copy(database_path)
             self._stage_file(self._upload_path)
             self._execute(requests.InstallStagedSnapshot())
         finally:
@@ -115,6 +128,23 @@ class RemoteMirror:
         if connection is not None:
             with suppress(OSError):
                 socket.socket.shutdown(connection, socket.SHUT_RDWR)
+
+    def _create_temporary_copy(self, database_path: Path) -> None:
+        """A full disk would stop this process at its next write of the log."""
+        directory = self._upload_path.parent
+        try:
+            with _copy_lock:
+                paths = (database_path, Path(f"{database_path}-wal"))
+                database_bytes = sum(path.stat().st_size for path in paths if path.exists())
+                if shutil.disk_usage(directory).free < FREE_SPACE_FACTOR * database_bytes:
+                    raise StorageError(
+                        f"{directory} needs free space of {FREE_SPACE_FACTOR} times the database's size"
+                    )
+                copy_database(database_path, self._upload_path)
+        except CorruptDatabaseError:
+            raise
+        except (StorageError, OSError) as error:
+            raise TemporaryCopyError(f"no snapshot can be sent to {self._address}: {error}") from error
 
     def _stage_file(self, path: Path) -> None:
         with path.open("rb") as file:

@@ -161,7 +161,9 @@ async def _run_standby(
             partial(_create_client, process),
             timeout_seconds,
         )
-        return await election.wait_for_promotion(), election.former_primary
+        configuration = await election.wait_for_promotion()
+        await asyncio.to_thread(store.stop_for_promotion)
+        return configuration, election.former_primary
 
 
 def _get_launch(process: NodeProcess) -> PeerLaunch:

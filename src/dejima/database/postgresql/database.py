@@ -15,6 +15,7 @@ from dejima.config.peer import NO_MIRROR
 from dejima.database import claims, waiting
 from dejima.database.engine import Engine
 from dejima.database.interface import Commit, OpenCommit, Refused, Step, Trial, TrialRequest
+from dejima.database.jobs import UNREADABLE_RESULT
 from dejima.database.postgresql import installation, takeover
 from dejima.database.postgresql.attachment import Attachment
 from dejima.database.postgresql.backend import PostgresqlBackend
@@ -30,7 +31,7 @@ from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.sessions.database import SessionDatabase, build_ended_session_error
 from dejima.database.postgresql.sessions.host import SessionHost
 from dejima.database.postgresql.staging import StagedWrites
-from dejima.database.postgresql.store import RETRY_INTERVAL_SECONDS, AttachedStore, PostgresqlStore
+from dejima.database.postgresql.store import AttachedStore, PostgresqlStore
 from dejima.database.refusals import StepError
 from dejima.database.shares import get_sql_name
 from dejima.errors import ConfigurationError, DejimaError, StorageError, TablesLockedError
@@ -238,11 +239,11 @@ class PostgresqlDatabase(Engine):
             raise translate_error(error, is_client_sql=False) from None
 
     def get_results(self, idempotency_keys: Sequence[str]) -> list[bytes | None]:
-        """Wait for as long as the database is unreachable."""
-        while True:
+        """While the database is unreachable, a key that may be stored has `UNREADABLE_RESULT`."""
+        if not self.store.connection.is_closed():
             with suppress(StorageError):
                 return self.store.read_results(idempotency_keys, self.pool.use_connection)
-            waiting.sleep(RETRY_INTERVAL_SECONDS)
+        return [UNREADABLE_RESULT if self.store.may_have_result(key) else None for key in idempotency_keys]
 
     def get_outside_version(self) -> str:
         return self.pool.monitor.get_outside_version()

@@ -3,7 +3,7 @@
 import logging
 import secrets
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import AbstractContextManager, ExitStack, nullcontext, suppress
+from contextlib import AbstractContextManager, ExitStack, closing, nullcontext, suppress
 from functools import partial
 from hashlib import blake2b
 from typing import NamedTuple
@@ -15,7 +15,7 @@ from dejima.database import waiting
 from dejima.database.chunks import iterate_operations
 from dejima.database.feed import add_feed_schema, encode_batch
 from dejima.database.interface import Commit, Operations
-from dejima.database.metadata import FEED_SCHEMAS, MIGRATION_RECORDS
+from dejima.database.metadata import FEED_SCHEMAS, MIGRATION_RECORDS, TIMELINES
 from dejima.database.migration_steps import NewMigration
 from dejima.database.postgresql.attachment import Attachment
 from dejima.database.postgresql.connection import Connection
@@ -85,6 +85,15 @@ def check_writer_session(connection: Connection, session_key: int) -> None:
         raise DatabaseUnavailableError("the database has restarted, and the peer has yet to recover")
 
 
+def _is_read_only(connection: Connection) -> bool:
+    return bool(connection.fetch_rows("SELECT current_setting('transaction_read_only')::bool")[0][0])
+
+
+def _read_metadata(connection: Connection, name: str) -> bytes:
+    rows = connection.fetch_rows(f"SELECT value FROM {OWN_SCHEMA}.metadata WHERE name = $1", name)
+    return rows[0][0] if rows else b""
+
+
 def _bind_values(sql: str, *values: object) -> Statement:
     return sql, encode_parameters(range(len(values)), values)[1]
 
@@ -125,6 +134,7 @@ class PostgresqlStore:
         """Read the position and the stored keys that another writer has left."""
         self.connection.change_settings(_SETTINGS)
         self._state = self._read_state(self.connection)
+        self._timelines = self.get_metadata(TIMELINES)
         self.prepared = PreparedTransactions(self.connection)
         self._begin_session()
 
@@ -287,11 +297,16 @@ class PostgresqlStore:
         if not self._check_connection(self._state):
             return False
         with suppress(StorageError):
-            [(is_read_only,)] = self.connection.fetch_rows(
-                "SELECT current_setting('transaction_read_only')::bool"
-            )
-            self._set_problem("the database server is read-only" if is_read_only else "")
+            self._set_problem("the database server is read-only" if _is_read_only(self.connection) else "")
         return True
+
+    def _has_better_host(self) -> bool:
+        """Return whether the connection is read-only, although a new one would accept writes."""
+        with suppress(StorageError):
+            if _is_read_only(self.connection):
+                with closing(Connection(self._url)) as connection:
+                    return not _is_read_only(connection)
+        return False
 
     def _check_connection(self, next_state: _StoredState) -> bool:
         """Reconnect if necessary, read the stored state, and return whether that succeeded.
@@ -299,25 +314,32 @@ class PostgresqlStore:
         Raise `DatabaseUnavailableError` unless that is the known state or `next_state`. Only a start of the
         peer can recover a server that has lost commits.
         """
+        if self._has_better_host():
+            self.connection.close()
         try:
-            state = self._read_state(self.connection)
+            state: _StoredState | None = self._read_state(self.connection)
         except StorageError:
             try:
                 state = self._reconnect(next_state)
             except StorageError as error:
                 self._set_problem(f"the database is unreachable: {describe_cause(error)}")
                 return False
+        if state is None:
+            raise DatabaseUnavailableError("the database has another history: its timelines differ")
         if state not in (self._state, next_state):
             raise DatabaseUnavailableError(f"the database has another history: position={state.position}")
         self._state = state
         return True
 
-    def _reconnect(self, next_state: _StoredState) -> _StoredState:
+    def _reconnect(self, next_state: _StoredState) -> _StoredState | None:
+        """Return None if the server lacks the last timeline, which can begin without a commit."""
         self.connection.close()
         connection = Connection(self._url, self.connection.settings)
         with ExitStack() as cleanup:
             cleanup.callback(connection.close)
             lock_database(connection)
+            if _read_metadata(connection, TIMELINES) != self._timelines:
+                return None
             if (state := self._read_state(connection)) in (self._state, next_state):
                 self.sequences.advance_sequences(connection)
                 connection.fetch_rows("SELECT pg_advisory_lock($1::bigint)", self.session_key)
@@ -349,6 +371,9 @@ class PostgresqlStore:
     def get_result(self, idempotency_key: str) -> bytes | None:
         return self.read_results([idempotency_key], lambda: nullcontext(self.connection))[0]
 
+    def may_have_result(self, idempotency_key: str) -> bool:
+        return self.key_filter.may_contain(_digest_key(idempotency_key))
+
     def read_results(
         self,
         idempotency_keys: Sequence[str],
@@ -363,11 +388,12 @@ class PostgresqlStore:
         return list(map(results.get, digests))
 
     def get_metadata(self, name: str) -> bytes:
-        rows = self.connection.fetch_rows(f"SELECT value FROM {OWN_SCHEMA}.metadata WHERE name = $1", name)
-        return rows[0][0] if rows else b""
+        return _read_metadata(self.connection, name)
 
     def set_metadata(self, name: str, value: bytes) -> None:
         self.connection.fetch_rows(_SET_METADATA_SQL, name, value)
+        if name == TIMELINES:
+            self._timelines = value
 
     def list_tables(self) -> list[Table]:
         return [table.definition for table in self._tables.values()]

@@ -13,6 +13,9 @@ WHERE datname = current_database() AND usename = session_user AND pid <> pg_back
             OR mode NOT IN ('AccessShareLock', 'ShareUpdateExclusiveLock')
                 AND relation IN (SELECT tgrelid FROM pg_trigger WHERE tgname ~ '^dejima_')))"""
 """A SQL session's backend has its client's application_name, so only its locks identify it."""
+_TERMINATE_BLOCKERS_SQL = f"""{_TERMINATE_SQL} AND pid IN (
+    SELECT unnest(pg_blocking_pids(pid)) FROM pg_stat_activity
+    WHERE wait_event_type = 'Lock' AND application_name = current_setting('application_name'))"""
 _CATALOG_VERSION_SQL = """
 WITH namespaces AS (SELECT oid, xmin FROM pg_namespace WHERE nspname !~ '^(pg|dejima)_'),
     relations AS (SELECT oid, xmin FROM pg_class
@@ -38,6 +41,11 @@ SELECT count(*), sum(hashtext(xmin::text)) FROM (
 def end_other_writers(connection: Connection, own_pids: Iterable[int] = ()) -> None:
     """End the backends of other replicas. One that reconnects finds the writer's lock taken."""
     connection.fetch_rows(_TERMINATE_SQL, "{" + ",".join(map(str, own_pids)) + "}")
+
+
+def end_blocking_writers(connection: Connection) -> None:
+    """End only those backends of other replicas for whose locks a replica waits."""
+    connection.fetch_rows(_TERMINATE_BLOCKERS_SQL, "{}")
 
 
 def read_catalog_version(connection: Connection) -> object:

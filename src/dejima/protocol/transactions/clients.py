@@ -48,8 +48,22 @@ class ClientRequests:
             transaction.fingerprint = compute_fingerprint(transaction.statements)
             transaction.key_digest = self._digester.compute_digest(transaction.key, transaction.fingerprint)
             self._transactions.find_key(
-                transaction.key, partial(self._admit_transaction, transaction, refusal)
+                transaction.key,
+                partial(self._admit_transaction, transaction, refusal),
+                timeout_seconds,
+                partial(self._report_unreadable_key, transaction),
             )
+
+    def _report_unreadable_key(self, transaction: Transaction) -> None:
+        """The database may hold a commit of the key, so a refusal could be false."""
+        if transaction.session is not None:
+            self._locks.release(transaction.session)
+        message = (
+            f"the database of peer {self._roster.name} does not answer, so this request did not run; "
+            "it cannot tell whether an earlier one with this key did"
+        )
+        refusal = Refusal(Status.PENDING, "key_history_unknown", message, self._roster.name)
+        self._outbox.reply(transaction.waiters[0][1], Outcome(Status.PENDING, error=refusal))
 
     def _admit_transaction(
         self, transaction: Transaction, refusal: Refusal | None, earlier: Transaction | StoredResult | None

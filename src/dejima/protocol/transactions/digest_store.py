@@ -8,7 +8,7 @@ from hashlib import blake2b
 from msgspec.structs import replace
 
 from dejima.database.interface import Commit
-from dejima.database.jobs import LookUpResults, Procedure
+from dejima.database.jobs import UNREADABLE_RESULT, LookUpResults, Procedure
 from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
 from dejima.protocol.clock import Clock
 from dejima.protocol.decision.fencing import Fencing
@@ -88,6 +88,8 @@ class KeyDigestStore:
         unapplied_blocks = [self._unapplied_blocks.get(key) for key in keys]
         latest_digests = saved.digests if request.end_block is None else b""
         stored_blocks = (yield LookUpResults(keys)) if keys else []
+        if UNREADABLE_RESULT in stored_blocks:
+            return  # The origin repeats its request.
         blocks = [first or second for first, second in zip(unapplied_blocks, stored_blocks, strict=True)]
         digests = b"".join([latest_digests, *filter(None, blocks)])
         self._record_joins()

@@ -2,10 +2,12 @@
 
 from collections.abc import Callable
 from hashlib import blake2b
+from itertools import zip_longest
+from typing import NamedTuple
 
 import msgspec
 
-from dejima.database.jobs import LookUpResults, Procedure
+from dejima.database.jobs import UNREADABLE_RESULT, LookUpResults, Procedure
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.key_digests import KeyDigester, format_result_key
@@ -21,7 +23,13 @@ class StoredResult(msgspec.Struct, array_like=True, gc=False):
     outcome: Outcome
 
 
-_Lookups = dict[str, list[Callable[[StoredResult | None], None]]]
+class Lookup(NamedTuple):
+    on_result: Callable[[StoredResult | None], None]
+    deadline: float
+    on_timeout: Callable[[], None]
+    """Called instead of `on_result` if the database has not answered by `deadline`."""
+
+
 _EXACT_JSON_TYPES = frozenset((str, int, bool, type(None)))
 
 decode_result = msgspec.msgpack.Decoder(StoredResult).decode
@@ -56,23 +64,38 @@ class ResultLookup:
         """`digester` is given if a resynchronization may have stored digests in place of results."""
         self._digester = digester
         self._jobs = jobs
-        self.waiting: _Lookups = {}
+        self.waiting: dict[str, list[Lookup]] = {}
         self._new_keys: list[str] = []
+        self._unreadable_keys: list[str] = []
 
-    def look_up_key(self, key: str, on_result: Callable[[StoredResult | None], None]) -> None:
+    def look_up_key(self, key: str, lookup: Lookup) -> None:
         """No transaction may be open with `key`. The callbacks of one key run in the order of these calls."""
         if key not in self.waiting:
             self._new_keys.append(key)
-        self.waiting.setdefault(key, []).append(on_result)
+        self.waiting.setdefault(key, []).append(lookup)
 
     def submit_lookups(self) -> None:
         if self._new_keys:
             keys, self._new_keys = self._new_keys, []
             self._jobs.run_procedure(self._read_results(keys))
 
+    def retry_lookups(self, now: float) -> None:
+        """End the lookups whose deadline has passed, and repeat the others if their read has failed."""
+        for lookups in self.waiting.values():
+            expired = [lookup for lookup in lookups if lookup.deadline <= now]
+            lookups[:] = [lookup for lookup in lookups if lookup.deadline > now]
+            for lookup in expired:
+                lookup.on_timeout()
+        while self._unreadable_keys:
+            if self.waiting[key := self._unreadable_keys.pop()]:
+                self._new_keys.append(key)
+            else:
+                del self.waiting[key]
+
     def abandon_lookups(self) -> None:
         """Answer every lookup as if its key were unknown, for a peer that handles no more results."""
-        self._handle_results(list(self.waiting), [None] * len(self.waiting))
+        for key in list(self.waiting):
+            self._handle_result(key, None)
 
     def _read_results(self, keys: list[str]) -> Procedure[None]:
         digester = self._digester
@@ -80,13 +103,14 @@ class ResultLookup:
             [format_result_key(digester.compute_digest(key, b"")) for key in keys] if digester else []
         )
         values = yield LookUpResults(keys + digest_keys)
-        results = [encoded and decode_result(encoded) for encoded in values[: len(keys)]]
-        for index, digest in enumerate(values[len(keys) :]):
-            if digest and results[index] is None:
-                results[index] = StoredResult(digest, None, Outcome(Status.COMMITTED))
-        self._handle_results(keys, results)
+        for key, encoded, digest in zip_longest(keys, values[: len(keys)], values[len(keys) :]):
+            if encoded:
+                self._handle_result(key, decode_result(encoded))
+            elif UNREADABLE_RESULT in (encoded, digest):
+                self._unreadable_keys.append(key)
+            else:
+                self._handle_result(key, digest and StoredResult(digest, None, Outcome(Status.COMMITTED)))
 
-    def _handle_results(self, keys: list[str], results: list[StoredResult | None]) -> None:
-        for key, result in zip(keys, results, strict=True):
-            for on_result in self.waiting.pop(key):
-                on_result(result)
+    def _handle_result(self, key: str, result: StoredResult | None) -> None:
+        for lookup in self.waiting.pop(key):
+            lookup.on_result(result)

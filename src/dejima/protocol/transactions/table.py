@@ -1,7 +1,7 @@
 """Open writes at their origin: waiting clients, idempotency keys and final outcomes."""
 
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Mapping
 from dataclasses import InitVar, dataclass
 from functools import partial
 
@@ -16,15 +16,20 @@ from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import DelegateReply
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.recent import RecentMap
-from dejima.protocol.records import Acknowledged
+from dejima.protocol.records import Acknowledged, PendingResults
 from dejima.protocol.refusals import remove_detail
 from dejima.protocol.transactions.admission import AdmissionLimit
-from dejima.protocol.transactions.results import ResultLookup, StoredResult
+from dejima.protocol.transactions.pending_results import PendingResultKeeper
+from dejima.protocol.transactions.results import Lookup, ResultLookup, StoredResult, decode_result
 from dejima.protocol.transactions.transaction import Transaction
 from dejima.transactions import Outcome, Refusal, Status
 
 _FINAL_DELEGATION_CODES = ("peer_unreachable", "queue_full", "queue_timeout")
 """Besides rejections, the refusals after which the origin of a delegated write need not run it."""
+_MIN_LOOKUP_TIMEOUT_SECONDS = 2.0
+"""A busy database usually answers by then, which permits a definite status."""
+_OUTCOME_TIMEOUT_SECONDS = 5.0
+_LOOKUP_RETRY_TICKS = 10
 
 KeyCallback = Callable[[Transaction | StoredResult | None], None]
 
@@ -37,9 +42,9 @@ class TransactionTable:
     _locks: LockTable
     _lookup: ResultLookup
     _apply_queue: ApplyQueue
-    recovered_attempt_ids: InitVar[Iterable[AttemptId]]
+    recovered_attempts: InitVar[Mapping[AttemptId, PendingResults | None]]
 
-    def __post_init__(self, recovered_attempt_ids: Iterable[AttemptId]) -> None:
+    def __post_init__(self, recovered_attempts: Mapping[AttemptId, PendingResults | None]) -> None:
         self._admission = AdmissionLimit(self._roster.alliance.settings)
         self.shared_templates: RecentMap[int, bool | None] = RecentMap(512)
         """By statement template, whether its last write was shared or local. None if it must run alone."""
@@ -52,26 +57,43 @@ class TransactionTable:
         self.contended: deque[tuple[Transaction, str]] = deque()
         """(transaction, host) pairs that wait to enter a contention queue."""
         self.unacknowledged: dict[AttemptId, list[Transaction]] = {
-            attempt: [] for attempt in recovered_attempt_ids
+            attempt: [] for attempt in recovered_attempts
         }
         """Committed attempts with clients here that some participant may not have applied."""
         self._early_keys: RecentMap[str, bool] = RecentMap(2048)
         """Keys that were reported before the rest of their attempt."""
         self._recent_refusals: RecentMap[str, Outcome] = RecentMap(2048)
+        self._keeper = PendingResultKeeper(self._roster, self._clock, self._apply_queue, recovered_attempts)
+        self._clock.add_timer(self._retry_lookups, lambda: self._lookup.waiting)
+
+    def _retry_lookups(self) -> None:
+        if self._clock.tick % _LOOKUP_RETRY_TICKS == 0:
+            self._lookup.retry_lookups(self._clock.now)
+
+    def list_pending_results(self) -> dict[AttemptId, PendingResults]:
+        return {each[0]: self._keeper.collect_results(*each) for each in self.unacknowledged.items()}
 
     def add_transaction(self, transaction: Transaction) -> None:
         self.open_transactions[transaction] = None
         if transaction.key is not None:
             self.by_key[transaction.key] = transaction
 
-    def find_key(self, key: str, on_found: KeyCallback) -> None:
+    def find_key(
+        self, key: str, on_found: KeyCallback, timeout_seconds: float, on_timeout: Callable[[], None]
+    ) -> None:
         """Call `on_found` with the open transaction that has `key`, or else with its final result or None."""
         if key in self.by_key:
             on_found(self.by_key[key])
         else:
-            self._lookup.look_up_key(key, partial(self._handle_stored_result, key, on_found))
+            on_result = partial(self._handle_stored_result, key, on_found, self._keeper.by_key.get(key))
+            deadline = self._clock.now + max(timeout_seconds, _MIN_LOOKUP_TIMEOUT_SECONDS)
+            self._lookup.look_up_key(key, Lookup(on_result, deadline, on_timeout))
 
-    def _handle_stored_result(self, key: str, on_found: KeyCallback, stored: StoredResult | None) -> None:
+    def _handle_stored_result(
+        self, key: str, on_found: KeyCallback, kept_result: bytes | None, stored: StoredResult | None
+    ) -> None:
+        if stored is None and kept_result is not None:
+            stored = decode_result(kept_result)
         if stored is None or key in self.by_key:
             on_found(self.by_key.get(key))
         elif stored.attempt_id in self.unacknowledged and not self._early_keys.get(key):
@@ -98,12 +120,14 @@ class TransactionTable:
                 outcome = found.outcome if isinstance(found, StoredResult) else Outcome(Status.PENDING)
             self._outbox.reply(lambda _: reply(outcome), outcome or Outcome(Status.PENDING))
 
-        self.find_key(key, handle_key)
+        on_timeout = partial(self._outbox.reply, reply, Outcome(Status.PENDING))
+        self.find_key(key, handle_key, _OUTCOME_TIMEOUT_SECONDS, on_timeout)
 
     def acknowledge_attempt(self, attempt_id: AttemptId) -> None:
         """Report the writes of an attempt that every participant has applied."""
         transactions = self.unacknowledged.pop(attempt_id, None)
         if transactions is not None:
+            self._keeper.release_attempt(attempt_id, transactions)
             self._outbox.log(Acknowledged(attempt_id))
             for transaction in transactions:
                 self._report_commit(transaction)
@@ -114,6 +138,7 @@ class TransactionTable:
             transactions.remove(transaction)
             if transaction.key is not None:
                 self._early_keys.put(transaction.key, True)
+                self._keeper.renew_results(attempt_id, [transaction])
             self._report_commit(transaction)
 
     def _report_commit(self, transaction: Transaction) -> None:

@@ -76,6 +76,11 @@ class SimulatedClient(StandbyClient):
     def start_ping(self) -> asyncio.Future[bytes]:
         return self._start_exchange(Ping())
 
+    def read_segment(self, first_sequence: int) -> list[bytes]:
+        segments: dict[int, tuple[bytes, ...]] = {}
+        wait_in_thread(self._start_exchange(Ping(), lambda: segments.update(self._target.frames.segments)))
+        return list(segments[first_sequence])
+
     def refresh_database(self, path: object) -> None:
         if self._source.replica_set.random.random() < _SNAPSHOT_PROBABILITY:
             image = self._source.database.storage.save_image()
