@@ -33,7 +33,6 @@ def list_primaries(scenario):
     return [replica for replica in scenario.replica_set.replicas if replica.primary]
 
 
-@pytest.mark.xfail(strict=True)
 def test_replicas_agree_on_a_primary_after_each_restart():
     def inject_faults(scenario):
         for _ in range(2):
@@ -47,7 +46,6 @@ def test_replicas_agree_on_a_primary_after_each_restart():
     run_schedule(inject_faults)
 
 
-@pytest.mark.xfail(strict=True)
 def test_replica_with_an_old_disk_is_not_the_provisional_primary():
     def inject_faults(scenario):
         restore_disk = scenario.save_disk(scenario.primary)
@@ -60,7 +58,6 @@ def test_replica_with_an_old_disk_is_not_the_provisional_primary():
     run_schedule(inject_faults)
 
 
-@pytest.mark.xfail(strict=True)
 def test_provisional_primary_needs_every_replica():
     def inject_faults(scenario):
         restart_without_witness(scenario, scenario.other)
@@ -74,7 +71,6 @@ def test_provisional_primary_needs_every_replica():
     run_schedule(inject_faults)
 
 
-@pytest.mark.xfail(strict=True)
 def test_returned_witness_lets_the_primary_drop_a_standby():
     with closing(Scenario()) as scenario:
         restart_without_witness(scenario)
@@ -86,13 +82,15 @@ def test_returned_witness_lets_the_primary_drop_a_standby():
 
 
 class WitnessOutageRun(StandbyRun):
-    """Precedes the random faults of a seed with two rounds of them during which no witness can recover."""
+    """Injects the replicas' random faults after two restarts that leave the witnesses unable to recover."""
 
     def _run_traffic(self):
         cluster, replica_set = self.cluster, self.replica_sets[0]
         faults = ReplicaFaults(cluster, replica_set)
+        faults.is_active = False
         cluster.start_processes()
         self.wait_until_healthy()
+        faults.is_active = True
         witnesses = list_witnesses(cluster, replica_set.name)
         running_witnesses = witnesses[: len(witnesses) // 2 + 1]
         for _ in range(2):
@@ -120,7 +118,6 @@ def test_provisional_primaries_keep_the_promises_under_random_faults(seed):
         assert run.execute_phases()["replica.promotions"] > 1
 
 
-@pytest.mark.xfail(strict=True)
 def test_peer_with_standbys_serves_after_a_restart_without_one_witness(start_alliance):
     cluster = start_alliance(create_replicated_alliance())
     cluster.commit_when_available(wait_until_in_sync(cluster), INCREMENT.format(1))

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from dejima.protocol.witness_messages import ReplicaConfiguration
-from dejima.replication.messages import Inspect, StandbyClient, StandbyState
+from dejima.replication.messages import GrantEpoch, Inspect, StandbyClient, StandbyState
 from dejima.replication.register import ConfigurationRegister
 from dejima.replication.standby import StandbyServer
 from dejima.storage.interface import MirrorUnavailableError
@@ -21,8 +21,16 @@ SILENCE_FRACTION = 0.75
 """Of `unreachable_timeout_ms`. By default, that outlasts one TCP retransmission of a keep-alive."""
 REQUEST_TIMEOUT_SECONDS = 2.0
 _EPOCH_RANDOM_BITS = 32
+_MAX_PROVISIONAL_INCREMENT = 1 << 12
 
 logger = logging.getLogger(__name__)
+
+
+class ProvisionalConfiguration(ReplicaConfiguration, frozen=True):
+    """All replicas have agreed on it, without the witnesses.
+
+    Its primary needs all of them for each frame, so that the witnesses' configuration stays valid.
+    """
 
 
 @dataclass
@@ -46,7 +54,7 @@ class Election:
                 async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
                     result = await self._campaign()
             except TimeoutError:
-                result = "no majority of recovered witnesses answers"
+                result = await self._campaign_provisionally() or "no majority of recovered witnesses answers"
             if isinstance(result, ReplicaConfiguration):
                 return result
             server.is_campaigning = False
@@ -93,17 +101,65 @@ class Election:
         chosen = await self._register.change_configuration(lambda old: promoted if old == expected else old)
         return chosen if chosen == promoted else ""
 
+    async def _campaign_provisionally(self) -> ProvisionalConfiguration | None:
+        """Witnesses cannot recover while one is down. Take over if every other replica grants it.
+
+        The epoch keeps the round of the witnesses' configuration, so that their next one is later.
+        """
+        server, base = self._server, self._register.get_unconfirmed_configuration()
+        server.is_campaigning = False
+        if base is None or len(base.in_sync) < 2 or not self._is_primary_silent():
+            return None
+        states = await self._ask_all_replicas(Inspect(0))
+        if states is None or not self._is_best_replica(states, base):
+            return None
+        epoch = max(base.epoch, server.epoch, *(state.latest_epoch for state in states))
+        epoch += self._register.random.randint(1, _MAX_PROVISIONAL_INCREMENT)
+        if epoch >> _EPOCH_RANDOM_BITS != base.epoch >> _EPOCH_RANDOM_BITS:
+            return None  # These witnesses have lost a promotion.
+        server.is_campaigning, self.former_primary = True, self._index
+        server.adopt_epoch(epoch)
+        states = await self._ask_all_replicas(GrantEpoch(epoch))
+        if states is None or not self._is_best_replica(states, base) or server.epoch != epoch:
+            return None
+        return ProvisionalConfiguration(epoch, self._index, tuple(range(self._replica_count)))
+
+    def _is_best_replica(self, states: list[StandbyState], base: ReplicaConfiguration) -> bool:
+        """`base` may be old, so no other replica may have a longer log, whether or not it is in sync."""
+
+        def rank_replica(index: int) -> tuple[int, ...]:
+            state = replace(states[index], is_verified=False)
+            return state.next_sequence, index in base.in_sync, *_rank_candidate(state, index, base)
+
+        is_eligible = self._index in base.in_sync and not states[self._index].is_outdated
+        return is_eligible and max(range(self._replica_count), key=rank_replica) == self._index
+
+    async def _ask_all_replicas(self, request: Inspect | GrantEpoch) -> list[StandbyState] | None:
+        """Return the state of each replica, this one included, or None unless all answer."""
+        states = []
+        for index in range(self._replica_count):
+            state = (
+                self._server.inspect_state()
+                if index == self._index
+                else await self._ask_replica(index, request)
+            )
+            if state is None:
+                return None
+            states.append(state)
+        return states
+
+    async def _ask_replica(self, index: int, request: Inspect | GrantEpoch) -> StandbyState | None:
+        with closing(self._create_client(index)) as client, suppress(MirrorUnavailableError):
+            return await asyncio.to_thread(client.send_request, request, REQUEST_TIMEOUT_SECONDS)
+        return None
+
     async def _compare_logs(self, configuration: ReplicaConfiguration) -> str | None:
         """Return None if no in-sync replica is a better candidate than this one, whose disk may be old."""
         own_state = self._server.inspect_state()
         own_rank = _rank_candidate(own_state, self._index, configuration)
         for index in set(range(self._replica_count)).intersection(configuration.in_sync) - {self._index}:
-            with closing(self._create_client(index)) as client:
-                try:
-                    request = Inspect(configuration.epoch)
-                    state = await asyncio.to_thread(client.send_request, request, REQUEST_TIMEOUT_SECONDS)
-                except MirrorUnavailableError:
-                    return f"after its start, this replica needs the primary or the log of replica {index}"
+            if (state := await self._ask_replica(index, Inspect(configuration.epoch))) is None:
+                return f"after its start, this replica needs the primary or the log of replica {index}"
             if _rank_candidate(state, index, configuration) > own_rank:
                 return ""
         return None if own_state == self._server.inspect_state() else ""

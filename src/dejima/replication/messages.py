@@ -63,6 +63,12 @@ class ProbeDatabase(_Message, tag=26):
     """Try to connect to the PostgreSQL server before replying."""
 
 
+class GrantEpoch(_Message, tag=29):
+    """Stop following earlier primaries, and let that of `epoch` overwrite the log without the witnesses."""
+
+    epoch: int
+
+
 class DescribeSchema(_Message, tag=27):
     position: int = 0
     """A standby that follows the log first applies it up to here."""
@@ -79,7 +85,9 @@ class InstallStagedTables(_Message, tag=28):
         store.install_staged_tables(self.position)
 
 
-StandbyRequest = Follow | KeepAlive | Inspect | MarkVerified | RequestSwitchover | BeginUpload | ProbeDatabase
+StandbyRequest = (
+    Follow | KeepAlive | Inspect | MarkVerified | RequestSwitchover | BeginUpload | ProbeDatabase | GrantEpoch
+)
 """Each gets a `StandbyState` in reply."""
 UploadRequest = (
     DescribeSchema
@@ -103,6 +111,8 @@ class StandbyState(_Message):
     """Set only in the reply to `ProbeDatabase`."""
     verified_epoch: int = 0
     """See `StandbyServer.verified_epoch`."""
+    latest_epoch: int = 0
+    """The latest that the process has heard of, or in which the replica was the primary."""
 
 
 class StandbyClient(RemoteMirror):

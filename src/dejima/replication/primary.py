@@ -14,6 +14,7 @@ from dejima.errors import ReplacedError, StorageError
 from dejima.protocol.interface import ReplicaStatus
 from dejima.protocol.recovery import recover_state
 from dejima.protocol.witness_messages import ReplicaConfiguration
+from dejima.replication.election import ProvisionalConfiguration
 from dejima.replication.keep_alive import KeepAliveSender
 from dejima.replication.messages import KeepAlive, StandbyClient, StandbyState
 from dejima.replication.register import ConfigurationRegister
@@ -26,6 +27,7 @@ from dejima.storage.replay import read_current_records
 
 TICK_SECONDS = 0.025
 DISK_TIMEOUT_SECONDS = 5.0
+SWITCHOVER_TIMEOUT_SECONDS = 30.0
 
 logger = logging.getLogger(__name__)
 
@@ -50,6 +52,7 @@ class Primary(Replicator[StandbyLink]):
     ) -> None:
         super().__init__(local, report_failure)
         self.epoch = configuration.epoch
+        self.is_provisional = isinstance(configuration, ProvisionalConfiguration)
         self.database_path: Path | None = get_sqlite_path(launch.database_url)
         self.has_database = asyncio.Event()
         self.read_retention_time: Callable[[], float] = time.time
@@ -88,7 +91,7 @@ class Primary(Replicator[StandbyLink]):
         """Return once every in-sync standby has all of `local`, whose commits may then become visible."""
         work = [
             self._count_ticks(),
-            self._change_membership(),
+            self._wait_for_witnesses() if self.is_provisional else self._change_membership(),
             *(link.replicate_log() for link in self.links),
         ]
         for coroutine in work:
@@ -156,13 +159,16 @@ class Primary(Replicator[StandbyLink]):
 
     async def authorize_repair(self, link: StandbyLink, state: StandbyState) -> None:
         """Return if this replica may overwrite the log of a standby that has just begun to follow it."""
-        if state.verified_epoch == self.epoch:
+        is_resuming = state.verified_epoch == self.epoch
+        if self.is_provisional and not is_resuming:
+            raise ReplacedError(f"replica {link.index} no longer grants the provisional epoch")
+        if is_resuming and not self.is_provisional:
             return  # It has followed no other primary since this one last overwrote its log.
         index, next_sequence = link.index, state.next_sequence
         # Unless this replica may write alone, one more frame is a first frame that it had not synced.
         max_sequence = self.local.next_sequence + (self._min_copy_count > 1)
         # The election has compared the logs of the other in-sync replicas with this one.
-        is_uncompared = self._was_promoted_alone or link not in self._in_sync
+        is_uncompared = self._was_promoted_alone or self.is_provisional or link not in self._in_sync
         is_at_risk = is_uncompared and next_sequence > 0 and not self.is_vouched()
         may_be_best_copy = is_at_risk and (next_sequence > max_sequence or self._is_log_fenced())
         log_id = index, next_sequence
@@ -171,7 +177,8 @@ class Primary(Replicator[StandbyLink]):
         ):
             self._used_logs.add(log_id)
             raise MirrorUnavailableError(f"replica {index} keeps its log until this one is vouched for")
-        await self._validate_epoch()
+        if not self.is_provisional:
+            await self._validate_epoch()
 
     def finish_rounds(self) -> None:
         if len(self._in_sync) + 1 >= self._min_copy_count:
@@ -221,6 +228,15 @@ class Primary(Replicator[StandbyLink]):
                 self.switchover_event.set()
             self._update_keep_alives()
             self.review_standbys()
+
+    async def _wait_for_witnesses(self) -> None:
+        """Give way to an ordinary promotion, whose primary can drop a standby."""
+        logger.warning("promotion_provisional")
+        await self._register.peek_configuration()
+        if self.is_vouched():
+            self.switchover_event.set()
+            await asyncio.sleep(SWITCHOVER_TIMEOUT_SECONDS)
+        raise ReplacedError("a majority of the witnesses has recovered")
 
     async def _change_membership(self) -> None:
         while True:

@@ -53,6 +53,16 @@ class ConfigurationRegister:
                         return configuration
                 await asyncio.sleep(self.random.random() * MAX_BACKOFF_SECONDS)
 
+    def get_unconfirmed_configuration(self) -> ReplicaConfiguration | None:
+        """Return the value on which a majority agreed in the last request, if too few were recovered.
+
+        It may be old.
+        """
+        replies, witness_count = list(self._replies.values()), len(self._witnesses)
+        is_unconfirmed = 2 * len(self._list_valid_replies()) <= witness_count < 2 * len(replies)
+        is_unanimous = len({reply.register.accepted for reply in replies}) == 1
+        return _select_latest(replies) if is_unconfirmed and is_unanimous else None
+
     def handle_messages(self, sender: str, messages: list[Any]) -> None:
         for reply in messages:
             if isinstance(reply, ReplicaReply) and reply.nonce == self._nonce and sender in self._witnesses:

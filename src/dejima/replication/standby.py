@@ -47,7 +47,10 @@ class StandbyServer(MirrorServer):
         self.is_verified = False
         """A primary has compared this disk with its own since this process started."""
         self.verified_epoch = 0
-        """That primary's epoch, until this process hears of a later one or proposes its own."""
+        """That primary's epoch or a granted one, until this process hears of a later one or campaigns."""
+        self.primary_epoch = 0
+        """In which this replica was last the primary."""
+        self._is_epoch_granted = False
         self._followed_epoch = 0
         self.has_met_primary = False
         self.is_campaigning = False
@@ -65,6 +68,7 @@ class StandbyServer(MirrorServer):
             self._digests.is_outdated(),
             self._store.is_warm,
             verified_epoch=self.verified_epoch,
+            latest_epoch=max(self.epoch, self.primary_epoch),
         )
 
     def inspect_state(self) -> messages.StandbyState:
@@ -93,6 +97,7 @@ class StandbyServer(MirrorServer):
         if epoch > self.epoch:
             self.epoch, self.silent_tick_count, self.wants_switchover = epoch, 0, False
             self._keep_alive_connection, self.verified_epoch = None, 0
+            self._is_epoch_granted = False
             self.has_lost_primary.clear()
             self.close_connection()
 
@@ -129,7 +134,9 @@ class StandbyServer(MirrorServer):
         match request:
             case messages.Follow(epoch) | messages.KeepAlive(epoch) if epoch < self.epoch:
                 raise ProtocolViolationError(f"{epoch=} has ended")
-            case messages.Follow() if self.is_campaigning:
+            case messages.GrantEpoch(epoch) if epoch <= self.epoch:
+                raise ProtocolViolationError(f"{epoch=} is not new")
+            case messages.Follow() | messages.GrantEpoch() if self.is_campaigning:
                 raise ProtocolViolationError("this standby is taking over")
             case messages.Follow() | messages.BeginUpload() if self._upload_task is not None:
                 raise ProtocolViolationError("an upload is using the staging file")
@@ -152,8 +159,15 @@ class StandbyServer(MirrorServer):
                     self._digests.store_primary_digest(digest)
                 except OSError as error:
                     return self._failure.set_result(error)
+            case messages.GrantEpoch(epoch):
+                self.adopt_epoch(epoch)
+                self.verified_epoch, self._is_epoch_granted = epoch, True
+                return connection.send_frame(msgpack.encode(self.inspect_state()))
             case messages.Inspect(epoch):
                 self.adopt_epoch(epoch)
+                if epoch and self._is_epoch_granted:  # The witnesses' epochs take precedence.
+                    self.verified_epoch, self._is_epoch_granted = 0, False
+                    self.close_connection()
                 return connection.send_frame(msgpack.encode(self.inspect_state()))
             case messages.RequestSwitchover():
                 self.wants_switchover = self.is_verified and not self._digests.is_outdated()

@@ -18,7 +18,7 @@ from dejima.protocol.witness_messages import ReplicaConfiguration, ReplicaReply
 from dejima.replication.configuration_digests import ConfigurationDigests
 from dejima.replication.direct_changes import DirectChangeCopier
 from dejima.replication.election import Election
-from dejima.replication.epochs import store_primary_epoch
+from dejima.replication.epochs import read_primary_epoch, store_primary_epoch
 from dejima.replication.messages import StandbyClient
 from dejima.replication.monitors import probe_database
 from dejima.replication.primary import Primary
@@ -137,6 +137,7 @@ async def _run_standby(
         server = StandbyServer(
             store, process.identity, process.failure, digests, partial(probe_database, launch.database_url)
         )
+        server.primary_epoch = read_primary_epoch(process.data_directory)
         loop = asyncio.get_running_loop()
         store.on_failure = lambda error: loop.call_soon_threadsafe(server.handle_database_failure, error)
         resources.callback(asyncio.create_task(run_standby_sweeps(launch)).cancel)

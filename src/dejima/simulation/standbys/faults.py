@@ -79,4 +79,5 @@ class ReplicaFaults:
             image, segments = self._random.choice(self._disks[replica.index])
             self._damaged_replica, replica.frames.segments = replica, segments.copy()
             replica.database.restore_image(image)
+            replica.primary_epoch = 0
             self._scheduler.trace_event(replica.route_name, "gets a disk of", replica.frames.next_sequence)

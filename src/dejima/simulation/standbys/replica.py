@@ -59,6 +59,7 @@ class ReplicaProcess(PeerProcess):
         self.loop = ProcessLoop(self._scheduler, self._schedule_event)
         self.loop.close()
         self._has_unsynced_frame = False
+        self.primary_epoch = 0
 
     @property
     def is_running(self) -> bool:
@@ -93,12 +94,14 @@ class ReplicaProcess(PeerProcess):
         failure.add_done_callback(lambda _: self._handle_failure(failure.result()))
         unused: Any = None
         self._store, self.server = store, StandbyServer(store, unused, failure, store, unused)
+        self.server.primary_epoch = self.primary_epoch
         create_client, replica_count = partial(SimulatedClient, self), len(self.replica_set.replicas)
         timeout_seconds = self._alliance.settings.unreachable_timeout_ms / 1000
         election = Election(
             self.index, replica_count, self.server, self.register, create_client, timeout_seconds
         )
         configuration = await election.wait_for_promotion()
+        self.primary_epoch = configuration.epoch
         self.server.close()
         store.stop_following()
         launch: Any = SimpleNamespace(
@@ -114,6 +117,8 @@ class ReplicaProcess(PeerProcess):
         self.replica_set.handle_promotion(self, configuration)
         await primary.replicate_log()
         self._schedule_event(0.0, self._recover_database, primary)
+        await primary.switchover_event.wait()
+        primary.step_down("a switchover was requested")
 
     def _delay_apply(self, apply_frames: Callable[[], None]) -> None:
         self._schedule_event(self._random.random() ** 2 * _MAX_APPLY_DELAY, apply_frames)

@@ -63,7 +63,7 @@ class ReplicaSet:
         roles = [
             [status.role for status in replica.primary.describe_replicas()]
             for replica in self.replicas
-            if replica.primary and replica.node
+            if replica.primary and replica.node and not replica.primary.is_provisional
         ]
         servers = [replica.server for replica in self.replicas if replica.server]
         follower_count = sum(not server.is_campaigning and server.silent_tick_count < 5 for server in servers)
