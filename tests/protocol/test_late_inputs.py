@@ -79,3 +79,35 @@ def test_filter_at_the_next_member():
     wide_share = share_columns("be", "secret", "is_public")
     filtered_share = share_columns("out", "secret", condition="is_public = 1")
     check_secret_is_withheld(create_scenario("", wide_share, e=(SCHEMA, wide_share, filtered_share)))
+
+
+@pytest.mark.xfail(strict=True, reason="a column that the first input's putback assigns counts as final")
+def test_filter_at_the_next_member_on_a_conditionally_assigned_column():
+    notes, wide_share = share_columns("ab", "secret"), share_columns("be", "secret", "is_public")
+    on_update = "UPDATE item SET secret = new.value, is_public = iif(new.value < 0, 0, is_public)"
+    flag_shares = [share_columns(group, "is_public") for group in ("ad", "bd")]
+    scenario = create_rule_scenario(
+        columns=("id", "value", "flag"),
+        a=(SCHEMA, notes, flag_shares[0]),
+        b=(SCHEMA, structs.replace(notes, on_update=on_update), flag_shares[1], wide_share),
+        c=(SCHEMA, share_columns("out", "secret")),
+        d=(SCHEMA, *flag_shares),
+        e=(SCHEMA, wide_share, share_columns("out", "secret", condition="is_public = 1")),
+    )
+    check_secret_is_withheld(scenario)
+
+
+@pytest.mark.xfail(strict=True, reason="of two peers that await each other, the wrong one is released first")
+def test_peers_that_await_each_other():
+    schema = SCHEMA + HIDDEN_COLUMN
+    notes, states = share_columns("ab", "secret"), share_columns("db", "is_hidden")
+    output = share_columns("out", "secret", condition="is_public = 1")
+    flags = share_columns("bd", "is_public", condition="is_hidden = 0")
+    scenario = create_rule_scenario(
+        columns=("id", "value", "flag"),
+        a=(schema, notes, share_columns("ad", "is_public")),
+        b=(schema, notes, share_columns("bd", "is_public"), states, output),
+        c=(schema, share_columns("out", "secret")),
+        d=(schema, share_columns("ad", "is_public"), flags, states),
+    )
+    check_secret_is_withheld(scenario)
