@@ -9,7 +9,7 @@ member's filter passed the value on.
 for that group's whole input.
 
 **Fix.** It also defers a row while another table's input can change a shared column that the present input neither
-shows nor assigns. The first version also waited for assigned columns, which delayed every booking of the Gimlet
+shows nor changes. The first version also waited for changed columns, which delayed every booking of the Gimlet
 workload. Now none of its 500 sampled operations is deferred.
 
 **Cost.** One round trip to the coordinator and one more trial per hop that widens a row, and no column-copy shortcut

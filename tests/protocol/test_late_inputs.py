@@ -81,7 +81,6 @@ def test_filter_at_the_next_member():
     check_secret_is_withheld(create_scenario("", wide_share, e=(SCHEMA, wide_share, filtered_share)))
 
 
-@pytest.mark.xfail(strict=True, reason="a column that the first input's putback assigns counts as final")
 def test_filter_at_the_next_member_on_a_conditionally_assigned_column():
     notes, wide_share = share_columns("ab", "secret"), share_columns("be", "secret", "is_public")
     on_update = "UPDATE item SET secret = new.value, is_public = iif(new.value < 0, 0, is_public)"

@@ -1,15 +1,18 @@
 """Finds the groups whose input, if it is still to come, could hide a row that a step would send."""
 
 from collections.abc import Collection, Iterable, Iterator, Sequence
-from functools import cache, partial
+from functools import cache, lru_cache, partial
 
 from msgspec import structs
 
+from dejima.database.backend import Operation
 from dejima.database.projections import ViewChanges
 from dejima.database.shares import SharedView
-from dejima.rules.putbacks.effects import list_assigned_cells, list_written_cells
+from dejima.rules.putbacks.effects import list_written_cells
 from dejima.rules.views.visibility import Cell, list_hiding_cells, list_shown_cells
 from dejima.sql.catalog import Catalog
+
+_WRITER_CACHE_SIZE = 65_536
 
 
 class PartialInputAnalysis:
@@ -24,30 +27,30 @@ class PartialInputAnalysis:
             for cell in list_written_cells(view.putback, self._shown_cells[view], catalog):
                 self._writers.setdefault(cell, set()).add(view)
                 self._written_tables[view].add(cell[0])
-        self._get_writers = cache(self._find_writers)
-        self._get_assigned_cells = cache(lambda view: frozenset(list_assigned_cells(view.putback, catalog)))
+        self._get_writers = lru_cache(_WRITER_CACHE_SIZE)(self._find_writers)
+        self._catalog = catalog
         self._get_claimed_cells = cache(partial(_list_claimed_cells, catalog=catalog))
 
     def find_hiding_groups(self, source: SharedView, target: SharedView) -> frozenset[str]:
         """Return the groups whose input `target` may need after a change that arrives through `source`."""
-        writers, siblings = self._get_writers(source, target, True)
+        writers, siblings = self._get_writers(source, target, frozenset())
         return frozenset(each.group for each in writers | siblings)
 
     def _find_writers(
-        self, source: SharedView, target: SharedView, includes_outputs: bool
+        self, source: SharedView, target: SharedView, updated_cells: frozenset[Cell] | None
     ) -> tuple[frozenset[SharedView], frozenset[SharedView]]:
         """Return the views that can hide any row, and those that can hide only rows that they show.
 
-        With `includes_outputs`, also those that can change a column that `target` shows and `source` does not
-        assign. A receiver could filter on it.
+        Unless `updated_cells` is None, also those that can change any other column that `target` shows.
+        A receiver could filter on it.
         """
         if source is target or target.base_tables.isdisjoint(self._written_tables[source]):
             return frozenset(), frozenset()
         writers, siblings = set(), set()
         is_settled = self._are_siblings(source, target)  # Another sibling could only contradict it.
         cells = self._hiding_cells[target]
-        if includes_outputs:
-            cells |= target.plan.output_columns - self._get_assigned_cells(source)
+        if updated_cells is not None:
+            cells |= target.plan.output_columns - updated_cells
         for cell in cells - self._shown_cells[source]:
             for writer in self._writers.get(cell, set()) - {source}:
                 if self._are_siblings(writer, target) and (is_settled or writer.group == target.group):
@@ -76,23 +79,26 @@ class PartialInputAnalysis:
         source_groups = {each.group for each in sources}
         return _collect_groups(
             (target, writer)
-            for target, writer in self._iterate_missing_inputs(sources, changes, False)
+            for target, writer in self._iterate_missing_inputs(sources, changes, None)
             if writer.group not in source_groups
         )
 
     def find_completing_groups(
-        self, sources: Sequence[SharedView], changes: ViewChanges
+        self, sources: Sequence[SharedView], changes: ViewChanges, operations: Sequence[Operation]
     ) -> dict[str, tuple[str, ...]] | None:
         """Like `find_awaited_groups`, for `Accepted.completing_groups`."""
-        return _collect_groups(self._iterate_missing_inputs(sources, changes, True))
+        if not any(self._iterate_missing_inputs(sources, changes, frozenset())):
+            return None
+        updated_cells = _find_updated_cells(operations, self._catalog)
+        return _collect_groups(self._iterate_missing_inputs(sources, changes, updated_cells))
 
     def _iterate_missing_inputs(
-        self, sources: Sequence[SharedView], changes: ViewChanges, includes_outputs: bool
+        self, sources: Sequence[SharedView], changes: ViewChanges, updated_cells: frozenset[Cell] | None
     ) -> Iterator[tuple[SharedView, SharedView]]:
         """Yield each view of `changes` with each of its `_find_writers` that is not among `sources`."""
         for target in changes if self._writers else ():
             for source in sources:
-                writers, siblings = self._get_writers(source, target, includes_outputs)
+                writers, siblings = self._get_writers(source, target, updated_cells)
                 for view in changes if siblings else ():
                     if view in siblings and self._shows_unsettled_row(view, sources, changes):
                         writers |= {view}
@@ -116,6 +122,17 @@ class PartialInputAnalysis:
         inputs = (changes.get(each, ()) for each in sources if self._are_siblings(each, view))
         settled_keys = {change[1] for each in inputs for change in each}
         return any(before and key not in settled_keys for _, key, before, _ in changes[view])
+
+
+def _find_updated_cells(operations: Sequence[Operation], catalog: Catalog) -> frozenset[Cell]:
+    """Return the columns that each of their table's `operations` updates to another value."""
+    names: dict[str, set[str]] = {}
+    for table, old, new in operations:
+        if new and table in catalog.tables:
+            values = zip(catalog.tables[table].columns, old or new, new, strict=False)
+            updated = {column.name for column, before, after in values if before != after}
+            names[table] = names.get(table, updated) & updated
+    return frozenset((table, name) for table in names for name in names[table])
 
 
 def _collect_groups(pairs: Iterable[tuple[SharedView, SharedView]]) -> dict[str, tuple[str, ...]] | None:

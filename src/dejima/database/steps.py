@@ -189,7 +189,9 @@ class StepRunner:
             else:
                 sources = [each[0] for each in requests]
                 result.awaited_groups = self.partial_inputs.find_awaited_groups(sources, changes)
-                result.completing_groups = self.partial_inputs.find_completing_groups(sources, changes)
+                result.completing_groups = self.partial_inputs.find_completing_groups(
+                    sources, changes, operations
+                )
         if markers:
             check_key_updates(markers, changes, self.views.values())
         for view in self._constrained_views:
