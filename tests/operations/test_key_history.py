@@ -32,6 +32,7 @@ def test_member_that_joined_after_a_keyed_write_is_not_enough(start_alliance):
     alliance.document["groups"] = {"ab": alliance.document["groups"]["abc"]}
     for name in "abc":
         alliance.get_share(name, "abc")["group"] = "ab"
+        alliance.peers[name] |= {"http_workers": 0, "trial_workers": 0}  # As `start_alliance` sets them.
     alliance.schemas["c"] += "DELETE FROM item;"
     alliance.write_directory(cluster.directory)
     invoke_command("reconfigure", cluster.directory)

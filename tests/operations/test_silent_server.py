@@ -23,8 +23,7 @@ def own_server(tmp_path_factory):
     postgresql.stop_server(directory, "immediate")
 
 
-@pytest.mark.parametrize("observer", ["a", pytest.param("b", marks=pytest.mark.xfail(run=False))])
-def test_peer_and_partner_report_a_paused_server(own_server, start_alliance, observer):
+def test_peer_and_partner_report_a_paused_server(own_server, start_alliance):
     alliance = create_item_alliance("ab")
     alliance.peers["a"]["database"], server = own_server
     cluster = start_alliance(alliance)
@@ -37,11 +36,11 @@ def test_peer_and_partner_report_a_paused_server(own_server, start_alliance, obs
             cleanup.callback(process.resume)
         wait_until(lambda: cluster.get_status("a").get("database_problem"))
         assert cluster.send_request("a", "GET", "/health").status_code == 503
-        wait_until(lambda: observer == "a" or "the database of a" in cluster.get_status("b")["groups"]["ab"])
+        wait_until(lambda: "the database of a" in cluster.send_request("b", "GET", "/console/overview").text)
 
     cluster.commit_when_available("b", "UPDATE item SET value = 1")
     wait_until(lambda: not cluster.get_status("a").get("database_problem"))
-    wait_until(lambda: not cluster.get_status("b")["groups"]["ab"])
+    wait_until(lambda: not cluster.get_status("b")["nodes_with_database_problem"])
 
 
 def test_server_ends_a_lock_holder_that_acknowledges_no_reply(postgresql_url, tmp_path):

@@ -19,6 +19,8 @@ def list_problems(peer: str, status: PeerStatus) -> Iterator[str]:
         yield f"{peer} is {status.state}: {status.fence_reason}".removesuffix(": ")
     if status.database_problem:
         yield f"{peer}: the database takes no writes: {status.database_problem}"
+    for node in status.nodes_with_database_problem:
+        yield f"{peer}: the database of {node} takes no writes, so neither do its groups"
     if status.replicas and all(replica.role != "in_sync" for replica in status.replicas):
         yield f"{peer} has no standby that could take over"
     for group, reason in status.groups.items():

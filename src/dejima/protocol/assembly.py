@@ -259,6 +259,9 @@ class PeerAssembly:
             self._key_recovery,
         )
         self.reconfiguration.listeners.append(self._router.clear_routes)
+        links.has_database_problem = lambda: (
+            participant.refusal is not None and participant.refusal.code == "database_unavailable"
+        )
         self._create_status = partial(
             create_status, clock, outbox, detector, transactions, attempts, hot_keys, links
         )

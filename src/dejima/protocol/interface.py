@@ -132,3 +132,5 @@ class PeerStatus(Struct):
     """Of a peer with standbys, in the order of its addresses."""
     certificate_expiry_time: float | None = None
     """The Unix time at which the certificate of this peer expires."""
+    nodes_with_database_problem: list[str] = []
+    """The partners that have recently reported a `database_problem`."""

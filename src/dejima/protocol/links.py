@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from statistics import median
 
@@ -29,6 +30,8 @@ _REFRESH_INTERVAL_SECONDS = 0.4
 """Between the pings of nodes that have been slow for `_WATCH_SECONDS`, and of healthy witnesses."""
 _WATCH_SECONDS = 3.0
 """Slow nodes are pinged for this long after a transaction last waited for any node."""
+_PROBLEM_MEMORY_SECONDS = 5.0
+"""An idle peer sends no pings, so it would not learn that a node's database has recovered."""
 
 
 @dataclass(slots=True)
@@ -62,12 +65,19 @@ class LinkMonitor:
         self.own_round_trip_ms = 0
         """To a majority of this peer's witnesses, if that is persistently slow."""
         self._own_lead_time = -math.inf
+        self.has_database_problem: Callable[[], bool] = lambda: False
+        self._problem_times: dict[str, float] = {}
         clock.add_timer(self._ping_watched, lambda: self._watched)
 
     def get_delay(self, node: str) -> float:
         """Return the seconds by which an attempt that needs `node` should lead, or 0.0."""
         link_seconds = self.slow_links.get(node, 0.0)
         return min(self.slow_nodes.get(node, 0.0), link_seconds + _MAX_VOTE_DELAY_SECONDS)
+
+    def list_database_problems(self) -> list[str]:
+        """Return the nodes whose latest, recent pong says that their database takes no writes."""
+        min_time = self._clock.now - _PROBLEM_MEMORY_SECONDS
+        return sorted(node for node, pong_time in self._problem_times.items() if pong_time > min_time)
 
     def record_lead(self, seconds: float) -> None:
         """A vote for an attempt of this peer leads by `seconds`."""
@@ -104,7 +114,7 @@ class LinkMonitor:
         is_persistent = self._last_vote_time - self._first_slow_vote_time >= _MIN_DURATION_SECONDS
         is_recent = self._clock.now < self._last_vote_time + _VOTE_MEMORY_SECONDS
         vote_seconds = min(self._slow_votes, default=0.0) if is_persistent and is_recent else 0.0
-        self._outbox.send(sender, Pong(ping.send_time, round(vote_seconds, 2)))
+        self._outbox.send(sender, Pong(ping.send_time, round(vote_seconds, 2), self.has_database_problem()))
 
     def record_delta_age(self, node: str, seconds: float) -> None:
         """A delta took `seconds` by the clock of `node`. That is a round trip sooner than a pong can tell."""
@@ -119,6 +129,9 @@ class LinkMonitor:
 
     def handle_pong(self, node: str, pong: Pong) -> None:
         now, link = self._clock.now, self._watched.get(node)
+        self._problem_times.pop(node, None)
+        if pong.has_database_problem:
+            self._problem_times[node] = now
         if pong.send_time < self._clock.failover_end_time:
             return
         seconds = now - pong.send_time

@@ -60,6 +60,10 @@ class FailureDetector:
         probe.last_demand_tick = tick
         return tick - probe.first_ping_tick
 
+    def end_probe_gaps(self) -> None:
+        """Let the next probes ping at once. An idle peer counts no ticks, so its gaps would never end."""
+        self._next_probe_ticks.clear()
+
     def probe_members(self, group_names: Iterable[str]) -> None:
         """Probe ahead of a write, so that the peers of a queue do not detect a failure one after another."""
         groups = self._roster.alliance.groups

@@ -239,6 +239,7 @@ class Pong(_Message, tag=14):
     """Copied from the ping."""
     vote_seconds: float = 0.0
     """If the sender's disk or database is persistently slow, how long its fastest recent vote took."""
+    has_database_problem: bool = False
 
 
 class Stalled(_Message, tag=15):

@@ -60,6 +60,7 @@ class Peer(PeerAssembly):
     def probe_neighbors(self, now: float) -> None:
         """Ping this peer's neighbors and witnesses, so that a later status shows their health."""
         self._clock.set_time(now)
+        self._detector.end_probe_gaps()
         self._detector.probe_members(self._groups.states)
         for node in self._view.home_witnesses:
             self._detector.probe_node(node)

@@ -72,4 +72,5 @@ def create_status(
         hot_keys=_list_hot_rows(hot_keys),
         counters=dict(outbox.counters),
         slow_nodes=links.slow_nodes.copy(),
+        nodes_with_database_problem=links.list_database_problems(),
     )
