@@ -1,0 +1,79 @@
+"""Known bugs of what a member's database stores: its change feed, erased values and timestamps."""
+
+import shutil
+from contextlib import closing
+
+import pytest
+
+from dejima.config.model import Retention
+from dejima.database.feed import MAX_FEED_ROW_COUNT
+from dejima.database.interface import Commit
+from dejima.transactions import RefusalError
+from tests.database.members import Member, define_share
+
+NOTE_SCHEMA = "CREATE TABLE note (id INTEGER PRIMARY KEY, body TEXT);"
+ERASED_VALUE = "quarrington"
+
+
+def expire_all_rows(member, now):
+    while member.database.expire_rows(now, Retention.from_files(member.alliance.settings, member.config)):
+        pass
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="other text than a parameter is not converted")
+def test_local_timestamp_sorts_among_earlier_incoming_ones(sqlite_url):
+    schema = "CREATE TABLE job (id INTEGER PRIMARY KEY, at DATETIME)"
+    share = define_share("g.t", "id, at:timestamp", "SELECT id, at FROM job")
+    with closing(Member(sqlite_url, schema, share)) as member:
+        member.apply_trial(member.run_incoming(("g", [("t", (1,), None, (1, "2027-01-08T10:00:00+00:00"))])))
+
+        member.commit_statements("INSERT INTO job VALUES (2, datetime('2027-01-08 18:00'))")
+
+        assert member.select_rows("SELECT id FROM job ORDER BY at") == [(1,), (2,)]
+
+
+@pytest.mark.xfail(strict=True, raises=RefusalError, reason="the feed omits the table: cursor_expired")
+def test_feed_has_every_row_of_a_large_commit(sqlite_url):
+    operations = [("note", None, [key, ""]) for key in range(MAX_FEED_ROW_COUNT + 1)]
+    with closing(Member(sqlite_url, NOTE_SCHEMA)) as member:
+        member.database.apply_commits([Commit("large", operations, [])], 1, 1000.0)
+
+        [commit] = member.reader.read_changes(0, 1)
+
+        assert len(commit.transactions["large"]) == len(operations)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only age limits the feed")
+def test_feed_is_shortened_when_the_disk_is_full(sqlite_url, monkeypatch):
+    with closing(Member(sqlite_url, NOTE_SCHEMA)) as member:
+        for key in range(10):
+            member.commit_statements(f"INSERT INTO note VALUES ({key}, hex(zeroblob(100000)))")
+        get_usage = shutil.disk_usage
+        monkeypatch.setattr(shutil, "disk_usage", lambda path: get_usage(path)._replace(free=0))
+
+        expire_all_rows(member, member.database.get_applied_time() + member.config.feed_retention_seconds / 2)
+
+        with pytest.raises(RefusalError, match="no longer retained"):
+            member.reader.read_changes(0, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the peer neither vacuums nor analyzes")
+@pytest.mark.parametrize(
+    "content_sql",
+    [
+        "pg_read_binary_file(pg_relation_filepath('note'))",
+        "(SELECT string_agg(s::text, '')::bytea FROM pg_stats AS s WHERE tablename = 'note')",
+    ],
+    ids=["table_file", "statistics"],
+)
+def test_erased_value_leaves_the_postgresql_server(postgresql_url, connect_directly, content_sql):
+    schema = f"{NOTE_SCHEMA} INSERT INTO note VALUES (1, '{ERASED_VALUE}'), (2, 'other'); ANALYZE note"
+    with closing(Member(postgresql_url, schema)) as member:
+        member.commit_statements("DELETE FROM note WHERE id = 1")
+
+        expire_all_rows(member, member.database.get_applied_time() + 2 * member.config.log_retention_seconds)
+
+    connection = connect_directly()
+    connection.execute("CHECKPOINT")
+    [(content,)] = connection.execute(f"SELECT {content_sql}").fetchall()
+    assert content.count(ERASED_VALUE.encode()) == 0

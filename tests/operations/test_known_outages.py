@@ -1,0 +1,62 @@
+"""Known bugs that show on real processes while a node is down, or after it was."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from tests.sessions.member import get_result, pause_witnesses
+from tests.support.alliances import create_item_alliance, create_note_alliance
+from tests.support.clusters import wait_until
+from tests.support.deployments import allocate_address
+
+INCREMENT = "UPDATE item SET value = value + 1 WHERE id = 1"
+SELECT_ITEMS = "SELECT id, value FROM item ORDER BY id"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the hourly comparison finds the change")
+def test_group_commits_nothing_on_copies_that_differ_after_a_write_to_a_stopped_peers_file(start_alliance):
+    cluster = start_alliance(create_item_alliance("ab"))
+    cluster.stop_node("a")
+    cluster.corrupt_database("a", "DELETE FROM item WHERE id = 7")
+    cluster.start_node("a")
+
+    def is_write_answered():
+        error = cluster.submit_transaction("a", INCREMENT).get("error")
+        return not error or "(id=7)" in cluster.get_status("a")["groups"]["ab"]
+
+    wait_until(is_write_answered)
+
+    rows = cluster.query_all_peers(SELECT_ITEMS)
+    assert rows["b"][0] == (1, 0) or rows["a"] == rows["b"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every write needs the mirror")
+def test_local_write_commits_while_the_mirror_process_is_down(start_alliance):
+    cluster = start_alliance(create_note_alliance("ab", mirror=allocate_address()))
+
+    cluster.kill_node("a.mirror")
+
+    outcome = cluster.submit_transaction("a", "INSERT INTO note VALUES (1, '')", timeout_ms=2000)
+    assert outcome["status"] == "committed"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=psycopg.errors.LockNotAvailable, reason="only the peer resolves its prepared commits"
+)
+def test_decided_mixed_transaction_keeps_no_row_lock_while_its_peer_is_down(start_alliance):
+    alliance = create_item_alliance("ab")
+    alliance.peers["a"].update(database="postgresql", exempt_tables=["cache"])
+    alliance.schemas["a"] += "CREATE TABLE cache (hit_count int); INSERT INTO cache VALUES (0);"
+    cluster = start_alliance(alliance)
+    connection = psycopg.connect(cluster.manifest.peers["a"].sql_url, autocommit=True)
+    with connection, ThreadPoolExecutor() as pool, pause_witnesses(cluster):
+        pool.submit(get_result, connection, f"UPDATE cache SET hit_count = 1; {INCREMENT}")
+        wait_until(lambda: cluster.query_database("a", "TABLE pg_prepared_xacts"))
+        cluster.kill_node("a")
+    wait_until(lambda: not cluster.get_status("b")["undecided_attempts"])
+    expected_rows = cluster.query_rows("b", "SELECT value FROM item WHERE id = 1")
+
+    with cluster.connect_database("a") as direct:
+        direct.execute("SET lock_timeout = '1s'")
+        assert direct.execute("SELECT hit_count FROM cache FOR UPDATE").fetchall() == expected_rows

@@ -1,0 +1,89 @@
+"""Known bugs that take a crash or a lost disk, as scripted schedules on the simulator."""
+
+import pytest
+
+from dejima.protocol.messages import Decision, Vote
+from dejima.protocol.witness_messages import Accept
+from dejima.simulation.actions import IncrementCounter, UpdateItem
+from dejima.simulation.log import SimulatedLog
+from dejima.transactions import Status
+from tests.protocol.scenarios import LayoutScenario
+from tests.protocol.test_vouching import WITNESSES, commit_write, crash_nodes
+
+RECOVERY_SECONDS = 30.0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the witness forgets that it voided the vote")
+def test_lost_vote_does_not_commit_after_a_witness_loses_its_disk():
+    scenario = LayoutScenario("ab")
+    participant, witness = scenario.nodes["b"], scenario.nodes["w1"]
+    backup = participant.create_backup()
+    old_vote = scenario.hold_messages(Vote)
+    scenario.submit_transaction("a", UpdateItem(0))
+    scenario.wait_for_message(Vote)
+    scenario.hold_messages(sender="b", receiver="w3")
+    participant.restore_database_and_log(backup)
+    participant.start()
+    scenario.wait_until(lambda: participant.has_state("ready"))
+    witness.restore_log(SimulatedLog())
+    witness.start()
+    scenario.wait_until(lambda: not witness.node.is_recovering)
+
+    scenario.release_messages(old_vote)
+    scenario.run_for(RECOVERY_SECONDS)
+
+    assert scenario.get_values("a") == scenario.get_values("b")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restarted witness needs both others")
+def test_majority_decides_an_attempt_after_a_witness_restarts_while_another_is_down():
+    scenario = LayoutScenario("ab")
+    crash_nodes(scenario, "w3")
+    accepts = scenario.hold_messages(Accept)
+    scenario.submit_transaction("a", UpdateItem(0))
+    scenario.wait_for_message(Accept)
+
+    scenario.restart_node("w1")
+    scenario.release_messages(accepts, drop=True)
+    scenario.run_for(RECOVERY_SECONDS)
+
+    assert not scenario.has_undecided_attempts("ab")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a neighbor does not supply the decision")
+def test_peer_starts_without_the_coordinator_and_one_witness_after_all_nodes_restart():
+    scenario = LayoutScenario("ab bc")
+    decisions = scenario.hold_messages(Decision, receiver="c")
+    scenario.submit_transaction("a", UpdateItem(0))
+    scenario.wait_until(lambda: scenario.get_values("ab") == [1, 1])
+    crash_nodes(scenario, *scenario.nodes)
+    scenario.release_messages(decisions, drop=True)
+
+    for name in ("b", "c", "w1", "w2"):
+        scenario.nodes[name].start()
+    scenario.run_for(RECOVERY_SECONDS)
+
+    assert (scenario.nodes["c"].get_status().state, scenario.get_values("c")) == ("ready", [1])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other machine vouches for the peer")
+def test_isolated_peer_commits_a_local_write_after_a_restart():
+    scenario = LayoutScenario("ab")
+    crash_nodes(scenario, "a", *WITNESSES)
+    commit_write(scenario, "b", IncrementCounter())
+
+    scenario.restart_node("b")
+    scenario.run_for(RECOVERY_SECONDS)
+
+    assert scenario.wait_for_status(scenario.submit_transaction("b", IncrementCounter())) is Status.COMMITTED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing blocks direct reads before the replay")
+def test_direct_read_has_an_acknowledged_write_while_a_peer_with_an_old_database_is_down():
+    scenario = LayoutScenario("ab")
+    backup = scenario.nodes["b"].create_backup()
+    commit_write(scenario, "a", UpdateItem(0))
+
+    scenario.nodes["b"].restore_database(backup)
+
+    assert scenario.get_values("ab") == [1, 1]

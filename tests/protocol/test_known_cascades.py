@@ -1,0 +1,97 @@
+"""Known bugs of cascades and joins that take no fault."""
+
+import pytest
+
+from dejima.protocol.messages import Delta, Stage
+from dejima.transactions import Status
+from tests.protocol import test_joins as joins
+from tests.protocol import test_split_rows as split_rows
+from tests.protocol.test_amendments import AUDIT_TRIGGER, CAP, create_scenario, define_peer, run_write
+from tests.protocol.test_side_effects import OTHER_UPDATE, define_trigger
+
+TRIP_COUNT = 600
+INSERT_TRIPS = f"""INSERT INTO trip
+WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s LIMIT {TRIP_COUNT}) SELECT n, 0 FROM s;"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the result precedes the amendment")
+def test_returning_shows_the_amended_row():
+    scenario = create_scenario("ab", b=CAP)
+
+    outcome = run_write(scenario, "UPDATE entry SET value = 120 WHERE id = 1 RETURNING value")
+
+    assert outcome.results[0].rows == scenario.select_rows("a", "SELECT value FROM entry WHERE id = 1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only reject rules see a side effect's author")
+def test_trigger_sees_the_author_of_a_side_effect():
+    scenario = create_scenario(
+        "ab bc", b=define_peer(define_trigger(OTHER_UPDATE)), c=define_peer(AUDIT_TRIGGER)
+    )
+
+    run_write(scenario, "UPDATE entry SET note = 7 WHERE id = 1")
+
+    assert scenario.select_rows("c", "SELECT origin FROM audit WHERE value = 1") == [("b",)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the origin sends the row before its amendment")
+def test_row_that_an_amendment_hides_reaches_no_other_receiver():
+    views = {(name, "ac"): "SELECT * FROM entry WHERE value > 100" for name in "ac"}
+    scenario = create_scenario("ab ac", views=views, b=CAP)
+
+    run_write(scenario, "INSERT INTO entry VALUES (4, 120, 987654, 0)")
+
+    assert "987654" not in repr([delta.steps for delta in scenario.list_messages(Delta, receiver="c")])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every delta names the origin")
+def test_member_without_a_common_group_does_not_learn_the_origin():
+    scenario = create_scenario("ab bc", c=define_peer(AUDIT_TRIGGER))
+
+    assert run_write(scenario, OTHER_UPDATE).status is Status.COMMITTED
+
+    assert ("a",) not in scenario.select_rows("c", "SELECT origin FROM audit")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each batch of copied rows is a commit")
+def test_direct_reader_sees_no_partial_copy_during_a_join():
+    scenario, row_counts = joins.create_scenario(a=INSERT_TRIPS, b=""), set()
+    scenario.cluster.network.observers.append(
+        lambda _: row_counts.add(len(joins.list_trip_ids(scenario, "b")))
+    )
+
+    joins.share_trips(scenario, a={}, b={})
+    scenario.wait_until(lambda: joins.get_record(scenario, "b").stage is Stage.STARTED)
+
+    assert row_counts == {0, TRIP_COUNT}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copied rows stay as private rows")
+def test_canceled_join_leaves_no_rows_at_the_joiner():
+    scenario = joins.create_scenario(a=INSERT_TRIPS, b="")
+    original_files = {name: scenario.nodes[name].database.storage.files for name in "ab"}
+    joins.share_trips(scenario, a={}, b={})
+    scenario.wait_until(lambda: joins.list_trip_ids(scenario, "b"))
+
+    for name, files in original_files.items():
+        scenario.nodes[name].install_files(files)
+    scenario.run_for(30.0)
+
+    assert len(joins.list_trip_ids(scenario, "b")) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bounded search ends with non_convergent")
+def test_invalid_write_of_a_split_row_gets_the_code_of_its_constraint():
+    cases = [
+        ("ab:uv bc:x bc:u ab:v bc:z bc:vz ac:uvxyz", "abc", "xyzuv", "a", 37),
+        ("ab:z ac:z bd:xyz de:xyz abd:z ace:y ade:xz bde:y", "abcde", "xyz", "a", 35),
+        ("ab:xyz bc:z cd:z de:xz af:z ac:xyz acd:z ae:z bef:xz", "abcdef", "xyz", "d", 25),
+    ]
+    codes = set()
+    for topology, peers, columns, checking_peer, seed in cases:
+        groups = [(tuple(word.split(":")[0]), word.split(":")[1]) for word in topology.split()]
+        scenario = split_rows.create_scenario(peers, columns, groups, checking_peer, seed, {})
+        assignments = ", ".join(f"{column} = -1" for column in columns)
+        codes.add(run_write(scenario, f"UPDATE cell SET {assignments}", "b").error.code)
+
+    assert codes == {"check_violation"}
