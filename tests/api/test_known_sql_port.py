@@ -36,6 +36,14 @@ def test_read_only_token_gets_repeatable_reads(peer):
         assert get_result(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ") == "BEGIN"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the port does not check the length")
-def test_statement_over_the_size_limit_is_54000(connection):
-    assert get_result(connection, f"SELECT length('{'x' * MAX_SQL_LENGTH}')") == "54000"
+@pytest.mark.parametrize("is_prepared", [False, True])
+@pytest.mark.parametrize("prefix", ["SELECT", "UPDATE item SET value = value WHERE 0 <"])
+def test_statement_over_the_size_limit_is_54000(connection, prefix, is_prepared):
+    sql = f"{prefix} length('{{}}')"
+    text = "x" * (MAX_SQL_LENGTH - len(sql.format("")))
+    connection.execute(sql.format(text), prepare=is_prepared)
+
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded, match=f"sql_length={MAX_SQL_LENGTH + 1}"):
+        connection.execute(sql.format(f"{text}x"), prepare=is_prepared)
+
+    assert get_result(connection, "SELECT 1") == [(1,)]

@@ -21,6 +21,7 @@ from dejima.api.postgres.emulation.statements import (
 from dejima.api.postgres.emulation.syntax import split_statements, unquote_name
 from dejima.api.postgres.emulation.transaction import TransactionManager
 from dejima.api.postgres.errors import FatalError, SqlError, check_limit
+from dejima.sql.templates import MAX_SQL_LENGTH
 from dejima.transactions import StatementResult
 
 PARSE_COMPLETE = messages.ParseComplete().to_wire()
@@ -109,6 +110,7 @@ class Backend:
         statements = split_statements(message.query_string) or [""]
         check_limit("statement_count", len(statements), limits.MAX_STATEMENT_COUNT)
         for sql in statements:
+            check_limit("sql_length", len(sql), MAX_SQL_LENGTH)
             prepared = PreparedStatement(sql, ())  # Inlined literals would flush the cache.
             portal = Portal(prepared, await prepared.bind_parameters((), (), self._transactions))
             await self._execute_portal(portal, 0, has_description=True, is_simple=True)
@@ -118,6 +120,7 @@ class Backend:
         sql, *other_statements = split_statements(message.query) or [""]
         if other_statements:
             raise SqlError(errors.SYNTAX_ERROR, "a prepared statement cannot contain multiple commands")
+        check_limit("sql_length", len(sql), MAX_SQL_LENGTH)
         if message.statement not in self._statements:
             check_limit("prepared_statement_count", len(self._statements) + 1, limits.MAX_STATEMENT_COUNT)
         # Replacing a name is allowed: a deferred error can drop the confirmation of an earlier Parse.
