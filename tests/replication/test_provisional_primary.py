@@ -1,9 +1,12 @@
 """All replicas restart while one witness is down, so that the other witnesses cannot recover."""
 
 from contextlib import closing
+from unittest.mock import Mock
 
 import pytest
+from msgspec import msgpack
 
+from dejima.replication.messages import Inspect
 from dejima.simulation.standbys.faults import ReplicaFaults
 from dejima.simulation.standbys.run import StandbyRun
 from dejima.transactions import Status
@@ -79,6 +82,21 @@ def test_returned_witness_lets_the_primary_drop_a_standby():
         scenario.wait_until_healthy()
         scenario.other.crash()
         assert scenario.submit_write(3.0).status is Status.COMMITTED
+
+
+@pytest.mark.parametrize(("epoch", "is_replaced"), [(0, False), (1, True)])
+def test_log_comparison_of_an_ordinary_candidate_ends_the_grant(epoch, is_replaced):
+    """Its epoch is below the provisional one. Epoch 0 is the inquiry of a provisional candidate."""
+    with closing(Scenario()) as scenario:
+        restart_without_witness(scenario)
+        primary, server, connection = scenario.primary.primary, scenario.other.server, Mock()
+        assert primary.is_provisional
+        server.handle_established(connection)
+
+        server.handle_frame(connection, msgpack.encode(Inspect(epoch)))
+        scenario.run_for(1.0)
+
+        assert (scenario.primary.primary is not primary) == is_replaced
 
 
 class WitnessOutageRun(StandbyRun):
