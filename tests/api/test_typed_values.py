@@ -290,7 +290,6 @@ def test_each_use_of_a_parameter_has_its_own_form(cluster):
     assert rows == [("2027-01-09", "2027-01-09T11:30:00", 12.5, "12.50", "paid 12.50")]
 
 
-@pytest.mark.xfail(strict=True, reason="the fingerprint has the converted parameters")
 @pytest.mark.parametrize("port", ["http", "sql"])
 def test_key_is_recognized_after_the_format_of_a_column_has_changed(cluster, connection, port):
     node, sql = cluster.manifest.peers["a"], "DELETE FROM event WHERE seen_at < {} RETURNING id"

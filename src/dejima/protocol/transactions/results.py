@@ -11,7 +11,7 @@ from dejima.database.jobs import UNREADABLE_RESULT, LookUpResults, Procedure
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.key_digests import KeyDigester, format_result_key
-from dejima.transactions import Outcome, Statement, Status
+from dejima.transactions import Outcome, Statement, Status, restore_original
 
 
 class StoredResult(msgspec.Struct, array_like=True, gc=False):
@@ -41,6 +41,7 @@ def compute_fingerprint(statements: list[Statement]) -> bytes:
 
     Format version 1 stored only the first digest, so a stored fingerprint matches if it is a prefix.
     """
+    statements = list(map(restore_original, statements))
     inexact_values = [
         (index, name, _describe_value(value))
         for index, statement in enumerate(statements)
