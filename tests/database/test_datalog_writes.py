@@ -45,6 +45,22 @@ def test_key_update_keeps_private_columns(ride_member):
     assert select_rides(ride_member) == [(2, "Y", "two"), (3, "X", "one")]
 
 
+@pytest.mark.xfail(strict=True, reason="the shared key pairs the rows before the primary key")
+def test_shared_key_passes_to_another_row(open_member, tmp_path):
+    schema = "CREATE TABLE ride (ref BIGINT PRIMARY KEY, cab TEXT NOT NULL UNIQUE, card TEXT);"
+    schema += "INSERT INTO ride VALUES (1, 'X', 'one'), (2, 'Y', 'two')"
+    member = open_member(schema, define_rules(tmp_path, "ref, cab:text", RIDE_RULES, key=["cab"]))
+    commit_changes(
+        member,
+        ("t", ("X",), (1, "X"), (2, "X")),
+        ("t", ("Y",), (2, "Y"), None),
+        ("t", ("Z",), None, (1, "Z")),
+        create_key_update_marker("t", ("X",), ("Z",)),
+        create_key_update_marker("t", ("Y",), ("X",)),
+    )
+    assert select_rides(member) == [(1, "Z", "one"), (2, "X", "two")]
+
+
 @pytest.mark.parametrize(
     ("definition", "type_name", "values"),
     [
