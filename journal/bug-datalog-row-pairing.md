@@ -11,6 +11,10 @@ undeclared columns. A new row also inherited them from a deleted row whose uniqu
 row shows, so the putback now receives key updates as updates. A source without either key still pairs by any unique
 key.
 
+**Failed attempt.** The first version always preferred the shared key. An independent tester (a model), SQL port and
+rules, showed that it rejected a shared key that passes to another row. Pairs that one updated view row shows now come
+first.
+
 **Cost.** None measured.
 
 **Test.** `tests/database/test_datalog_writes.py`

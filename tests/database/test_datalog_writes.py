@@ -45,7 +45,6 @@ def test_key_update_keeps_private_columns(ride_member):
     assert select_rides(ride_member) == [(2, "Y", "two"), (3, "X", "one")]
 
 
-@pytest.mark.xfail(strict=True, reason="the shared key pairs the rows before the primary key")
 def test_shared_key_passes_to_another_row(open_member, tmp_path):
     schema = "CREATE TABLE ride (ref BIGINT PRIMARY KEY, cab TEXT NOT NULL UNIQUE, card TEXT);"
     schema += "INSERT INTO ride VALUES (1, 'X', 'one'), (2, 'Y', 'two')"

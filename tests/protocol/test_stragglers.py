@@ -76,7 +76,6 @@ def test_slow_link_delays_only_the_writes_that_need_it(slow_origin, round_trip_s
     assert scenario.nodes["b"].get_status().slow_nodes == {}
 
 
-@pytest.mark.xfail(strict=True, reason="deltas of a known slow node do not count as demand")
 def test_slow_coordinator_stays_in_the_status_while_it_writes():
     scenario = create_scenario_with_leads(0.5)
     for _ in range(20):

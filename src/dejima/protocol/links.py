@@ -118,11 +118,10 @@ class LinkMonitor:
 
     def record_delta_age(self, node: str, seconds: float) -> None:
         """A delta took `seconds` by the clock of `node`. That is a round trip sooner than a pong can tell."""
-        if (
-            _LONG_ROUND_TRIP_SECONDS / 2 <= seconds < self._unreachable_seconds
-            and node not in self.slow_links
-        ):
-            self.record_demand()
+        if not _LONG_ROUND_TRIP_SECONDS / 2 <= seconds < self._unreachable_seconds:
+            return
+        self.record_demand()
+        if node not in self.slow_links:
             self._add_sample(
                 self._watched.setdefault(node, _Link()), min(2 * seconds, self._unreachable_seconds)
             )

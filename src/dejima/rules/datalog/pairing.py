@@ -49,7 +49,9 @@ class RowPairer:
         """Merge the deletion and the insertion of each row into an update."""
         old_rows, new_rows = dict.fromkeys(deleted), dict.fromkeys(inserted)
         updates = []
-        passes = [(key, False) for key in self._identifying_keys] + [(key, True) for key in self._other_keys]
+        # The shared key itself passes to another row if two key updates form a chain.
+        passes = [(key, True) for key in self._identifying_keys if len(self._identifying_keys) > 1]
+        passes += [(key, False) for key in self._identifying_keys] + [(key, True) for key in self._other_keys]
         passes += [(key, False) for key in self._other_keys if not self._identifying_keys]
         for key, needs_view_update in passes:
             if not (old_rows and new_rows):
