@@ -21,6 +21,7 @@ from dejima.transactions import Outcome, Refusal
 DEADLOCK_CHECK_SECONDS = 0.5
 
 _DEADLOCK_MESSAGE = "the transaction waits for a lock of the peer, while another waits for it in the database"
+_BLOCKED_MESSAGE = "the transaction wrote a row that another transaction had locked"
 _STALE_SNAPSHOT_MESSAGE = (
     "another transaction may have changed the rows while this one waited for their locks"
 )
@@ -64,6 +65,7 @@ class TransactionLocks:
         self.is_canceled = False
         """The client has canceled its running request, whose wait for locks must fail."""
         self._refusal: Refusal | None = None
+        self._aborts_on_refusal = False
         self._service = service
         self._channel = channel
         self._database = database
@@ -172,7 +174,14 @@ class TransactionLocks:
         self.is_waiting = not self._service.acquire_statement_locks(
             self.open_session(), locks, read_position, self._handle_reply, timeout_seconds
         )
-        self._channel.backend.awaits_row_locks = has_locked_rows and self.is_waiting
+        self._channel.backend.abort_if_blocked = (
+            self._abort_if_blocked if has_locked_rows and self.is_waiting else None
+        )
+
+    def _abort_if_blocked(self) -> None:
+        """Cancel the request, and abort if that refuses it. One that was only in transit is granted first."""
+        self._aborts_on_refusal, self._channel.backend.abort_if_blocked = True, None
+        self._service.cancel_session_request(self.open_session())
 
     async def _wait_for_grant(self) -> None:
         """Wait for the answer to the last request, and raise its refusal once.
@@ -256,7 +265,7 @@ class TransactionLocks:
                 results[error.args[0]] = await self._run_lookup(*error.args[0])
 
     def release_locks(self) -> None:
-        self.deferred, self._channel.backend.awaits_row_locks = {}, False
+        self.deferred, self._channel.backend.abort_if_blocked = {}, None
         if self.session_id is not None:
             session_id, self.session_id, self.is_waiting = self.session_id, None, False
             self._service.close_session(session_id)
@@ -277,9 +286,12 @@ class TransactionLocks:
         self.has_waited |= outcome is not IMMEDIATE_GRANT
         if self.session_id is None:
             return
-        self._channel.backend.awaits_row_locks = False
+        self._channel.backend.abort_if_blocked = None
+        aborts_on_refusal, self._aborts_on_refusal = self._aborts_on_refusal, False
         if outcome.error is not None and outcome.error.code == "conflict":
             self._on_abort(convert_refusal(outcome.error))
+        elif outcome.error is not None and aborts_on_refusal:
+            self._on_abort(SqlError(errors.SERIALIZATION_FAILURE, _BLOCKED_MESSAGE))
         else:
             self._channel.handle_event()
 

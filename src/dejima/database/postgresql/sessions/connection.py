@@ -77,8 +77,8 @@ class SessionConnection(asyncio.Protocol):
         self.cancellation: asyncio.Task[None] | None = None
         """A cancel request in flight. No request may start meanwhile, because it could be canceled."""
         self.ignored_notice_code = b""
-        self.awaits_row_locks = False
-        """Its session waits for the peer's locks on rows that the backend has locked."""
+        self.abort_if_blocked: Callable[[], None] | None = None
+        """Set while its session has requested the peer's locks on rows that the backend has locked."""
         self.has_prepared = False
         """Set by PREPARE TRANSACTION, which keeps the transaction's settings whatever its outcome."""
         self._endpoint = endpoint

@@ -286,9 +286,16 @@ class SessionDatabase:
                 "only a statement's own INSERT, UPDATE or DELETE can write a shared table"
             )
         self._engine.executor.locks = locks
-        with self._use_runner(connection, [], keeps_changes=True) as runner:
-            write_shared_table(view, writes, self._engine.executor, None)
-            self._engine.executor.lock_operations(0)
+        try:
+            with self._use_runner(connection, [], keeps_changes=True) as runner:
+                write_shared_table(view, writes, self._engine.executor, None)
+                self._engine.executor.lock_operations(0)
+        except StepError as error:
+            if error.code != "database_busy" or connection.is_closed:
+                raise
+            # The putback has a trial's lock_timeout, but the protocol does not repeat it as it does a trial.
+            message = "another transaction locks a row that the shared table's rule writes"
+            raise StepError("conflict", message, status=Status.OVERLOADED) from None
         return runner.operations
 
     def lend_connection(self, connection: SessionConnection, operations: Sequence[Operation]) -> None:
@@ -379,8 +386,9 @@ class SessionDatabase:
 
         Call this when a server lock blocks a trial, which may be of the transaction that they wait for.
         """
-        for connection in [each for each in self._connections if each.awaits_row_locks]:
-            connection.abort_transaction("the transaction wrote a row that another transaction had locked")
+        for connection in list(self._connections):
+            if connection.abort_if_blocked is not None:
+                connection.abort_if_blocked()
 
     def close(self) -> None:
         self.is_closed = True
