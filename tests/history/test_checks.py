@@ -88,7 +88,9 @@ def test_acknowledged_write_missing_from_a_later_read(evidence, fields):
 
 
 def test_old_database_of_a_stopped_peer_is_a_warning(evidence):
-    add_read(evidence, [], sent_time=3.0, is_direct=True, is_serving=False)
+    add_read(evidence, [], sent_time=3.0, is_direct=True, is_serving=False, unix_time=3.0)
+    assert get_violation(evidence).startswith("P1: Read(")
+    evidence.add_observation(Fault("old-disk", "hub", 2.5, 3.5))
     assert get_violation(evidence).startswith("warning: Read(")
 
 

@@ -166,11 +166,11 @@ def test_strict_check_accepts_only_refusals_that_a_recorded_fault_explains(tmp_p
     run_command(
         "bench", "load", client_directory, history, "--audit", "--rate=40", "--duration=1", "--warmup=0.5"
     )
-    assert run_history(tmp_path, "check", client_directory, history, "--strict")["violation_counts"] == {}
+    assert run_history(tmp_path, "check", client_directory, history)["violation_counts"] == {}
     origin, sent_time = append_refused_local_write(history)
 
-    def check_history(*options, expected_counts):
-        arguments = ["check", client_directory, history, *options]
+    def check_history(expected_counts):
+        arguments = ["check", client_directory, history]
         report = run_history(tmp_path, *arguments, expected_exit_code=1 if expected_counts else 0)
         assert report["violation_counts"] == expected_counts
 
@@ -179,8 +179,7 @@ def test_strict_check_accepts_only_refusals_that_a_recorded_fault_explains(tmp_p
 
     record_fault("full-disk", origin, end="nan", expected_exit_code=2)
     record_fault("unknown-kind", origin, expected_exit_code=2)
-    check_history(expected_counts={})
-    check_history("--strict", expected_counts={"P4": 1})
+    check_history(expected_counts={"P4": 1})
 
     record_fault("full-disk", "witness_1")
     record_fault("partition", origin)
@@ -188,7 +187,7 @@ def test_strict_check_accepts_only_refusals_that_a_recorded_fault_explains(tmp_p
     check_history(expected_counts={"P4": 1})
 
     record_fault("full-disk", "witness_2", f"{origin}.mirror")
-    check_history("--strict", expected_counts={})
+    check_history(expected_counts={})
 
     record_fault("kill", "fleet_99")
     process = clusters.run_command("history", "check", client_directory, history)

@@ -58,7 +58,7 @@ def publish_verdict(report: Report, json_file: Path | None) -> None:
             print(f"{section}: {', '.join(f'{name}={count}' for name, count in sorted(counts.items()))}")
     if reads := report["stale_direct_reads"]:
         print(
-            f"warning: {len(reads)} direct reads showed an old prefix while their peer was down or recovering"
+            f"warning: {len(reads)} direct reads showed an old prefix of a standby's file or a replaced disk"
         )
     require_verified(report)
     print("no violation")

@@ -273,6 +273,7 @@ class LoadGenerator:
     def _handle_response(self, request: _Request, body: bytes) -> None:
         response = _decode_response(body)
         if response.status is Status.PENDING:
+            request.sample.pending_count += 1
             asyncio.get_running_loop().call_later(RETRY_DELAY_SECONDS, self._send_request, request)
         else:
             self._handle_outcome(request, response)

@@ -44,6 +44,8 @@ class Sample(Struct, array_like=True, gc=False):
     uses_sql_port: bool = False
     pool_wait_seconds: float = 0.0
     """How long it waited, after `sent_time`, for a connection to the SQL port."""
+    pending_count: int = 0
+    """How often the peer answered `pending`."""
 
 
 class ShardSummary(Struct):

@@ -18,6 +18,7 @@ from dejima.bench.report import Report, summarize_violations
 from dejima.bench.runs import create_cluster, list_shards, start_all_nodes
 from dejima.bench.verification import ClusterReader
 from dejima.bench.workload import SHARED_CLASSES, LatencyClass
+from dejima.history.checks.availability import check_shared_writes
 from dejima.history.checks.promises import check_promises, compute_boundary_order, count_evidence
 from dejima.history.faults.diagnosis import diagnose_delay, diagnose_failure
 from dejima.history.faults.kinds import FaultKind
@@ -33,16 +34,12 @@ MAX_TRAILING_REFUSAL_COUNT = 20
 
 
 def check_histories(
-    directory: Path,
-    history_directories: list[Path],
-    region_index: int | None = None,
-    *,
-    is_strict: bool = False,
+    directory: Path, history_directories: list[Path], region_index: int | None = None
 ) -> Report:
     """Check the running and idle cluster in `directory` against the history of every load that it took.
 
     With `region_index`, only that region's peers are checked, and `merge_verdicts` completes the check.
-    With `is_strict`, or if the history records a fault, only recorded faults explain a refusal.
+    Only recorded faults explain a refusal.
     """
     parameters = read_parameters(directory)
     columns = list_counter_columns(parameters, region_index)
@@ -51,10 +48,10 @@ def check_histories(
     for observations in (*map(read_observations, history_directories), scan_nodes(directory)):
         for observation in observations:
             evidence.add_observation(observation)
-    nodes = {*read_manifest(directory).nodes, *list_counter_columns(parameters)}
+    manifest = read_manifest(directory)
+    nodes = {*manifest.nodes, *list_counter_columns(parameters)}
     if unknown_nodes := sorted(evidence.faults.keys() - nodes):
         raise HistoryError(f"the history has faults of {unknown_nodes}, which are not nodes of {directory}")
-    evidence.has_unrecorded_faults = not (is_strict or evidence.faults)
     record_final_state(directory, columns, evidence)
     evidence_counts = count_evidence(evidence)
     refusals = Counter(write.error.partition(":")[0] for write in evidence.writes if write.error)
@@ -63,6 +60,7 @@ def check_histories(
             write for write in _list_writes(parameters, history) if write.peers & columns.keys()
         )
     anomalies = list(check_promises(evidence, columns, list_counter_columns(parameters)))
+    anomalies += check_shared_writes(evidence, manifest.witnesses)
     violations = [f"{promise}: {message}" for promise, message in anomalies if promise != WARNING]
     violations += [f"progress: {message}" for message in check_progress(histories[-1])]
     violations += [f"refusal: {message}" for history in histories for message in check_refusals(history)]
@@ -147,7 +145,7 @@ def run_random_faults(
                 log_step(f"recovered after {fault_counts.total()} faults")
             running_load.stop_arrivals()
         log_step("checking the history")
-        report = check_histories(cluster.directory, [history_directory], is_strict=True)
+        report = check_histories(cluster.directory, [history_directory])
         log_step("checked the history")
         return {"faults": fault_counts, **report}
 
@@ -177,4 +175,5 @@ def _list_writes(parameters: Parameters, history: History) -> Iterator[Write]:
                 sample.uses_sql_port,
                 sample.conflict_count,
                 epochs[sample.shard_index],
+                sample.pending_count,
             )

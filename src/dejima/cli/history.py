@@ -93,15 +93,12 @@ def check_history(
     history_directories: Annotated[list[Path], Argument(help="One for each load that the cluster took.")],
     json_file: JsonFile = None,
     region_index: RegionIndex = None,
-    strict: Annotated[bool, Option(help="A history without a recorded fault had none.")] = False,
 ) -> None:
     """Check the histories of `dejima bench load --audit` against the promises and the running cluster."""
     from dejima.bench.display import publish_verdict
     from dejima.bench.promises import check_histories
 
-    publish_verdict(
-        check_histories(directory, history_directories, region_index, is_strict=strict), json_file
-    )
+    publish_verdict(check_histories(directory, history_directories, region_index), json_file)
 
 
 @app.command("merge")

@@ -6,6 +6,9 @@ from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
 
+import httpx
+
+from dejima.client.operations import create_http_options
 from dejima.config.peer import SQLITE_PREFIX
 from dejima.history.checksums import format_checksum_query
 from dejima.history.files import Recorder
@@ -16,6 +19,7 @@ from dejima.tools.processes import get_running_pid
 MIN_READ_INTERVAL_SECONDS = 0.05
 MAX_READ_INTERVAL_SECONDS = 1.0
 MAX_READ_TIME_FRACTION = 0.05
+HEALTH_TIMEOUT_SECONDS = 5.0
 
 
 def compute_read_interval(read_seconds: float) -> float:
@@ -27,22 +31,33 @@ def compute_read_interval(read_seconds: float) -> float:
 class DatabaseReader:
     """Connects anew for each read, because a fault may replace the database at any time."""
 
-    def __init__(self, peer: str, entry: PeerEntry, pid_file: Path, query: str) -> None:
+    def __init__(self, peer: str, entry: PeerEntry, pid_file: Path, query: str, authority_file: str) -> None:
         self._peer = peer
         self._entry = entry
         self._pid_file = pid_file
         self._query = query
+        self._authority_file = authority_file
 
     def read_checksum(self, clock: str, get_time: Callable[[], float]) -> Read | None:
         """Return None if the database cannot be read now."""
         url = self._entry.database_url
-        sent_time, pid = get_time(), self._get_serving_pid()
+        is_replica = bool(self._entry.standbys) and url.startswith(SQLITE_PREFIX)
+        was_primary = is_replica and self._is_primary()
+        unix_time, sent_time, pid = time.time(), get_time(), self._get_serving_pid()
         checksum = (_query_sqlite if url.startswith(SQLITE_PREFIX) else _query_postgresql)(url, self._query)
         if checksum is None:
             return None
-        may_be_standby = self._entry.standbys and url.startswith(SQLITE_PREFIX)
-        is_serving = pid is not None and pid == self._get_serving_pid() and not may_be_standby
-        return Read(self._peer, clock, sent_time, get_time(), checksum, True, is_serving)
+        is_serving = pid is not None and pid == self._get_serving_pid()
+        read = Read(self._peer, clock, sent_time, get_time(), checksum, True, is_serving, unix_time=unix_time)
+        read.may_be_standby = is_replica and not (is_serving and was_primary and self._is_primary())
+        return read
+
+    def _is_primary(self) -> bool:
+        """Return whether the replica that owns the database file confirms that it is the primary."""
+        options = create_http_options(self._entry.http_url, self._entry.token, self._authority_file)
+        with suppress(httpx.HTTPError), httpx.Client(**options, timeout=HEALTH_TIMEOUT_SECONDS) as http:
+            return http.get("/health").is_success
+        return False
 
     def _get_serving_pid(self) -> int | None:
         with suppress(OSError, ValueError):
@@ -53,12 +68,16 @@ class DatabaseReader:
 
 def create_database_readers(directory: Path, columns: CounterColumns) -> dict[str, DatabaseReader]:
     """Return a reader for each peer that this machine has started."""
-    run_directory = RunDirectory(directory)
+    run_directory, manifest = RunDirectory(directory), read_manifest(directory)
     return {
         peer: DatabaseReader(
-            peer, entry, run_directory.get_pid_file(peer), format_checksum_query(columns[peer])
+            peer,
+            entry,
+            run_directory.get_pid_file(peer),
+            format_checksum_query(columns[peer]),
+            manifest.authority_file,
         )
-        for peer, entry in read_manifest(directory).peers.items()
+        for peer, entry in manifest.peers.items()
         if entry.database_url
     }
 

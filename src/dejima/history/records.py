@@ -16,7 +16,8 @@ from dejima.transactions import Status
 FINAL_CLOCK = "final"
 """The clock of the reads that follow every write."""
 WARNING = "warning"
-"""Marks an anomaly that an injected old disk causes too, so that it cannot count as a violation."""
+"""Marks an anomaly that a recorded fault explains, such as an old disk."""
+MAX_CLOCK_SKEW_SECONDS = 0.1
 
 
 class HistoryError(DejimaError):
@@ -66,10 +67,15 @@ class Write(Struct, gc=False):
     """How often its client repeated it after SQLSTATE 40001."""
     clock_epoch: float = 0.0
     """The Unix time at which `clock` read 0."""
+    pending_count: int = 0
+    """How often the peer answered `pending` before `status`."""
 
     def get_interval(self) -> tuple[float, float]:
         """Return `sent_time` and `finished_time` as Unix times."""
         return self.clock_epoch + self.sent_time, self.clock_epoch + self.finished_time
+
+    def overlaps(self, start_time: float, end_time: float) -> bool:
+        return have_overlap(self.get_interval(), (start_time, end_time))
 
     @property
     def commit_id(self) -> str:
@@ -109,6 +115,10 @@ class Read(Struct, array_like=True, tag=True, gc=False):
     is_serving: bool = True
     """False for a direct read while the peer was down or recovering, when the database may be an old copy."""
     is_interactive: bool = False
+    unix_time: float = 0.0
+    """At which a direct read began."""
+    may_be_standby: bool = False
+    """For a direct read of a replica's file, unless that replica was the primary before and after it."""
 
 
 class MarkerScan(Struct, array_like=True, tag=True):
@@ -138,8 +148,6 @@ class Evidence:
     reads: defaultdict[str, list[Read]] = field(default_factory=lambda: defaultdict(list))
     scans: list[MarkerScan] = field(default_factory=list)
     faults: defaultdict[str, list[Fault]] = field(default_factory=lambda: defaultdict(list))
-    has_unrecorded_faults: bool = False
-    """Another program injected faults, so any member may have had one at any time."""
 
     def add_observation(self, observation: Observation) -> None:
         if isinstance(observation, Commit):
@@ -156,3 +164,8 @@ class Violation(NamedTuple):
     promise: str
     """P1 to P6, or `WARNING`."""
     message: str
+
+
+def have_overlap(first: tuple[float, float], second: tuple[float, float]) -> bool:
+    """Compare two intervals of Unix times, which may be from different machines."""
+    return max(first[0], second[0]) <= min(first[1], second[1]) + MAX_CLOCK_SKEW_SECONDS

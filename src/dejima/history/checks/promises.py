@@ -33,7 +33,9 @@ def check_promises(
                 yield Violation("P1", f"{peer} showed both {first} and {commit}")
         commits = _list_commits(peer, by_position)
         yield from check_effects(peer, commits, writes_by_peer[peer], committed_ids)
-        yield from check_reads(peer, commits, writes_by_peer[peer], evidence.reads[peer])
+        yield from check_reads(
+            peer, commits, writes_by_peer[peer], evidence.reads[peer], evidence.faults.get(peer, [])
+        )
         orders[peer] = _list_commit_ids(commits)
     yield from check_global_order(orders)
     yield from _check_markers(evidence, all_peers or peers)

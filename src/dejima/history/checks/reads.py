@@ -5,15 +5,17 @@ from collections.abc import Iterator
 from heapq import heapify, heappop, heappush
 
 from dejima.history.checksums import compute_prefix_checksums
-from dejima.history.records import FINAL_CLOCK, WARNING, Commit, Read, Violation, Write
+from dejima.history.faults.kinds import FaultKind
+from dejima.history.records import FINAL_CLOCK, WARNING, Commit, Fault, Read, Violation, Write, have_overlap
 from dejima.transactions import Status
 
 Bound = tuple[float, int, bool]
 """A time, the position that every later read must include, and whether an acknowledgement requires it."""
+_DISK_LOSS_KINDS = (FaultKind.EMPTY_DISK, FaultKind.OLD_DISK)
 
 
 def check_reads(
-    peer: str, commits: list[Commit], writes: list[Write], reads: list[Read]
+    peer: str, commits: list[Commit], writes: list[Write], reads: list[Read], faults: list[Fault]
 ) -> Iterator[Violation]:
     prefix_lengths: defaultdict[int, list[int]] = defaultdict(list)
     for length, checksum in enumerate(compute_prefix_checksums(commits)):
@@ -25,11 +27,15 @@ def check_reads(
             bounds[write.clock].append((write.finished_time, positions.get(write.commit_id, 0), True))
     for clock in {read.clock for read in reads}:
         clock_reads = sorted((read for read in reads if read.clock == clock), key=lambda read: read.sent_time)
-        yield from _check_clock(peer, clock_reads, bounds[clock], prefix_lengths)
+        yield from _check_clock(peer, clock_reads, bounds[clock], prefix_lengths, faults)
 
 
 def _check_clock(
-    peer: str, reads: list[Read], bounds: list[Bound], prefix_lengths: dict[int, list[int]]
+    peer: str,
+    reads: list[Read],
+    bounds: list[Bound],
+    prefix_lengths: dict[int, list[int]],
+    faults: list[Fault],
 ) -> Iterator[Violation]:
     heapify(bounds)
     min_length, is_acknowledged = 0, False
@@ -45,6 +51,18 @@ def _check_clock(
         else:
             promise, cause = ("P1", "acknowledged") if is_acknowledged else ("P3", "read")
             yield Violation(
-                promise if read.is_serving else WARNING,
+                WARNING if _may_be_stale(read, faults) else promise,
                 f"{read} shows position={lengths[-1]} after position={min_length} was {cause}",
             )
+
+
+def _may_be_stale(read: Read, faults: list[Fault]) -> bool:
+    """Return whether `read` is of a standby's file, or of a database that a fault has replaced."""
+    interval = read.unix_time, read.unix_time + read.finished_time - read.sent_time
+    return read.may_be_standby or (
+        not read.is_serving
+        and any(
+            fault.kind in _DISK_LOSS_KINDS and have_overlap(interval, (fault.start_time, fault.end_time))
+            for fault in faults
+        )
+    )
