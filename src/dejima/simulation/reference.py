@@ -54,8 +54,6 @@ class ReferenceModel:
                     self._check_reject_rules(name, self.states[name], item, origin)
                 except RejectionError:
                     refusing_peers.add(name)
-        if self._peers[origin].delegates and refusing_peers:
-            return True  # A delegated write starts at its host, which need not delegate itself.
         return any(
             self._layout.amender
             not in self._layout.find_reached_peers(origin, get_zone_scope(item.zone), refusing_peers)

@@ -26,7 +26,7 @@ from dejima.protocol.transactions.hot_keys import HotKeys
 from dejima.protocol.transactions.table import TransactionTable
 from dejima.protocol.transactions.transaction import Transaction
 from dejima.protocol.transactions.turn_queue import TurnQueue
-from dejima.transactions import Status
+from dejima.transactions import Refusal, Status
 
 _PROBE_TICKS = 4
 _RESEND_TICKS = 50
@@ -191,7 +191,7 @@ class ContentionRouter:
             return
         del self._delegations[ticket]
         self._transactions.drop_ticket(transaction)
-        if reply is not None and reply.refusal is not None:
+        if reply is not None and reply.refusal is not None and self._is_final(delegation, reply.refusal):
             self._transactions.refuse_transaction(transaction, reply.refusal)
             if reply.refusal.status is not Status.REJECTED:
                 self._hot_keys.record_refusal(delegation.message.host)
@@ -202,3 +202,13 @@ class ContentionRouter:
         else:
             transaction.may_delegate = False
             self._transactions.runnable.appendleft(transaction)
+
+    def _is_final(self, delegation: _Delegation, refusal: Refusal) -> bool:
+        """Return whether the write would get `refusal` without its delegation, too.
+
+        A delegate that rejects a row passes it to nobody, but from here it may reach a member that amends it.
+        """
+        path = (*delegation.message.path, delegation.delegate)
+        return refusal.status is not Status.REJECTED or all(
+            member in path for group in self._groups.states.values() for member in group.others
+        )
