@@ -26,8 +26,7 @@ TRANSACTION_COUNT = 40
 SLOW_WEIGHT = 0.2
 """The relative frequency of a cause that takes seconds."""
 TRANSIENT_STATUSES = ("unavailable", "overloaded")
-COMMIT_TIMEOUT_MS = 100_000
-"""The largest write takes over 20 s to pass three PostgreSQL members with triggers on a loaded machine."""
+COMMIT_TIMEOUT_MS = 20_000
 SHARED_WRITE = "UPDATE item SET value = value + 1 WHERE id = 2"
 
 

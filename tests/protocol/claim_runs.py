@@ -18,6 +18,7 @@ from dejima.simulation.disk_faults import DiskFaults
 from dejima.simulation.faults import FaultInjector
 from dejima.simulation.network import Conditions
 from dejima.simulation.orders import merge_orders
+from dejima.simulation.progress import check_no_timeouts
 from dejima.transactions import Status
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 
@@ -39,7 +40,7 @@ UPDATE vehicle SET owner = NULL, value = value + old.id % 3 * 10 WHERE owner = o
 STATE_QUERY = "SELECT * FROM ride ORDER BY id; SELECT * FROM vehicle ORDER BY id"
 REJECTED_MODULUS = 11
 MAX_STALL_SECONDS = 0.5
-"""Below the vote deadline, which would end a deadlock. It can also expire in a queue that advances."""
+"""Below the vote deadline, which would end a deadlock."""
 
 
 @dataclass(frozen=True)
@@ -133,7 +134,8 @@ class ClaimRun:
         scenario.wait_until_idle()
         if not has_faults:
             statuses = {entry.status for entry in scenario.clients.transactions.values()}
-            assert statuses <= {Status.COMMITTED, Status.REJECTED, Status.OVERLOADED}
+            assert statuses <= {Status.COMMITTED, Status.REJECTED}
+            check_no_timeouts(cluster, scenario.clients)
             assert max(later - earlier for earlier, later in pairwise(reply_times)) < MAX_STALL_SECONDS
         scenario.heal_and_check()
 

@@ -67,6 +67,14 @@ def test_backlog_of_claims_shares_database_jobs():
     assert job_types.count(RunTrials) < len(statuses) * 2 / 3
 
 
+@pytest.mark.xfail(strict=True, reason="90 claims need 49 jobs")
+def test_backlog_of_claims_needs_one_job_for_two_claims():
+    job_types = []
+    book_rides([0.0001] * 89, "new.id < 0", job_types)
+
+    assert job_types.count(RunTrials) < 45
+
+
 @pytest.mark.parametrize("seed", range(3))
 def test_vehicle_of_a_rejected_claim_goes_to_the_next_one(seed):
     random = Random(seed)
@@ -76,7 +84,7 @@ def test_vehicle_of_a_rejected_claim_goes_to_the_next_one(seed):
     assert statuses == [Status.REJECTED if index % 8 == 3 else Status.COMMITTED for index in range(80)]
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", range(12))
 def test_random_claims_equal_serial_execution(seed):
     assert run_claim_seed(seed)["committed_attempts"] > 0
 

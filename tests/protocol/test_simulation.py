@@ -14,6 +14,7 @@ ONCE_FAILED_SEEDS = [
     *(127, 181, 246, 364, 370, 1409, 1730, 2210, 2542, 2894, 3299, 7371),
     *(11373, 15369, 15545, 19420, 21974, 28859, 31274, 41393, 53240, 56308, 56333, 59728),
     *(62428, 69173, 72763, 74172, 79858, 84800, 85865, 88747, 92722),
+    *(1115, 16677, 40514, 93919),
 ]
 """A change of the protocol changes what a seed does, so each protocol bug also has a scripted test."""
 
@@ -73,7 +74,7 @@ def test_sweep_ends_with_a_summary():
     assert output.endswith("2 of 2 seeds passed\n")
 
 
-@pytest.mark.timeout(900)  # The idle periods simulate a million heartbeats.
+@pytest.mark.timeout(300)  # The idle periods simulate a million heartbeats.
 def test_costs_do_not_grow_with_the_alliance():
     small, large = measure_alliance(2, seed=0), measure_alliance(6, seed=0)
 

@@ -16,7 +16,7 @@ from dejima.simulation.standbys.run import StandbyRun, run_seed
 from dejima.storage.follower import LogFollower
 from dejima.transactions import Status
 
-SEED_COUNT = 8
+SEED_COUNT = 40
 
 
 class Scenario(StandbyRun):

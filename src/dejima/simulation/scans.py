@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator
 from typing import Generic
 
+from dejima.changes import Row
 from dejima.config.model import Alliance, PeerConfig, SharedTable
 from dejima.database.interface import Database
 from dejima.database.scans import (
@@ -19,27 +20,45 @@ CallLater = Callable[[Callable[[], None]], None]
 """Runs a function after a random delay and then polls the peer, unless it has crashed."""
 
 
+class _CheckedSnapshot:
+    """Raises `ScanError` for a view that an installation has removed since the scan was started."""
+
+    def __init__(self, database: Database) -> None:
+        self._database = database
+
+    def get_applied_position(self) -> int:
+        return self._database.get_applied_position()
+
+    def scan_shared_table(self, group: str, table: str) -> Iterator[Row]:
+        try:
+            self._database.describe_shared_table(group, table)
+        except KeyError:
+            raise ScanError("KeyError") from None
+        return self._database.scan_shared_table(group, table)
+
+
 class _DelayedScan(Generic[Result]):
     def __init__(
         self, job: Callable[[Snapshot], Iterator[Result]], database: Snapshot, call_later: CallLater
     ) -> None:
         self._scan: InlineScan[Result] | None = None
-        self._is_closed = self._has_failed = False
+        self._error: ScanError | None = None
+        self._is_closed = False
 
         def open_snapshot() -> None:
             if not self._is_closed:
                 scan = InlineScan[Result]()
                 try:
                     scan.run_job(job, database)
-                except KeyError:  # An installation has removed the view.
-                    self._has_failed = True
+                except ScanError as error:
+                    self._error = error
                 call_later(lambda: setattr(self, "_scan", scan))
 
         call_later(open_snapshot)
 
     def take_result(self) -> Result | None:
-        if self._has_failed:
-            raise ScanError("KeyError")
+        if self._error is not None:
+            raise self._error
         return None if self._scan is None else self._scan.take_result()
 
     def close(self) -> None:
@@ -52,7 +71,7 @@ class SimulatedScanRunner:
         self._call_later = call_later
 
     def start_scan(self, job: Callable[[Snapshot], Iterator[Result]], is_idle: bool = False) -> Scan[Result]:
-        return _DelayedScan(job, self._database, self._call_later)
+        return _DelayedScan(job, _CheckedSnapshot(self._database), self._call_later)
 
     def describe_shared_table(self, group: str, table: str) -> tuple[str, SharedTable]:
         return self._database.describe_shared_table(group, table)

@@ -175,10 +175,21 @@ class Workload:
             self._clients.submit_transaction(transaction)
 
     def _check_local_availability(self, transaction: Transaction) -> None:
+        """A slow disk explains `timeout` and `pending`, so `check_no_timeouts` covers those."""
+        outcome, cluster = transaction.replies[-1].outcome, self._cluster
         if (
-            transaction.status is Status.UNAVAILABLE
-            and transaction.actions == [IncrementCounter()]
-            and transaction.origin not in self._cluster.replicas
-            and self._cluster.peers[transaction.origin].get_node().is_ready()
+            transaction.actions != [IncrementCounter()]
+            or outcome.status is Status.PENDING
+            or not outcome.error
         ):
-            raise ViolationError(f"P4: the purely local {transaction} is unavailable")
+            return
+        processes = cluster.replicas.get(transaction.origin) or [cluster.peers[transaction.origin]]
+        nodes = [process.node for process in processes if process.node is not None]
+        limit = cluster.alliance.settings.max_queued_transactions
+        has_cause = {
+            "not_ready": not (nodes and all(node.is_ready() for node in nodes)),
+            "queue_full": f"limit of {limit} " in outcome.error.message,
+            "timeout": True,
+        }
+        if not has_cause.get(outcome.error.code):
+            raise ViolationError(f"P4: the purely local {transaction} was refused with {outcome.error}")
