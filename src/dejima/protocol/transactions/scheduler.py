@@ -11,6 +11,7 @@ from dejima.protocol.attempts.coordinator_state import (
     BatchPolicy,
     CoordinatorState,
     Diverted,
+    Failed,
     NeedsHints,
 )
 from dejima.protocol.clock import Clock
@@ -58,9 +59,14 @@ class Scheduler(BatchPolicy):
             return
         alarm.time = math.inf
         runnable, capacity = self._transactions.runnable, self._get_capacity()
+        excess_writes = self._transactions.excess_writes
         if capacity < len(runnable):
             # Interactive transactions hold locks that others may wait for, and local ones wait for no member.
-            for transaction in [entry for entry in runnable if entry.session or entry.is_likely_local]:
+            for transaction in [
+                entry
+                for entry in runnable
+                if entry.session or entry.is_likely_local or entry in excess_writes
+            ]:
                 runnable.remove(transaction)
                 runnable.appendleft(transaction)
                 capacity = max(capacity, 0) + 1
@@ -74,6 +80,8 @@ class Scheduler(BatchPolicy):
             elif not transaction.waiters:
                 message = "the write was aborted after its timeout"
                 self._transactions.refuse_overloaded(transaction, "timeout", message)
+            elif transaction in excess_writes:
+                self._start_attempt(transaction)
             elif (self._hot_keys.hosts or self._hot_keys.template_hosts) and (
                 host := self._predict_host(transaction)
             ):
@@ -83,16 +91,21 @@ class Scheduler(BatchPolicy):
         if len(transactions) >= MIN_COALESCED_COUNT:
             transactions = self._coalescer.start_attempts(transactions)
         for transaction in transactions:
-            if self._hints and not transaction.hints:
-                transaction.hints = self._hints.get(transaction.get_template()) or ()
-            attempt = self._coordinator.start_attempt([transaction], transaction.priority, self)
-            attempt.may_yield = not (transaction.session or transaction.has_yielded)
+            self._start_attempt(transaction)
+
+    def _start_attempt(self, transaction: Transaction) -> None:
+        if self._hints and not transaction.hints:
+            transaction.hints = self._hints.get(transaction.get_template()) or ()
+        attempt = self._coordinator.start_attempt([transaction], transaction.priority, self)
+        attempt.may_yield = not (transaction.session or transaction.has_yielded)
 
     def check_trial(self, attempt: CoordinatorState, trial: Trial) -> AbortReason | None:
-        """Move a shared write that needs a hot key to its contention queue."""
+        """Refuse a shared write beyond the admission limit, and queue one that needs a hot key."""
+        transaction, result = attempt.participation.transactions[0], trial.steps[0]
+        if (refusal := self._transactions.excess_writes.pop(transaction, None)) and result.changes:
+            return Failed(refusal)
         if not self._hot_keys.hosts:
             return None
-        transaction, result = attempt.participation.transactions[0], trial.steps[0]
         host = self._hot_keys.find_host(trial.locks)
         if not (host and transaction.may_queue and (result.changes or result.refusal)):
             return None
@@ -129,7 +142,7 @@ class Scheduler(BatchPolicy):
     def _refuse_late(self) -> None:
         for transaction in self._transactions.runnable if self._get_capacity() <= 0 else ():
             if transaction.outcome is None and transaction.may_queue and not transaction.abort_count:
-                self._transactions.refuse_if_late(transaction)
+                self._transactions.refuse_if_late(transaction, may_be_local=True)
 
     def _predict_host(self, transaction: Transaction) -> str:
         """Return the queue host if the write is known to need a hot key, to save a trial."""

@@ -30,6 +30,8 @@ _MIN_LOOKUP_TIMEOUT_SECONDS = 2.0
 """A busy database usually answers by then, which permits a definite status."""
 _OUTCOME_TIMEOUT_SECONDS = 5.0
 _LOOKUP_RETRY_TICKS = 10
+_MAX_PROBE_COUNT = 8
+"""With this many `excess_writes`, the origin's own database is the backlog."""
 
 KeyCallback = Callable[[Transaction | StoredResult | None], None]
 
@@ -50,6 +52,8 @@ class TransactionTable:
         """By statement template, whether its last write was shared or local. None if it must run alone."""
         self._last_refusal_number = 0
         self.open_transactions: dict[Transaction, None] = {}
+        self.excess_writes: dict[Transaction, Refusal] = {}
+        """Writes beyond the admission limit, each with its refusal if its first trial shows it to be shared."""
         self.by_key: dict[str, Transaction] = {}
         self.by_ticket: dict[int, Transaction] = {}
         self.runnable: deque[Transaction] = deque()
@@ -181,23 +185,39 @@ class TransactionTable:
         self.refuse_transaction(transaction, Refusal(Status.OVERLOADED, code, message, self._roster.name))
 
     def refuse_if_full(self, transaction: Transaction) -> bool:
-        limit = self._roster.alliance.settings.max_queued_transactions
+        """A limit below `max_queued_transactions` is only for shared writes, which wait for other members."""
+        limit = max_limit = self._roster.alliance.settings.max_queued_transactions
+        admitted_count = len(self.open_transactions) - len(self.excess_writes)
         if self._clock.now >= self._clock.failover_end_time:
-            limit = self._admission.compute_limit(self._clock.now, len(self.open_transactions))
+            limit = self._admission.compute_limit(self._clock.now, admitted_count)
         transaction.is_likely_local = self.shared_templates.get(transaction.get_template()) is False
-        if transaction.is_likely_local:
-            limit = self._roster.alliance.settings.max_queued_transactions  # It waits for no other member.
-        if is_full := len(self.open_transactions) > limit:
-            message = f"this peer already has its current limit of {limit} open writes"
-            self.refuse_overloaded(transaction, "queue_full", message)
-        return is_full
+        if is_full := len(self.open_transactions) > max_limit:
+            limit = max_limit
+        elif transaction.is_likely_local or admitted_count <= limit:
+            return False
+        message = f"this peer already has its current limit of {limit} open writes"
+        refusal = Refusal(Status.OVERLOADED, "queue_full", message, self._roster.name)
+        if is_full or transaction.source:
+            self.refuse_transaction(transaction, refusal)
+        else:
+            self._refuse_if_shared(transaction, refusal)
+        return transaction.outcome is not None
 
-    def refuse_if_late(self, transaction: Transaction) -> bool:
+    def _refuse_if_shared(self, transaction: Transaction, refusal: Refusal) -> None:
+        """Leave the refusal to the write's trial, unless too many await one and its template was shared."""
+        is_likely_shared = not transaction.session and self.shared_templates.get(transaction.get_template())
+        if is_likely_shared and len(self.excess_writes) >= _MAX_PROBE_COUNT:
+            self.refuse_transaction(transaction, refusal)
+        else:
+            self.excess_writes[transaction] = refusal
+
+    def refuse_if_late(self, transaction: Transaction, *, may_be_local: bool = False) -> bool:
         limit_ms = self._roster.alliance.settings.max_queue_delay_ms
         start_time = max(transaction.arrival_time, self._clock.failover_end_time)
         if is_late := self._clock.now - start_time > limit_ms / 1000:
             message = f"the write could not start within max_queue_delay_ms={limit_ms}"
-            self.refuse_overloaded(transaction, "queue_timeout", message)
+            refusal = Refusal(Status.OVERLOADED, "queue_timeout", message, self._roster.name)
+            (self._refuse_if_shared if may_be_local else self.refuse_transaction)(transaction, refusal)
         return is_late
 
     def schedule_unbatched(self, transaction: Transaction) -> None:
@@ -213,6 +233,7 @@ class TransactionTable:
         outcome = transaction.outcome
         assert outcome is not None
         del self.open_transactions[transaction]
+        self.excess_writes.pop(transaction, None)
         if transaction.key is not None:
             del self.by_key[transaction.key]
         if transaction.ticket is not None:
