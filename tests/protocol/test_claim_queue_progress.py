@@ -11,10 +11,10 @@ from tests.protocol.claim_runs import run_claim_seed
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 from tests.protocol.test_ordered_claims import ALL_RIDES, CLAIM, RIDES, VEHICLES
 
-REASON = "a claim reports progress only after the commit of an attempt that it directly waits for"
 
-
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason=REASON)
+@pytest.mark.xfail(
+    strict=True, raises=ViolationError, reason="only a commit counts as progress of a claim queue"
+)
 def test_backlog_at_a_slow_dispatcher_needs_no_vote_timeout():
     views = {name: f"{ALL_RIDES} WHERE value = {index}" for index, name in enumerate("abc")}
     scenario = create_rule_scenario(
@@ -34,6 +34,6 @@ def test_backlog_at_a_slow_dispatcher_needs_no_vote_timeout():
     check_no_timeouts(scenario.cluster, scenario.clients)
 
 
-@pytest.mark.xfail(raises=ViolationError, reason=REASON)
+@pytest.mark.xfail(raises=ViolationError, reason="the progress of waiters ahead does not count")
 def test_claim_behind_other_waiting_claims_needs_no_vote_timeout():
     assert run_claim_seed(238)["committed_attempts"] > 0

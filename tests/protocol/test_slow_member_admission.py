@@ -68,3 +68,11 @@ def test_shared_write_is_refused(scenario, sql):
     assert run_write(scenario, sql).error.code == "queue_full"
     scenario.heal_and_check()
     assert scenario.select_rows("a", "SELECT id FROM entry WHERE id = 50") == []
+
+
+@pytest.mark.xfail(strict=True, reason="while 8 writes await their trial, the template's last use decides")
+def test_local_write_with_a_shared_template_survives_a_burst(scenario):
+    for row_id in range(50, 58):
+        scenario.submit_transaction("a", SqlAction(INSERT.format(row_id)))
+
+    assert run_write(scenario, INSERT.format(0)).status is Status.COMMITTED

@@ -17,6 +17,9 @@ class RecentMap(Generic[Key, Value]):
     def __bool__(self) -> bool:
         return bool(self._current)
 
+    def __contains__(self, key: Key) -> bool:
+        return key in self._current or key in self._previous
+
     def get(self, key: Key) -> Value | None:
         return self._current[key] if key in self._current else self._previous.get(key)
 

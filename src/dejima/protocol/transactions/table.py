@@ -53,7 +53,7 @@ class TransactionTable:
         self._last_refusal_number = 0
         self.open_transactions: dict[Transaction, None] = {}
         self.excess_writes: dict[Transaction, Refusal] = {}
-        """Writes beyond the admission limit, each with its refusal if its first trial shows it to be shared."""
+        """Writes beyond the admission limit, each with the refusal that it gets if it is shared."""
         self.by_key: dict[str, Transaction] = {}
         self.by_ticket: dict[int, Transaction] = {}
         self.runnable: deque[Transaction] = deque()
@@ -205,7 +205,8 @@ class TransactionTable:
 
     def _refuse_if_shared(self, transaction: Transaction, refusal: Refusal) -> None:
         """Leave the refusal to the write's trial, unless too many await one and its template was shared."""
-        is_likely_shared = not transaction.session and self.shared_templates.get(transaction.get_template())
+        is_known = not transaction.session and transaction.get_template() in self.shared_templates
+        is_likely_shared = is_known and not transaction.is_likely_local
         if is_likely_shared and len(self.excess_writes) >= _MAX_PROBE_COUNT:
             self.refuse_transaction(transaction, refusal)
         else:
