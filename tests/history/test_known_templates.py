@@ -17,7 +17,6 @@ def read_worker_counts(directory):
     return {file.parent.name: tomllib.loads(file.read_text()).get("trial_workers") for file in files}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the run reads only benchmark.json")
 @pytest.mark.parametrize("worker_count", [0, 2])
 def test_history_run_keeps_the_trial_workers_of_its_template(tmp_path, monkeypatch, worker_count):
     template, output_directory = tmp_path / "template", tmp_path / "output"

@@ -7,6 +7,7 @@ from typing import Any
 import tomli_w
 
 from dejima.bench.parameters import DatabaseKind, SettingValues
+from dejima.config.document import load_document
 from dejima.tools.ports import LOOPBACK, allocate_ports
 
 Document = dict[str, Any]
@@ -79,6 +80,15 @@ def add_mirror_processes(directory: Path) -> None:
     files = sorted(directory.glob("peers/*/peer.toml"))[::2]
     for file, port in zip(files, allocate_ports(len(files)), strict=True):
         add_peer_keys(directory, file.parent.name, {"mirror": f"{LOOPBACK}:{port}"})
+
+
+def copy_trial_workers(template: Path, directory: Path) -> None:
+    """Give each peer in `directory` the `trial_workers` that its peer.toml in `template` sets, if any."""
+    for file in directory.glob("peers/*/peer.toml"):
+        if (template_file := template / file.relative_to(directory)).exists():
+            worker_count = load_document(template_file).get_value("trial_workers", int, None)
+            if worker_count is not None:
+                add_peer_keys(directory, file.parent.name, {"trial_workers": worker_count})
 
 
 def add_peer_keys(directory: Path, peer: str, keys: Document) -> None:

@@ -124,9 +124,10 @@ def run_random_faults(
     fault_count: int,
     required_kind: FaultKind | None,
     directory: Path | None,
+    template: Path | None,
 ) -> Report:
     """Run `load` on a new cluster until `fault_count` faults have been repaired, and check its history."""
-    with create_cluster(parameters, directory, is_for_history=True) as cluster:
+    with create_cluster(parameters, directory, is_for_history=True, template=template) as cluster:
         cluster.insert_proxy(cluster.linked_nodes)
         start_all_nodes(cluster)
         history_directory = cluster.directory / "history"

@@ -13,7 +13,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from dejima.bench.benchmarks import find_violations, generate_directory
-from dejima.bench.directory import add_mirror_processes
+from dejima.bench.directory import add_mirror_processes, copy_trial_workers
 from dejima.bench.fault_impact import summarize_impact
 from dejima.bench.faults import inject_fault
 from dejima.bench.gimlet.participants import read_participants
@@ -63,12 +63,18 @@ def run_benchmark(
 
 @contextmanager
 def create_cluster(
-    parameters: Parameters, directory: Path | None, *, is_for_history: bool = False
+    parameters: Parameters,
+    directory: Path | None,
+    *,
+    is_for_history: bool = False,
+    template: Path | None = None,
 ) -> Iterator[LocalCluster]:
     """Generate an alliance in `directory`, by default a temporary one, and stop its nodes at the end."""
     with tempfile.TemporaryDirectory(prefix="dejima-bench-") as temporary_directory:
         directory = (directory or Path(temporary_directory)).resolve()
         generate_directory(parameters, directory)
+        if template:
+            copy_trial_workers(template, directory)
         if is_for_history:
             add_mirror_processes(directory)
             add_unmanaged_tables(directory)

@@ -46,7 +46,7 @@ def run_faults(
         is_audited=True,
         has_faults=True,
     )
-    publish_verdict(run_random_faults(parameters, load, faults, kind, directory), json_file)
+    publish_verdict(run_random_faults(parameters, load, faults, kind, directory, template), json_file)
 
 
 @app.command("observe")
