@@ -62,8 +62,8 @@ def test_hazard_19_vote_that_an_old_disk_lacks_does_not_commit():
     assert scenario.get_values("ab") == [1, 1]
 
 
-def test_peer_is_fenced_by_the_commit_of_a_lost_vote_that_a_witness_forgot_to_void():
-    scenario = LayoutScenario("ab")
+def deliver_lost_vote(scenario):
+    """Deliver a vote that b has lost, after w1 has lost its disk too. Return the transaction."""
     participant, witness = scenario.nodes["b"], scenario.nodes["w1"]
     backup = participant.create_backup()
     old_vote = scenario.hold_messages(Vote)
@@ -78,6 +78,12 @@ def test_peer_is_fenced_by_the_commit_of_a_lost_vote_that_a_witness_forgot_to_vo
     scenario.wait_until(lambda: not witness.node.is_recovering)
 
     scenario.release_messages(old_vote)
+    return transaction
+
+
+def test_peer_is_fenced_by_the_commit_of_a_lost_vote_that_a_witness_forgot_to_void():
+    scenario = LayoutScenario("ab")
+    participant, transaction = scenario.nodes["b"], deliver_lost_vote(scenario)
     scenario.wait_until(lambda: participant.has_state("fenced"))
     assert transaction.status is Status.PENDING
 

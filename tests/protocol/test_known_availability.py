@@ -2,12 +2,12 @@
 
 import pytest
 
-from dejima.protocol.messages import Decision, Vote
+from dejima.protocol.messages import Decision
 from dejima.protocol.witness_messages import Accept
 from dejima.simulation.actions import IncrementCounter, UpdateItem
-from dejima.simulation.log import SimulatedLog
 from dejima.transactions import Status
 from tests.protocol.scenarios import LayoutScenario
+from tests.protocol.test_disk_loss import deliver_lost_vote
 from tests.protocol.test_vouching import WITNESSES, commit_write, crash_nodes
 
 RECOVERY_SECONDS = 30.0
@@ -16,20 +16,8 @@ RECOVERY_SECONDS = 30.0
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the witness forgets that it voided the vote")
 def test_lost_vote_does_not_commit_after_a_witness_loses_its_disk():
     scenario = LayoutScenario("ab")
-    participant, witness = scenario.nodes["b"], scenario.nodes["w1"]
-    backup = participant.create_backup()
-    old_vote = scenario.hold_messages(Vote)
-    scenario.submit_transaction("a", UpdateItem(0))
-    scenario.wait_for_message(Vote)
-    scenario.hold_messages(sender="b", receiver="w3")
-    participant.restore_database_and_log(backup)
-    participant.start()
-    scenario.wait_until(lambda: participant.has_state("ready"))
-    witness.restore_log(SimulatedLog())
-    witness.start()
-    scenario.wait_until(lambda: not witness.node.is_recovering)
 
-    scenario.release_messages(old_vote)
+    deliver_lost_vote(scenario)
     scenario.run_for(RECOVERY_SECONDS)
 
     assert scenario.get_values("a") == scenario.get_values("b")
