@@ -3,7 +3,7 @@
 import pytest
 
 from dejima.database import migration_steps
-from tests.database.test_migration_replay import create_members, migrate_members
+from tests.database.test_migration_replay import DRIVERS, SCHEMA, Member, create_members, migrate_members
 
 __all__ = ["create_members"]
 
@@ -11,15 +11,14 @@ CHECKS_QUERY = """SELECT conrelid::regclass::text, pg_get_constraintdef(oid), co
 obj_description(oid) FROM pg_constraint WHERE conname = 'is_high' ORDER BY 1"""
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("action", ["ALTER rank TYPE int", "ADD id serial"])
-def test_rewrite_keeps_rows_that_violate_an_unvalidated_check(create_members, action):
-    member, copy = create_members("postgres")
-    script = """CREATE TABLE fare (name text PRIMARY KEY, rank bigint) PARTITION BY LIST (name);
+def test_rewrite_keeps_rows_that_violate_an_unvalidated_check(create_postgresql_database, action):
+    schema = f"""{SCHEMA}{DRIVERS}
+    CREATE TABLE fare (name text PRIMARY KEY, rank bigint) PARTITION BY LIST (name);
     CREATE TABLE other_fare PARTITION OF fare DEFAULT; INSERT INTO fare SELECT name, rank FROM driver;
     ALTER TABLE fare ADD CONSTRAINT is_high CHECK (name > 'x') NOT VALID;
     COMMENT ON CONSTRAINT is_high ON fare IS 'For new rows'"""
-    migrate_members(member, copy, script)
+    member, copy = (Member(create_postgresql_database(), schema) for _ in range(2))
     copy.execute_directly("CLUSTER other_fare USING other_fare_pkey")
     expected_checks = member.query_rows(CHECKS_QUERY)
     migrate_members(member, copy, f"ALTER TABLE fare {action}")
@@ -29,7 +28,6 @@ def test_rewrite_keeps_rows_that_violate_an_unvalidated_check(create_members, ac
     assert member.query_rows(CHECKS_QUERY) == copy.query_rows(CHECKS_QUERY) == expected_checks
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize(
     "script",
     [

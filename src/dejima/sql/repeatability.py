@@ -14,7 +14,7 @@ _VARYING_WORDS = split_names(
     "bigserial cmax cmin conflict ctid current_catalog current_date current_role current_schema current_time "
     "current_timestamp current_user fetch identity ignore limit localtime localtimestamp offset oid over "
     "regclass serial serial2 serial4 serial8 session_user smallserial tableoid tablesample user xmax xmin "
-    "'now' 'today' 'tomorrow' 'yesterday' 'localtime' 'utc'"
+    "'now' 'today' 'tomorrow' 'yesterday' 'localtime'"
 )
 _VARYING_PAIRS = {("distinct", "on"), ("or", "replace"), ("or", "fail"), ("=", "default")}
 
@@ -26,6 +26,8 @@ def is_repeatable(tokens: Tokens) -> bool:
         # Of several rows that UPDATE ... FROM matches, it uses an arbitrary one.
         if keyword == "update" and tokens[tokens.find_token(0, "from")] == "from":
             return False
+        start = 0
+    elif keyword == "select" and tokens[tokens.find_token(0, "into")] == "into":
         start = 0
     elif keyword in ("create", "insert"):
         start = tokens.find_token(0, "select", "values")
@@ -43,6 +45,8 @@ def has_constant_result(tokens: Tokens, start: int = 0) -> bool:
     for index in range(start, len(tokens.items) - 1):
         word, next_word = tokens[index], tokens[index + 1]
         if word in _VARYING_WORDS or (word, next_word) in _VARYING_PAIRS:
+            return False
+        if word == "'utc'" and tokens.dialect == "sqlite":  # It converts from the machine's time zone.
             return False
         is_name = word[0].isalpha() or word[0] in '_"`['
         if is_name and next_word == "(" and word not in allowed and tokens[index - 1] != "references":

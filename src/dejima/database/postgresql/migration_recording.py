@@ -16,7 +16,12 @@ from dejima.database.migration_steps import (
 )
 from dejima.database.postgresql.connection import Session
 from dejima.database.postgresql.queries import OWN_SCHEMA
-from dejima.database.postgresql.scans import FIRST_APPLY_FLAG, build_execution, may_set_sequences
+from dejima.database.postgresql.scans import (
+    FIRST_APPLY_FLAG,
+    build_execution,
+    may_set_sequences,
+    quote_executable_text,
+)
 from dejima.database.postgresql.sessions import recording
 from dejima.database.postgresql.triggers import REPLAY_FLAG
 from dejima.sql.repeatability import has_constant_result, is_repeatable
@@ -195,7 +200,10 @@ class Recorder:
                     fills = session.execute(recording.build_fill_query(oid, old_storage[oid].column_count))
                     sql += "".join(f"\n;{fill}" for (fill,) in fills)
             max_bytes = MAX_ROWS_LENGTH if max_row_count == MAX_ROW_COUNT else MAX_REPEATABLE_ROWS_LENGTH
-            rows = self._record_rows(written, before, storage, max_bytes, changes_schema=changes_schema)
+            needs_copy = changes_schema or sql.startswith(recording.COPY_PREFIX)
+            rows = self._record_rows(
+                written, before, storage, max_bytes, needs_copy=needs_copy, repeats=repeats
+            )
             sets_sequences = bool(written) and may_set_sequences(session, sql)
             sequence_statements = self._take_statements(rows, sets_sequences=sets_sequences)
         # A write without an effect here could have one on a copy with other unmanaged rows.
@@ -244,11 +252,12 @@ class Recorder:
         storage: dict[int, recording.TableStorage],
         max_copied_bytes: int,
         *,
-        changes_schema: bool,
+        needs_copy: bool,
+        repeats: bool,
     ) -> dict[int, list[str] | None]:
         """Copy the tables whose changes the triggers miss. Return an empty list for each recorded table."""
         [(row_count,)] = self._session.execute(f"SELECT last_value FROM {_COUNTER}")
-        is_complete = not changes_schema and row_count <= MAX_ROW_COUNT
+        is_complete = not needs_copy and row_count <= MAX_ROW_COUNT
         if not is_complete:
             self._session.execute(f"TRUNCATE {recording.NAME}")
         rows: dict[int, list[str] | None] = {}
@@ -256,7 +265,7 @@ class Recorder:
             if is_complete and oid in before and before[oid].is_recorded:
                 rows[oid] = []
             elif self._may_be_logged(oid) and oid in storage and storage[oid].byte_count <= max_copied_bytes:
-                self._session.execute(recording.build_copy_command(oid))
+                self._session.execute(recording.build_copy_command(oid, is_repeatable=repeats))
                 rows[oid] = []
             else:
                 rows[oid] = None
@@ -269,7 +278,8 @@ class Recorder:
         self._session.execute(recording.build_flush_command(sets_sequences=sets_sequences))
         old_states, self._sequence_states = self._sequence_states, set()
         sequence_statements = []
-        for sql, oid, state in self._session.execute(recording.TAKE_SQL):
+        for encoded_sql, oid, state in self._session.execute(recording.TAKE_SQL):
+            sql = recording.decode_text(encoded_sql)
             if state is not None:
                 self._sequence_states.add(state)
                 sequence_statements += [sql] * (state not in old_states)
@@ -309,7 +319,7 @@ def wrap_statement(sql: str, requirement: Requirement) -> str:
         return sql
     is_unmanaged = requirement is Requirement.UNMANAGED
     block = _OPTIONAL_BLOCK.format(
-        sql=quote_text(sql),
+        sql=quote_executable_text(sql),
         condition=f"current_setting('{_SKIP_FLAG}', true) IS DISTINCT FROM 'on'" if is_unmanaged else "true",
         on_skip=f"SET LOCAL {_SKIP_FLAG} = on;" if is_unmanaged else "",
     )

@@ -25,9 +25,14 @@ FROM pg_sequence JOIN pg_class ON oid = seqrelid
 WHERE relpersistence <> 't' AND pg_has_role(relowner, 'USAGE')"""
 
 
+def quote_executable_text(script: str) -> str:
+    """Return `script` as a literal for EXECUTE, which refuses SELECT INTO as the last statement."""
+    return quote_text(f"{script}\n;SELECT")
+
+
 def build_execution(script: str) -> str:
     """Return one command that runs `script`, and fails if that ends the transaction."""
-    return f"DO {quote_text(f'BEGIN EXECUTE {quote_text(script)}; END')}"
+    return f"DO {quote_text(f'BEGIN EXECUTE {quote_executable_text(script)}; END')}"
 
 
 def _build_prelude(script: str, *, is_first_apply: bool) -> str:

@@ -83,7 +83,7 @@ class Migration:
                 sql = f"SET LOCAL ROLE {quote_name(role)}; {sql}\n;SET LOCAL ROLE NONE"
             names = json.dumps([*recording.SCRIPT_SETTINGS, *(name for name in setting_names if "." in name)])
             has_rows |= await self._channel.run_calls(
-                self._backend.build_call(recording.APPEND_SQL, sql, names)
+                self._backend.build_call(recording.APPEND_SQL, recording.encode_text(sql), names)
             ) == [[b"t"]]
             await self._record_computed_rows(execution.prepared.sql, recording.decode_storage(old_storage))
         if self._has_writes or self._first_statements:  # Their deferred triggers may write any table.
@@ -109,7 +109,7 @@ class Migration:
                 self._has_unrecorded_rows |= not repeats and table.byte_count > 0
             elif not repeats or table.byte_count <= MAX_REPEATABLE_ROWS_LENGTH:
                 check_limit("migration_length", table.byte_count, limits.MAX_REQUEST_BYTES)
-                commands.append(recording.build_copy_command(oid))
+                commands.append(recording.build_copy_command(oid, is_repeatable=repeats))
         for oid in () if repeats else recording.list_extended_tables(before, after) - rewritten_oids:
             query = recording.build_fill_query(oid, before[oid].column_count)
             commands.append(f"INSERT INTO {recording.NAME} (text) {query}")
@@ -126,11 +126,11 @@ class Migration:
             or replace_clock_defaults(sql, "") == sql
         ):
             return sql
-        [row] = await self._channel.run_calls(
+        [[literal, defaults]] = await self._channel.run_calls(
             self._backend.build_call(recording.CLOCK_DEFAULTS_SQL, *statement.ddl_targets)
         )
-        literal, defaults_sql = ((value or b"").decode(self._backend.codec) for value in row)
-        return f"{replace_clock_defaults(sql, literal)}\n;{defaults_sql}"
+        sql = replace_clock_defaults(sql, (literal or b"").decode())
+        return f"{sql}\n;{recording.decode_text(defaults)}"
 
     async def execute_statement(self, execution: Execution, modes: Modes) -> None:
         """Run a statement other than DDL. Lock plans describe the old schema, so it locks whole tables."""
@@ -219,7 +219,7 @@ class Migration:
         rows = await self._channel.run_calls(
             *self._list_flush_calls(), *self._backend.wrap_in_peer_role(_TAKE_CALL)
         )
-        statements = [(row[0] or b"").decode(self._backend.codec) for row in rows]
+        statements = [recording.decode_text(row[0]) for row in rows]
         script = self._database.build_script([*self._first_statements, *statements])
         check_limit("migration_length", len(script), limits.MAX_REQUEST_BYTES)
         return script

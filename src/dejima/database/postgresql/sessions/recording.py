@@ -5,12 +5,15 @@ count of each image becomes a DELETE or an INSERT before the next DDL statement 
 without a relation is a statement of the script. Clients cannot name these objects.
 """
 
+import json
+from base64 import b64decode, b64encode
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from dejima.database.migration_steps import CONFLICT_CAUSE
 from dejima.database.postgresql.queries import OWN_SCHEMA
 from dejima.sql import wire
+from dejima.sql.text import quote_text
 
 SCRIPT_SETTINGS = (
     *("array_nulls", "bytea_output", "check_function_bodies", "DateStyle", "default_text_search_config"),
@@ -24,8 +27,19 @@ IS_GUARD = f"tgname ~ '^dejima_' AND tgname <> '{OWN_SCHEMA}'"
 _TABLE_SQL = f"""CREATE TEMP TABLE IF NOT EXISTS {OWN_SCHEMA}
 (relation regclass, text text, delta int, id bigint GENERATED ALWAYS AS IDENTITY,
     target oid, sequence_state text)"""
-_IMAGE_SETTINGS = """SET bytea_output = hex SET DateStyle = ISO SET IntervalStyle = iso_8601
-SET extra_float_digits = 1 SET search_path = pg_catalog, pg_temp SET TimeZone = UTC"""
+_VALUE_SETTINGS = {
+    "array_nulls": "on",
+    "bytea_output": "hex",
+    "DateStyle": "ISO",
+    "extra_float_digits": "1",
+    "IntervalStyle": "iso_8601",
+    "TimeZone": "UTC",
+    "xmloption": "content",
+}
+_IMAGE_SETTINGS = " ".join(
+    f"SET {name} = {value}"
+    for name, value in (_VALUE_SETTINGS | {"search_path": "pg_catalog, pg_temp"}).items()
+)
 _TRIGGER_FUNCTION_SQL = f"""CREATE OR REPLACE FUNCTION {NAME}() RETURNS trigger LANGUAGE plpgsql
 SECURITY DEFINER {_IMAGE_SETTINGS} AS $$
 BEGIN
@@ -33,12 +47,48 @@ BEGIN
     IF TG_OP <> 'DELETE' THEN INSERT INTO {NAME} VALUES (TG_RELID, NEW::text, 1); END IF;
     RETURN NULL;
 END $$"""
-_COPY_PROCEDURE_SQL = f"""CREATE OR REPLACE PROCEDURE {NAME}(regclass) LANGUAGE plpgsql
-{_IMAGE_SETTINGS} SET row_security = off AS $$
+COPY_PREFIX = "DO $dejima_rows_"
+"""It starts a statement that replaces all rows of a table. Their digest completes the quote's tag."""
+_DIGEST_QUERY = """SELECT pg_catalog.encode(pg_catalog.sha256(pg_catalog.convert_to(
+    pg_catalog.concat(pg_catalog.array_agg(image ORDER BY image COLLATE pg_catalog."C")), 'UTF8')), 'hex')
+FROM (SELECT (t.*)::pg_catalog.text AS image FROM ONLY %1$s AS t) AS images"""
+_SET_SETTINGS = "PERFORM pg_catalog.set_config(key, value, true) FROM pg_catalog.json_each_text({})"
+_COPY_TEMPLATE = f"""{COPY_PREFIX}%2$s$ DECLARE
+    dejima_settings pg_catalog.json = '{json.dumps(_VALUE_SETTINGS)}';
+    dejima_old_settings pg_catalog.json = (
+        SELECT pg_catalog.json_object_agg(name, pg_catalog.current_setting(name))
+        FROM pg_catalog.json_object_keys(dejima_settings) AS name);
+    dejima_rows %1$s[];
 BEGIN
-    INSERT INTO {NAME} (text, target) VALUES (format('DELETE FROM ONLY %s', $1), $1);
-    EXECUTE format('INSERT INTO {NAME} SELECT $1, (t.*)::text, 1 FROM ONLY %s AS t', $1) USING $1;
-END $$"""
+    {_SET_SETTINGS.format("dejima_settings")};
+    IF %3$L OR pg_catalog.textne('%2$s', ({_DIGEST_QUERY})) THEN dejima_rows = %4$L; END IF;
+    {_SET_SETTINGS.format("dejima_old_settings")};
+    IF pg_catalog.cardinality(dejima_rows) IS NULL THEN RETURN; END IF;
+    %5$s
+    DELETE FROM ONLY %1$s;
+    INSERT INTO %1$s %6$s OVERRIDING SYSTEM VALUE SELECT %7$s FROM pg_catalog.unnest(dejima_rows);
+    %8$s
+END $dejima_rows_%2$s$"""
+"""It runs with the script's search path, which the functions of checks and indexes may need."""
+_COPY_PROCEDURE_SQL = f"""CREATE OR REPLACE PROCEDURE {NAME}(regclass, is_forced boolean) LANGUAGE plpgsql
+{_IMAGE_SETTINGS} SET row_security = off AS $procedure$
+DECLARE digest text; images text[]; columns text; drop_checks text; add_checks text;
+BEGIN
+    EXECUTE format({quote_text(_DIGEST_QUERY)}, $1) INTO digest;
+    EXECUTE format('SELECT ARRAY(SELECT (t.*)::text FROM ONLY %s AS t)', $1) INTO images;
+    SELECT string_agg(quote_ident(attname), ', ') INTO columns FROM pg_attribute
+    WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped AND attgenerated = '';
+    -- An INSERT tests the NOT VALID checks, which old rows may violate.
+    SELECT string_agg(format('ALTER TABLE %s DROP CONSTRAINT %I;', owner, conname), ''),
+        string_agg(format('ALTER TABLE %s ADD CONSTRAINT %I %s; COMMENT ON CONSTRAINT %2$I ON %1$s IS %4$L;',
+            owner, conname, pg_get_constraintdef(oid), obj_description(oid, 'pg_constraint')), '')
+    INTO drop_checks, add_checks
+    FROM pg_constraint JOIN (SELECT $1 UNION SELECT pg_partition_ancestors($1)) AS owners (owner)
+        ON conrelid = owner
+    WHERE contype = 'c' AND NOT convalidated AND coninhcount = 0;
+    INSERT INTO {NAME} (text, target) VALUES (format({quote_text(_COPY_TEMPLATE)},
+        $1, digest, is_forced, images, drop_checks, '(' || columns || ')', columns, add_checks), $1);
+END $procedure$"""
 _FLUSH_PROCEDURE_SQL = f"""CREATE OR REPLACE PROCEDURE {NAME}(sets_sequences boolean) LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp AS $$
 DECLARE used record; state record; call text;
@@ -99,17 +149,25 @@ _TRIGGERS_SQL = f"""DO $$ DECLARE name regclass; BEGIN
     END LOOP;
 END $$"""
 
+ENCODED_TEXT = "pg_catalog.encode(pg_catalog.convert_to({}, 'UTF8'), 'base64')"
+"""Text in this form is not converted to the client's encoding, which may lack or merge characters."""
 APPEND_SQL = f"""INSERT INTO {NAME} (text)
-SELECT 'SELECT ' || string_agg(format('set_config(%L, %L, true)', name, value), ', ') || '; ' || $1
+SELECT 'SELECT ' || string_agg(format('set_config(%L, %L, true)', name, value), ', ') || '; '
+    || convert_from(decode($1, 'base64'), 'UTF8')
+    || CASE WHEN current_setting('array_nulls') = 'on' AND current_setting('xmloption') = 'content' THEN ''
+    ELSE chr(10) || ';SET LOCAL array_nulls = on; SET LOCAL xmloption = content' END -- For row literals.
 FROM json_array_elements_text($2) AS names (name), current_setting(name, true) AS value
 WHERE value IS NOT NULL RETURNING EXISTS (SELECT FROM {NAME} WHERE relation IS NOT NULL)"""
-"""Appends DDL with the settings that a JSON array names. Returns whether it changed recorded rows."""
-CLOCK_DEFAULTS_SQL = """SELECT format('%L::timestamptz', to_json(now()) #>> '{}'),
-    string_agg(format('ALTER TABLE %s ALTER %I SET DEFAULT %s', $1::text, attname, expression), ';')
+"""Appends encoded DDL with the settings that a JSON array names. Returns whether it recorded rows."""
+_RESTORED_DEFAULTS = (
+    "string_agg(format('ALTER TABLE %s ALTER %I SET DEFAULT %s', $1::text, attname, expression), ';')"
+)
+CLOCK_DEFAULTS_SQL = f"""SELECT format('%L::timestamptz', to_json(now()) #>> '{{}}'),
+    {ENCODED_TEXT.format(_RESTORED_DEFAULTS)}
 FROM pg_catalog.pg_attrdef JOIN pg_catalog.pg_attribute ON (attrelid, attnum) = (adrelid, adnum),
     pg_get_expr(adbin, adrelid) AS expression
 WHERE adrelid = to_regclass($1) AND expression ~* 'now|current_timestamp' AND attgenerated = ''"""
-"""Returns the transaction's time as a literal, and DDL that restores the defaults that use the clock."""
+"""Returns the transaction's time as a literal, and encoded DDL that restores the clock defaults."""
 PREPARATION_STATEMENTS = (_TABLE_SQL, _TRIGGER_FUNCTION_SQL, _COPY_PROCEDURE_SQL, _FLUSH_PROCEDURE_SQL)
 PREPARATION_CALLS = [wire.build_call(sql.encode()) for sql in PREPARATION_STATEMENTS]
 """They must precede the other calls each time, because a rollback to a savepoint may have undone them."""
@@ -126,13 +184,13 @@ AND (relkind <> 'r' OR relhassubclass OR relhasrules
 )
 """Returns a row if a write to a listed table can change another table."""
 REMOVAL_STATEMENTS = (
-    f"DROP ROUTINE {NAME}(), {NAME}(boolean), {NAME}(regclass) CASCADE",
+    f"DROP ROUTINE {NAME}(), {NAME}(boolean), {NAME}(regclass, boolean) CASCADE",
     f"DROP TABLE {NAME} CASCADE",
 )
 REMOVAL_CALLS = [wire.build_call(sql.encode()) for sql in REMOVAL_STATEMENTS]
 TAKE_SQL = f"""WITH statements AS (DELETE FROM {NAME} RETURNING *)
-SELECT text, target, sequence_state FROM statements ORDER BY id"""
-"""After a flush, it returns the statements of the script."""
+SELECT {ENCODED_TEXT.format("text")}, target, sequence_state FROM statements ORDER BY id"""
+"""After a flush, it returns the encoded statements of the script."""
 CATALOG_WRITES_SQL = """SELECT sum(n_tup_ins + n_tup_upd + n_tup_del) FROM pg_catalog.pg_stat_xact_sys_tables
 WHERE relname !~ '^pg_(statistic$|statistic_ext_data|toast_)'"""
 """DDL that leaves this count unchanged, as IF NOT EXISTS may, needs no migration."""
@@ -158,8 +216,12 @@ STORAGE_SQL = f"""SELECT oid, relfilenode, relnatts,
 FROM pg_catalog.pg_class AS c WHERE oid >= 16384 AND relkind = 'r' AND relname <> '{OWN_SCHEMA}'
     AND relnamespace <> '{OWN_SCHEMA}'::regnamespace AND NOT pg_is_other_temp_schema(relnamespace)"""
 """It measures only the tables that the transaction has locked, so it never waits."""
+_COMMENT_PATTERN = quote_text(r"""('[^']*'|"[^"]*")|--[^\r\n]*|/[*](?:[^*]|[*]+[^*/])*[*]+/""")
+"""Its group matches quoted text. It is wrong for source with backslash escapes or dollar quotes."""
 FIND_NOTIFICATION_SQL = f"""WITH RECURSIVE functions AS MATERIALIZED (
-    SELECT oid, proname, lower(coalesce(pg_get_function_sqlbody(oid), prosrc)) AS body FROM pg_catalog.pg_proc
+    SELECT oid, proname, CASE WHEN strpos(source, chr(92)) > 0 OR source ~ '[$][^$[:space:]]*[$]' THEN source
+        ELSE regexp_replace(source, {_COMMENT_PATTERN}, chr(92) || '1 ', 'g') END AS body
+    FROM pg_catalog.pg_proc, lower(coalesce(pg_get_function_sqlbody(oid), prosrc)) AS source
     WHERE oid >= 16384 AND pronamespace::regnamespace::text !~ '^{OWN_SCHEMA}' AND proname <> '{OWN_SCHEMA}'),
 notifying AS (
     SELECT oid, proname FROM functions WHERE body ~ '[[:<:]](listen|notify|pg_notify)[[:>:]]'
@@ -214,9 +276,22 @@ FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_class ON oid = attrelid
 WHERE oid = {oid} AND attnum > {old_column_count} AND atthasmissing"""
 
 
-def build_copy_command(oid: int) -> str:
-    """Return a command that records the replacement of all rows of a table with its current ones."""
-    return f"CALL {NAME}({oid}::regclass)"
+def build_copy_command(oid: int, *, is_repeatable: bool) -> str:
+    """Return a command that records the replacement of all rows of a table with its current ones.
+
+    With `is_repeatable`, a replay that already has these rows leaves them. Otherwise it always inserts them,
+    so that the check of the migration finds a row that a copy could not insert.
+    """
+    return f"CALL {NAME}({oid}::regclass, {not is_repeatable})"
+
+
+def encode_text(text: str) -> str:
+    return b64encode(text.encode()).decode()
+
+
+def decode_text(value: bytes | str | None) -> str:
+    """Return the text of an `ENCODED_TEXT` value, or "" for NULL."""
+    return b64decode(value or b"").decode()
 
 
 def build_flush_command(*, sets_sequences: bool) -> str:
