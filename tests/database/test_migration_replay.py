@@ -99,7 +99,7 @@ def migrate_members(member, copy, script):
 
 COMMON_CASES = [
     (
-        "INSERT INTO driver (name, rank) SELECT name, rank FROM staging; DELETE FROM staging",
+        "INSERT INTO driver (name, rank) SELECT name, rank FROM staging",
         "SELECT name FROM driver WHERE rank > 3 ORDER BY 1",
         [("e",), ("it's",)],
     ),

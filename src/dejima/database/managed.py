@@ -24,7 +24,11 @@ from dejima.database.interface import (
 from dejima.database.large_steps import capture_step, run_large_step
 from dejima.database.refusals import StepError
 from dejima.database.table_images import create_image, install_image, list_image_tables
-from dejima.database.unlogged_tables import read_unlogged_tables, update_unlogged_tables
+from dejima.database.unlogged_tables import (
+    parse_unlogged_marker,
+    read_unlogged_tables,
+    update_unlogged_tables,
+)
 from dejima.errors import ConfigurationError, DejimaError, StorageError
 from dejima.sql.catalog import KEPT_REASON, Table
 from dejima.transactions import RefusalError, Statement
@@ -303,6 +307,8 @@ class ManagedDatabase:
         unmanaged_tables = self.adapter.get_catalog().unmanaged_tables
         old_tables, unlogged_tables = self._list_managed_tables(), read_unlogged_tables(self)
         unlogged_tables = old_tables.intersection(unlogged_tables).union(unmanaged_tables)
+        adopted_tables = parse_unlogged_marker(commit.migration)
+        update_unlogged_tables(self, adopted_tables, ())  # Before the apply, so that a crash cannot skip it.
         if reservation is not None:
             cast("PostgresqlDatabase", self.adapter).store.reservation = reservation
         self.adapter.apply_migration(commit, position, now)
@@ -312,7 +318,7 @@ class ManagedDatabase:
         tables = self._list_managed_tables()
         if unlogged_tables - tables - self.adapter.get_catalog().unmanaged_tables:
             tables &= old_tables  # A new name may be that of a renamed table.
-        self.mark_logged(tables - unlogged_tables)
+        self.mark_logged(tables - unlogged_tables - adopted_tables)
 
     def _open_without_shares(self) -> None:
         config = replace(self.config, shares=(), keeps_managed_tables=True)

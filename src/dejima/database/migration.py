@@ -15,6 +15,7 @@ from dejima.database.read_snapshots import ReadSnapshot
 from dejima.database.scans import MigrationVerdict, MigrationView
 from dejima.database.sqlite.migration_check import find_volatile_function
 from dejima.database.sqlite.migration_recording import record_migration
+from dejima.database.unlogged_tables import build_unlogged_marker
 from dejima.errors import ConfigurationError, DejimaError
 from dejima.sql.catalog import Catalog, Table
 from dejima.sql.text import quote_names
@@ -58,7 +59,8 @@ class _Check:
             recorded = migration_check.record_migration(database_url, alliance, config)
         else:
             recorded = record_migration(path, alliance, config)
-        self.logged_script, catalog, self.changed_tables, self.unmanaged_oids = recorded
+        script, catalog, self.changed_tables, self.unmanaged_oids, unlogged_tables = recorded
+        self.logged_script = script + build_unlogged_marker(unlogged_tables)
         self._constraints = list(_list_constraints(alliance, config, catalog, self.changed_tables))
 
     def list_edited_views(self, views: list[MigrationView]) -> list[tuple[str, str]]:

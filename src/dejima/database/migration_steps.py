@@ -4,6 +4,7 @@ A copy may have another physical row order and other indexes, and old unmanaged 
 has the rows of a statement in place of its text, unless they are many and the text determines them.
 """
 
+import re
 from collections.abc import Iterator, Sequence, Set
 from dataclasses import dataclass, field
 from enum import Enum
@@ -20,6 +21,7 @@ MAX_ROWS_LENGTH = 32 << 20
 """Of the SQL for all logged rows of a migration."""
 MAX_REPEATABLE_ROWS_LENGTH = 256 << 10
 """A repeatable statement with more SQL for its rows is logged as text."""
+_COLUMN_DROP_PATTERN = re.compile(r"\balter\b.*\bdrop\b", re.DOTALL | re.IGNORECASE)
 
 
 class NewMigration(Commit):
@@ -45,6 +47,8 @@ class RecordedMigration(NamedTuple):
     """The managed tables whose rows may have changed, with their new definitions."""
     unmanaged_oids: Sequence[int] = ()
     """As in `MigrationVerdict`."""
+    unlogged_tables: Sequence[str] = ()
+    """The managed tables that have rows of a formerly unmanaged table, which `logged_sql` lacks."""
 
 
 @dataclass
@@ -52,6 +56,7 @@ class RecordedStep:
     """The effect of one statement. A table's id stays the same when it is renamed."""
 
     sql: str
+    """Empty for a statement that had no effect and is not logged."""
     is_repeatable: bool
     """Its result follows from the rows of the tables that it reads."""
     changes_schema: bool
@@ -81,6 +86,7 @@ class Recording:
     def list_statements(self) -> list[tuple[str, Requirement]]:
         """Return the statements to log. Raise `DejimaError` if a replay could give other managed rows."""
         logged_ids = self.old_managed_ids | (self.final_managed_ids - self.old_ids)
+        self._check_copied_tables(logged_ids)
         try:
             return list(self._convert_steps(logged_ids))
         except DejimaError:  # A managed table may be rebuilt through one that the migration drops again.
@@ -100,6 +106,40 @@ class Recording:
         """Return the existing unmanaged tables that were altered or written."""
         changed_ids = {table_id for step in self.steps for table_id in (*step.altered_ids, *step.rows)}
         return changed_ids & (self.old_ids - self.old_managed_ids)
+
+    def list_adopted_ids(self) -> set[int]:
+        """Return the existing unmanaged tables that become managed, whatever their new names."""
+        return (self.final_managed_ids & self.old_ids) - self.old_managed_ids
+
+    def _check_copied_tables(self, logged_ids: set[int]) -> None:
+        """Refuse to change or drop an unmanaged table after a copy of its rows into the log.
+
+        The copy has the rows of the recording, but the change also reaches those committed before the apply.
+        """
+        source_ids = {table_id: {table_id} for table_id in self.old_ids - self.old_managed_ids}
+        """By table, the unmanaged tables from which its rows are derived."""
+        copied_ids, logged_source_ids, changed_ids = (
+            set[int](),
+            set[int](),
+            set(self.old_ids - self.final_ids),
+        )
+        for step in self.steps:
+            read_ids = {each for table_id in step.read_ids for each in source_ids.get(table_id, ())}
+            for table_id in step.rows:
+                source_ids.setdefault(table_id, set()).update(read_ids)
+                copied_ids |= read_ids - {table_id}
+            if not (step.sql and logged_ids.isdisjoint(step.rows)):
+                copied_ids |= read_ids
+                logged_source_ids |= read_ids
+            changed_ids |= copied_ids & step.rows.keys()
+            if _COLUMN_DROP_PATTERN.search(step.sql):
+                changed_ids |= copied_ids & step.altered_ids
+        if refused_ids := logged_source_ids & changed_ids:
+            raise DejimaError(
+                f"it copies rows of the unmanaged table {self.old_names[min(refused_ids)]} and then changes "
+                "or drops that table, which would lose direct writes that commit meanwhile; stop its "
+                "writers, copy the rows in one migration, and change the table afterwards"
+            )
 
     def _convert_steps(self, logged_ids: set[int]) -> Iterator[tuple[str, Requirement]]:
         """Every copy has the rows of the tables with `logged_ids`."""

@@ -4,7 +4,8 @@ The transaction that guards such a table also records it. A commit with an image
 mirror, standby and restored backup those rows, before any later write.
 """
 
-from collections.abc import Iterable
+import re
+from collections.abc import Collection, Iterable
 
 from msgspec import msgpack
 
@@ -12,6 +13,8 @@ from dejima.database.interface import CommitStore
 
 UNLOGGED_TABLES = "unlogged_tables"
 """The name of the metadata."""
+_MARKER_PREFIX = "\n;SELECT 'dejima: unlogged tables "
+_MARKER_PATTERN = re.compile(f"{_MARKER_PREFIX}([0-9a-f]+)'$")
 
 
 def decode_names(encoded: bytes | None) -> set[str]:
@@ -20,6 +23,16 @@ def decode_names(encoded: bytes | None) -> set[str]:
 
 def encode_names(names: Iterable[str]) -> bytes:
     return msgpack.encode(sorted(names))
+
+
+def build_unlogged_marker(names: Collection[str]) -> str:
+    """Return a last statement for a migration script that lacks the earlier rows of the tables `names`."""
+    return f"{_MARKER_PREFIX}{encode_names(names).hex()}'" if names else ""
+
+
+def parse_unlogged_marker(script: str) -> set[str]:
+    match = _MARKER_PATTERN.search(script)
+    return decode_names(match and bytes.fromhex(match[1]))
 
 
 def read_unlogged_tables(database: CommitStore) -> set[str]:

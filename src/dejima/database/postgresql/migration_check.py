@@ -46,6 +46,18 @@ WHERE contype = 'f' AND convalidated AND conparentid = 0
 _REINDEX_COMMANDS_SQL = """SELECT 'REINDEX INDEX ' || conindid::regclass FROM pg_constraint
 WHERE contype IN ('p', 'u', 'x') AND condeferrable AND conrelid = ANY (%(oids)s::oid[])"""
 """A rebuilt index tests its deferrable constraint."""
+_ROOTS_SQL = """SELECT oid, coalesce(pg_partition_root(oid)::oid, oid) FROM pg_class
+WHERE oid >= 16384 AND relkind IN ('p', 'r')"""
+_COLUMNS_SQL = """SELECT attrelid, attname::text, attnum FROM pg_attribute
+WHERE attrelid >= 16384 AND attnum > 0 AND NOT attisdropped"""
+_LABELS_SQL = "SELECT enumtypid, oid, enumlabel::text FROM pg_enum"
+_TYPE_USERS_SQL = """WITH RECURSIVE types (oid) AS (
+    SELECT unnest(%s::oid[])
+    UNION SELECT outer_type.oid FROM types, pg_type AS outer_type
+    WHERE types.oid IN (typelem, typbasetype)
+        OR typrelid IN (SELECT attrelid FROM pg_attribute WHERE atttypid = types.oid))
+SELECT typrelid FROM pg_type JOIN types USING (oid)"""
+"""Returns the tables that store one of the types, also within an array, a domain or a composite type."""
 
 
 def find_volatile_table(url: str, script: str) -> str | None:
@@ -81,20 +93,46 @@ def record_migration(url: str, alliance: Alliance, config: PeerConfig) -> Record
         with connection.open_session() as session:
             session.execute("BEGIN")
             prepare_trial_run(session, script)
+            old_layout = _RowLayout(session)
             recorder = Recorder(session)
             recorder.run_script(script)
+            redefined_oids = old_layout.list_changed_oids(session)
             _check_constraints(session, list(recorder.written_oids))
             schema = MemberSchema(session, config)
         compile_shares(cast(Backend, _CompilingBackend(connection, schema)), alliance, config)
     roots = {relation.oid: relation.root for relation in schema.guarded_relations}
     logged_sql = recorder.build_script(roots.keys())
-    changed_oids = set(map(roots.get, recorder.recording.list_changed_ids()))
+    changed_oids = set(map(roots.get, recorder.recording.list_changed_ids() | redefined_oids))
+    adopted_oids = set(map(roots.get, recorder.recording.list_adopted_ids()))
     return RecordedMigration(
         logged_sql,
         schema.catalog,
         [table.definition for table in schema.tables.values() if table.oid in changed_oids],
         list(recorder.recording.list_unmanaged_ids()),
+        [name for name, table in schema.tables.items() if table.oid in adopted_oids],
     )
+
+
+class _RowLayout:
+    """The catalog entries whose change alters the rows of a table without a write."""
+
+    def __init__(self, session: Session) -> None:
+        self._roots: dict[int, int] = dict(session.execute(_ROOTS_SQL).fetchall())
+        self._column_numbers = {(oid, name): number for oid, name, number in session.execute(_COLUMNS_SQL)}
+        self._labels = set(session.execute(_LABELS_SQL))
+
+    def list_changed_oids(self, session: Session) -> set[int]:
+        """Return the tables that have gained or lost a partition, or whose values read differently now."""
+        current, oids = _RowLayout(session), set[int]()
+        for oid, root in self._roots.items():
+            if current._roots.get(oid) != root:
+                oids |= {root, current._roots.get(oid, root)}
+        for column, number in self._column_numbers.items():
+            if current._column_numbers.get(column, number) != number:
+                oids.add(column[0])
+        if type_oids := [oid for oid, *_ in self._labels - current._labels]:
+            oids.update(oid for (oid,) in session.execute(_TYPE_USERS_SQL, (type_oids,)))
+        return oids
 
 
 def _check_constraints(session: Session, written_oids: list[int]) -> None:

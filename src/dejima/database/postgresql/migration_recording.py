@@ -68,6 +68,7 @@ FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
 WHERE adrelid = ANY (%s::oid[]) AND attgenerated = '' AND pg_get_expr(adbin, adrelid) !~ '^nextval'"""
 _COMMAND_KEYWORDS = ("alter", "comment", "create", "drop", "grant", "reset", "revoke", "set")
 """Such a statement writes rows only together with the schema."""
+_TARGET_KEYWORDS = ("analyze", "delete", "lock", "update")
 _EFFECT_PATTERN = re.compile(r"notify|set_config|setval|\bset\s+(local|session|search_path)\b", re.IGNORECASE)
 _SKIP_FLAG = "dejima.has_skipped"
 _OPTIONAL_BLOCK = f"""BEGIN IF {{condition}} THEN
@@ -214,6 +215,9 @@ class Recorder:
             unnamed_ids = {oid for oid, each in before.items() if each.name not in words}
             unnamed_ids -= {oid for oid in unnamed_ids if self._may_be_logged(oid)}
             altered_ids, read_ids = altered_ids - unnamed_ids, read_ids - unnamed_ids
+        has_source = words.count("from") > (keyword == "delete") or "using" in words or "table" in words[2:]
+        if not (sql or has_source) and keyword in _TARGET_KEYWORDS:
+            read_ids = set()  # It uses only its target, so no row can have been copied.
         repeats &= not sequence_statements
         self.recording.steps.append(
             RecordedStep(sql, repeats, changes_schema, altered_ids, read_ids, rows, sequence_statements)

@@ -1,10 +1,8 @@
 """Runs a migration statement by statement without committing it, and records the rows that each changes."""
 
-import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from contextlib import closing, suppress
-from itertools import islice
 from pathlib import Path
 from typing import Any
 
@@ -24,10 +22,11 @@ from dejima.database.migration_steps import (
 from dejima.database.sqlite.connection import open_connection, run_script
 from dejima.database.sqlite.guards import list_guarded_tables
 from dejima.database.sqlite.indexes import mark_statement
+from dejima.database.sqlite.migration_rows import HiddenRowidChanges, format_rows
 from dejima.database.sqlite.schema import DEFINITIONS_SQL, ROWID_NAMES
 from dejima.errors import DejimaError
 from dejima.sql.repeatability import is_repeatable
-from dejima.sql.text import quote_name, quote_names, quote_text
+from dejima.sql.text import quote_name, quote_names
 from dejima.sql.tokens import Tokens, fold_name, split_statements
 
 _TableName = tuple[str, str]
@@ -43,7 +42,6 @@ _INDIRECT_SOURCES_SQL = (
 )
 _WRITE_ACTIONS = (apsw.SQLITE_DELETE, apsw.SQLITE_INSERT, apsw.SQLITE_UPDATE)
 _QUERY_KEYWORDS = ("delete", "insert", "replace", "update", "with")
-_ROWS_PER_STATEMENT = 200
 
 
 def record_migration(path: Path, alliance: Alliance, config: PeerConfig) -> RecordedMigration:
@@ -66,6 +64,7 @@ def record_migration(path: Path, alliance: Alliance, config: PeerConfig) -> Reco
         "".join(f"{mark_statement(*each)}\n;" for each in recording.list_statements()) or ";",
         catalog,
         [table for name, table in catalog.tables.items() if name in names],
+        unlogged_tables=[recording.names[table_id] for table_id in recording.list_adopted_ids()],
     )
 
 
@@ -76,6 +75,8 @@ class _Recorder:
         self._definitions: dict[_TableName, str] = {}
         self._ids: dict[_TableName, int] = {}
         self._savepoint_ids: dict[str, dict[_TableName, int]] = {}
+        self._hidden_changes: dict[_TableName, HiddenRowidChanges | None] = {}
+        """Of the current statement."""
         self._update_tables()
         self._recording.old_names = dict(self._recording.names)
         self._recording.old_managed_ids = self._find_main_ids(managed_names)
@@ -164,6 +165,7 @@ class _Recorder:
         """Return the keys of the changed rows by table, or None where they are unknown."""
         keys: dict[_TableName, set[Row] | None] = defaultdict(set)
         key_indexes: dict[_TableName, list[int]] = {}
+        self._hidden_changes = {}
 
         def add_keys(update: Any) -> None:
             table = update.database_name, fold_name(update.table_name)
@@ -171,6 +173,9 @@ class _Recorder:
                 return
             if table not in key_indexes:
                 key_indexes[table] = self._list_key_indexes(table)
+                self._hidden_changes[table] = (
+                    None if key_indexes[table] else self._create_hidden_changes(table)
+                )
             if indexes := key_indexes[table]:
                 keys[table] = None
                 with suppress(apsw.RangeError):  # The hook cannot return a row with a virtual column.
@@ -178,6 +183,11 @@ class _Recorder:
                     table_keys.update(tuple(image[index] for index in indexes) for image in images)
                     keys[table] = table_keys
             else:
+                changes = self._hidden_changes[table]
+                if changes and update.opcode != apsw.SQLITE_INSERT and (update.rowid,) not in table_keys:
+                    changes.read_old_row(self._connection, update.rowid)
+                    if changes.length > MAX_ROWS_LENGTH:
+                        keys[table] = None
                 table_keys.update(((update.rowid,), (update.rowid_new,)))
             if len(table_keys) > MAX_ROW_COUNT:
                 keys[table] = None
@@ -217,44 +227,46 @@ class _Recorder:
             return []
         return [index for index, (*_, is_key) in enumerate(self._list_columns(table)) if is_key]
 
+    def _create_hidden_changes(self, table: _TableName) -> HiddenRowidChanges | None:
+        """`table` has a rowid. Return None if that is its primary key, which then needs no index."""
+        rows = self._list_columns(table)
+        key_columns = [name for name, _, is_key in rows if is_key]
+        sql = "SELECT 1 FROM pragma_index_list(?2, ?1) WHERE origin = 'pk'"
+        if key_columns and not self._connection.execute(sql, table).get:
+            return None
+        return HiddenRowidChanges(
+            ".".join(map(quote_name, table)),
+            _select_rowid_name([name for name, *_ in rows]),
+            [name for name, generation, _ in rows if not generation],
+            key_columns,
+        )
+
     def _list_row_statements(self, table: _TableName, keys: set[Row] | None) -> list[str] | None:
         """Return statements that replace the rows with `keys`, or else all, with their current images."""
         rows = self._list_columns(table)
         names = [name for name, *_ in rows]
         columns = [name for name, generation, _ in rows if not generation]
         if not (key_columns := [names[index] for index in self._list_key_indexes(table)]):
-            key_columns = [alias for alias in ROWID_NAMES if alias not in names][:1]
+            key_columns = [_select_rowid_name(names)]
             columns += key_columns
         target, key_sql = ".".join(map(quote_name, table)), quote_names(key_columns)
         conditions = (
-            ["true"] if keys is None else [f"({key_sql}) IN ({values})" for values in _format_rows(keys)]
+            ["true"] if keys is None else [f"({key_sql}) IN ({values})" for values in format_rows(keys)]
         )
-        statements = [f"DELETE FROM {target} WHERE {condition}" for condition in conditions]
+        if changes := None if keys is None else self._hidden_changes.get(table):
+            statements = list(changes.list_deletes())
+        else:
+            statements = [f"DELETE FROM {target} WHERE {condition}" for condition in conditions]
         length = 0
         for condition in conditions:
             query = f"SELECT {quote_names(columns)} FROM {target} WHERE {condition}"
-            for values in _format_rows(self._connection.execute(query, can_cache=False)):
-                statements.append(f"INSERT INTO {target} ({quote_names(columns)}) {values}")
+            for values in format_rows(self._connection.execute(query, can_cache=False)):
+                plain_insert = f"INSERT INTO {target} ({quote_names(columns)}) {values}"
+                statements.append(changes.build_insert(values) if changes else plain_insert)
                 if (length := length + len(values)) > MAX_ROWS_LENGTH:
                     return None
         return statements
 
 
-def _format_rows(rows: Iterable[Row]) -> Iterator[str]:
-    """Yield VALUES clauses."""
-    texts = (f"({','.join(map(_format_value, row))})" for row in rows)
-    while batch := list(islice(texts, _ROWS_PER_STATEMENT)):
-        yield f"VALUES {','.join(batch)}"
-
-
-def _format_value(value: object) -> str:
-    if isinstance(value, str):
-        return "||char(0)||".join(map(quote_text, value.split("\0")))
-    if isinstance(value, bytes):
-        return f"x'{value.hex()}'"
-    if isinstance(value, float) and value:  # SQLite may round a decimal literal differently.
-        if math.isinf(value):
-            return "9e999" if value > 0 else "-9e999"
-        fraction, exponent = math.frexp(value)
-        return f"{int(fraction * 2**53)}*pow(2,-52)*pow(2,{exponent - 1})"
-    return "NULL" if value is None else repr(value)
+def _select_rowid_name(columns: list[str]) -> str:
+    return next(alias for alias in ROWID_NAMES if alias not in columns)
