@@ -45,19 +45,33 @@ def test_key_update_keeps_private_columns(ride_member):
     assert select_rides(ride_member) == [(2, "Y", "two"), (3, "X", "one")]
 
 
-def test_shared_key_passes_to_another_row(open_member, tmp_path):
+@pytest.mark.parametrize(
+    ("changes", "key_updates", "expected"),
+    [
+        (
+            [((1, "X"), (2, "X")), ((2, "Y"), None), (None, (1, "Z"))],
+            ["XZ", "YX"],
+            [(1, "Z", "one"), (2, "X", "two")],
+        ),
+        (
+            [((1, "X"), (3, "X")), (None, (1, "Z"))],
+            ["XZ"],
+            [(1, "Z", "one"), (2, "Y", "two"), (3, "X", None)],
+        ),
+        ([((1, "X"), (2, "X")), ((2, "Y"), None)], ["YX"], [(2, "X", "two")]),
+    ],
+    ids=["updated", "inserted", "deleted"],
+)
+def test_shared_key_passes_to_another_row(open_member, tmp_path, changes, key_updates, expected):
     schema = "CREATE TABLE ride (ref BIGINT PRIMARY KEY, cab TEXT NOT NULL UNIQUE, card TEXT);"
     schema += "INSERT INTO ride VALUES (1, 'X', 'one'), (2, 'Y', 'two')"
     member = open_member(schema, define_rules(tmp_path, "ref, cab:text", RIDE_RULES, key=["cab"]))
     commit_changes(
         member,
-        ("t", ("X",), (1, "X"), (2, "X")),
-        ("t", ("Y",), (2, "Y"), None),
-        ("t", ("Z",), None, (1, "Z")),
-        create_key_update_marker("t", ("X",), ("Z",)),
-        create_key_update_marker("t", ("Y",), ("X",)),
+        *(("t", (old or new)[1:], old, new) for old, new in changes),
+        *(create_key_update_marker("t", (old,), (new,)) for old, new in key_updates),
     )
-    assert select_rides(member) == [(1, "Z", "one"), (2, "X", "two")]
+    assert select_rides(member) == expected
 
 
 @pytest.mark.parametrize(

@@ -82,6 +82,23 @@ def test_retry_gets_its_first_rows_in_another_result_format(connect, set_key, sq
         run_write(2, not is_first_binary)
 
 
+@pytest.mark.parametrize(
+    ("argument", "expected"),
+    [
+        pytest.param("(SELECT count(*)::int FROM note)", "42000", marks=pytest.mark.xfail(strict=True)),
+        ("1", "COMMIT"),
+    ],
+)
+def test_retry_compares_the_rows_of_a_cursor_that_writes(connect, set_key, argument, expected):
+    for result in ("COMMIT", expected):
+        connection = connect()
+        connection.execute(f"BEGIN; {set_key}; WITH d AS (DELETE FROM note WHERE id = 1) SELECT")
+        connection.execute(f"DECLARE c CURSOR FOR SELECT add_note({argument})")
+        connection.execute("FETCH ALL c")
+        assert get_result(connection, "COMMIT") == result
+    assert get_result(connection, "SELECT count(*) FROM note") == [(1,)]
+
+
 def test_retry_of_a_copy_gets_its_first_result(connect, set_key):
     def copy_rows(data):
         connection.execute(set_key)

@@ -27,6 +27,11 @@ CREATE FUNCTION get_author() RETURNS text STABLE LANGUAGE sql AS 'SELECT dejima_
 ALTER TABLE fare ENABLE ROW LEVEL SECURITY;
 CREATE POLICY open_zone ON fare AS RESTRICTIVE USING (zone = 'open');
 CREATE VIEW own_ticket WITH (security_invoker) AS TABLE ticket;
+CREATE FUNCTION get_zone() RETURNS text STABLE LANGUAGE sql AS $$ SELECT 'open' $$;
+CREATE POLICY own_zone ON fare USING (zone = get_zone());
+CREATE DOMAIN member_name AS text DEFAULT dejima_origin();
+CREATE TABLE refund (id int PRIMARY KEY, author member_name);
+CREATE FUNCTION announce_job(job) RETURNS void LANGUAGE sql AS $$ SELECT pg_notify('jobs', 'attribute') $$;
 ALTER TABLE item ADD pin text DEFAULT 'secret-pin', ADD CHECK (echo <> 77);
 """
 PASSWORD = "role-password"
@@ -167,6 +172,21 @@ def test_ddl_cannot_change_privileges_or_row_security(connect, sql):
     ],
 )
 def test_token_cannot_change_a_trigger_or_code_that_reads_the_origin(connect, sql):
+    assert get_result(connect(), sql) == "42501"
+
+
+@pytest.mark.xfail(strict=True, reason="the comparison of the catalogs omits these")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "ALTER FUNCTION get_author STRICT",
+        "ALTER DOMAIN member_name SET DEFAULT 'b'",
+        "ALTER TABLE refund ALTER author SET DEFAULT 'b'",
+        "ALTER TABLE refund ALTER author TYPE text",
+        "CREATE OR REPLACE FUNCTION get_zone() RETURNS text STABLE LANGUAGE sql AS $$ SELECT 'any' $$",
+    ],
+)
+def test_token_cannot_change_a_protected_definition_indirectly(connect, sql):
     assert get_result(connect(), sql) == "42501"
 
 
@@ -347,11 +367,16 @@ def test_objects_of_a_role_do_not_replace_those_that_the_peer_calls(connect, cre
 
 
 @pytest.mark.xfail(strict=True, reason="the server does not report a pending notification")
-def test_read_only_token_cannot_commit_a_computed_notification_with_a_setting(
-    administrator, connect, read_token
+@pytest.mark.parametrize(
+    "sql",
+    ["SELECT run_command('NOTIFY jobs')", "SELECT (NULL::job).announce_job"],
+    ids=["computed", "attribute"],
+)
+def test_read_only_token_cannot_commit_a_hidden_notification_with_a_setting(
+    administrator, connect, read_token, sql
 ):
     administrator.execute("LISTEN jobs")
-    get_result(connect(password=read_token), "SET app.team = 'day'; SELECT run_command('NOTIFY jobs')")
+    get_result(connect(password=read_token), f"SET app.team = 'day'; {sql}")
     assert receive_payloads(administrator) == []
 
 
