@@ -83,11 +83,7 @@ def test_retry_gets_its_first_rows_in_another_result_format(connect, set_key, sq
 
 
 @pytest.mark.parametrize(
-    ("argument", "expected"),
-    [
-        pytest.param("(SELECT count(*)::int FROM note)", "42000", marks=pytest.mark.xfail(strict=True)),
-        ("1", "COMMIT"),
-    ],
+    ("argument", "expected"), [("(SELECT count(*)::int FROM note)", "42000"), ("1", "COMMIT")]
 )
 def test_retry_compares_the_rows_of_a_cursor_that_writes(connect, set_key, argument, expected):
     for result in ("COMMIT", expected):

@@ -175,7 +175,6 @@ def test_token_cannot_change_a_trigger_or_code_that_reads_the_origin(connect, sq
     assert get_result(connect(), sql) == "42501"
 
 
-@pytest.mark.xfail(strict=True, reason="the comparison of the catalogs omits these")
 @pytest.mark.parametrize(
     "sql",
     [

@@ -89,6 +89,7 @@ class Transaction:
         self._has_nested_modes = self._assumes_new_snapshots = False
         self._has_temporary_writes = self._drops_at_commit = False
         self._may_have_new_key = True
+        self._may_have_writing_cursor = False
         self._service = service
         self._has_audited_cursor = self._needs_confirmation = False
         self._channel = channel
@@ -511,12 +512,15 @@ class Transaction:
     def _record_response(self, execution: Execution, response: bytes | None) -> None:
         command, statement = execution.command, execution.statement
         self._add_request(execution)
+        if statement.may_write and (statement.keyword == "declare" or statement.calls_volatile_code):
+            self._may_have_writing_cursor = True  # A function can open one too.
+        is_write = statement.may_write or (self._may_have_writing_cursor and statement.keyword == "fetch")
         if response is None:
             self.transcript.responses = None
-            if statement.may_write:
+            if is_write:
                 self.transcript.add_streamed_response()
-        elif command.execution and (statement.may_write or self.transcript.responses is not None):
-            self.transcript.add_response(command, response, is_write=statement.may_write)
+        elif command.execution and (is_write or self.transcript.responses is not None):
+            self.transcript.add_response(command, response, is_write=is_write)
 
     def _add_request(self, execution: Execution) -> None:
         command, statement = execution.command, execution.statement

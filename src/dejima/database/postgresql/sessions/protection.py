@@ -18,7 +18,7 @@ DEFINITIONS_SQL = f"""
 WITH relations AS (SELECT * FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't'),
 code (name, definition, text) AS (
     SELECT proname, ROW(pronamespace, proname, proargtypes, proargdefaults, prolang, provolatile, prosecdef,
-        proconfig, prosrc, prosqlbody)::text, concat(prosrc, ' ', {_REFERENCES_SQL})
+        proisstrict, proconfig, prosrc, prosqlbody)::text, concat(prosrc, ' ', {_REFERENCES_SQL})
     FROM pg_proc AS item WHERE oid >= 16384 AND proname !~ '^dejima_'
         AND NOT EXISTS (
             SELECT FROM pg_depend WHERE (classid, objid, deptype) = (item.tableoid, item.oid, 'e'))
@@ -38,8 +38,8 @@ items (kind, table_oid, name, definition, text) AS (
         || ARRAY[CASE WHEN relrowsecurity THEN 'enabled' END, CASE WHEN relforcerowsecurity THEN 'forced' END]
     ) AS option WHERE option IS NOT NULL
     UNION ALL SELECT 'access', polrelid, relname,
-        ROW(polcmd, polpermissive, polroles, polqual, polwithcheck)::text, ''
-    FROM pg_policy JOIN relations ON relations.oid = polrelid
+        ROW(polcmd, polpermissive, polroles, polqual, polwithcheck)::text, {_REFERENCES_SQL}
+    FROM pg_policy AS item JOIN relations ON relations.oid = polrelid
     UNION ALL SELECT CASE WHEN tgrelid IN (SELECT tgrelid FROM pg_trigger WHERE tgname ~ '^dejima_[0-9a-f]+$')
         THEN 'trigger' ELSE 'expression' END, tgrelid, tgname, definition, text
     FROM triggers JOIN relations ON relations.oid = tgrelid
@@ -48,6 +48,9 @@ items (kind, table_oid, name, definition, text) AS (
     FROM relations WHERE relkind IN ('r', 'p')
     UNION ALL SELECT 'expression', adrelid, relname, ROW(adnum, adbin)::text, {_REFERENCES_SQL}
     FROM pg_attrdef AS item JOIN relations ON relations.oid = adrelid
+    UNION ALL SELECT 'expression', attrelid, relname, ROW(attnum, typdefaultbin)::text, {_REFERENCES_SQL}
+    FROM pg_attribute JOIN relations ON relations.oid = attrelid JOIN pg_type AS item ON item.oid = atttypid
+    WHERE relkind IN ('r', 'p') AND typdefaultbin IS NOT NULL AND NOT atthasdef
     UNION ALL SELECT 'expression', conrelid, conname, conbin::text, {_REFERENCES_SQL}
     FROM pg_constraint AS item JOIN relations ON relations.oid = conrelid WHERE conbin IS NOT NULL
     UNION ALL SELECT 'code', 0, name, definition, text FROM code
@@ -94,13 +97,13 @@ def check_protections(
             )
         if definition in protected:
             raise build_forbidden_error(
-                f"a token cannot change {definition.name}, because a trigger or a use of {ORIGIN_FUNCTION}() "
-                "depends on it; use migration.sql, or a database role that owns it"
+                f"a token cannot change {definition.name}, because a trigger, a policy or a use of "
+                f"{ORIGIN_FUNCTION}() depends on it; use migration.sql, or a database role that owns it"
             )
 
 
 def _list_protected_code(definitions: Sequence[_Definition]) -> set[_Definition]:
-    """Return the triggers of managed tables, whatever reads the origin, and the code that either runs."""
+    """Return managed tables' triggers, whatever reads the origin, and the code that they or policies run."""
     words = {each: set(re.findall(r"[\w$]+", each.text.lower())) for each in definitions}
     references: dict[str, set[str]] = {}
     for each in definitions:
@@ -110,12 +113,13 @@ def _list_protected_code(definitions: Sequence[_Definition]) -> set[_Definition]
     readers = {each for each in definitions if not words[each].isdisjoint(origin_names)}
     triggers = {each for each in definitions if each.kind == "trigger"}
     audit_names = _add_references(origin_names.union(*map(words.__getitem__, readers)), references)
-    trigger_names = _add_references(frozenset[str]().union(*map(words.__getitem__, triggers)), references)
+    guard_words = (words[each] for each in definitions if each.kind in ("trigger", "access"))
+    guard_names = _add_references(frozenset[str]().union(*guard_words), references)
     audit_oids = {each.table_oid for each in readers}
     return {
         *readers,
         *triggers,
-        *(each for each in definitions if each.kind == "code" and each.name.lower() in trigger_names),
+        *(each for each in definitions if each.kind == "code" and each.name.lower() in guard_names),
         *(
             each
             for each in definitions
