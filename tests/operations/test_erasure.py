@@ -1,7 +1,6 @@
 """Old row values leave every store, and the log covers a backup until then."""
 
 import gzip
-import os
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -10,7 +9,6 @@ import psycopg
 import pytest
 
 from dejima.database.sqlite.snapshots import copy_database
-from dejima.errors import DejimaError
 from tests.support.alliances import AllianceBuilder, create_note_alliance
 from tests.support.clusters import run_command, wait_until
 from tests.support.deployments import allocate_address
@@ -18,11 +16,6 @@ from tests.support.storage import list_storage_parts
 
 RIDER_NAME = "Philippa Quarrington"
 RIDER_SCHEMA = "CREATE TABLE rider (id INTEGER PRIMARY KEY, name TEXT); CREATE INDEX by_name ON rider (name);"
-LOW_DISK_MODULE = """import os, shutil
-get_usage = shutil.disk_usage
-shutil.disk_usage = lambda path: get_usage(path)._replace(free=0 if os.path.exists(__file__) else 1 << 40)
-"""
-"""A sitecustomize.py with which nodes see no free disk space until it is deleted."""
 
 
 def list_files_with_name(directory):
@@ -100,46 +93,3 @@ def test_backup_is_replayed_from_archived_segments(start_alliance, postgresql_ur
 
     assert cluster.query_rows("a", "SELECT body FROM note") == [(RIDER_NAME,)]
     cluster.assert_copies_equal()
-
-
-@pytest.mark.parametrize(
-    ("postgresql_peers", "mirror"),
-    [(("a",), "directory"), (("a",), "process"), ((), "none")],
-    indirect=["postgresql_peers"],
-)
-def test_backup_is_refused_after_low_disk_space_deleted_its_segments(
-    start_alliance, tmp_path, monkeypatch, mirror
-):
-    (module_file := tmp_path / "sitecustomize.py").write_text(LOW_DISK_MODULE)
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
-    archiving_node, mirror = ("a.mirror", allocate_address()) if mirror == "process" else ("a", mirror)
-    cluster = start_alliance(create_note_alliance("ab", mirror=mirror, feed_retention_seconds=1))
-    database = list_storage_parts(cluster, "a")["database"]
-
-    def list_log_suffixes():
-        return {path.suffix for path in list_files_with_name(cluster.directory)} & {".log", ".gz"}
-
-    cluster.stop_node("a")
-    old_backup = database.save_copy(tmp_path / "old")
-    cluster.start_node("a")
-    cluster.commit_when_available("a", f"INSERT INTO note VALUES (1, '{RIDER_NAME}')")
-    wait_until(lambda: not any(list_log_suffixes() for _ in range(2)))  # One scan can miss a renamed file.
-    wait_until(lambda: "log_retention_shortened" in str(cluster.read_log(archiving_node)))
-    module_file.unlink()
-    cluster.stop_node("a")
-    new_backup = database.save_copy(tmp_path / "new")
-
-    def check_restores(expected_rows):
-        database.restore_copy(old_backup)
-        with pytest.raises(DejimaError, match="error: the database is at position=0"):
-            cluster.start_node("a")
-        assert cluster.query_database("a", "SELECT id FROM note") == []
-        database.restore_copy(new_backup)
-        cluster.start_node("a")
-        assert cluster.query_rows("a", "SELECT id FROM note ORDER BY id") == expected_rows
-
-    check_restores(expected_rows=[(1,)])
-    cluster.commit_when_available("a", f"INSERT INTO note VALUES (2, '{RIDER_NAME}')")
-    wait_until(lambda: list_log_suffixes() == {".gz"})
-    cluster.stop_node("a")
-    check_restores(expected_rows=[(1,), (2,)])

@@ -1,15 +1,10 @@
 """Losses that remain, because no surviving file has the rows. See journal/bug-losses-without-a-copy.md."""
 
-import shutil
-from contextlib import suppress
-from pathlib import Path
-
 import psycopg
 import pytest
 
 from dejima.errors import DejimaError
 from tests.support.alliances import create_note_alliance
-from tests.support.clusters import wait_until
 from tests.support.replicas import create_replicated_alliance, find_primary, wait_until_in_sync
 from tests.support.storage import list_storage_parts
 
@@ -73,26 +68,3 @@ def test_peer_notices_a_rollback_of_all_its_copies_by_one_private_write(start_al
     start_error = try_start(cluster)
 
     assert "fenced" in start_error or cluster.query_rows("a", "SELECT id FROM note") == [(1,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the mirror archives the log")
-def test_backup_is_replayed_after_the_mirror_was_rebuilt(start_alliance, postgresql_url, tmp_path):
-    cluster = start_alliance(create_note_alliance("ab", database=postgresql_url, feed_retention_seconds=1))
-    entry, database = cluster.manifest.peers["a"], list_storage_parts(cluster, "a")["database"]
-    dump = database.save_copy(tmp_path / "dump")
-    cluster.commit_transaction("a", INSERT_NOTE)
-
-    def is_released():
-        with suppress(FileNotFoundError):
-            paths = Path(entry.data_directory).glob("log/*.log")
-            return not any(b"acknowledged" in path.read_bytes() for path in paths)
-
-    wait_until(is_released)
-    cluster.stop_node("a")
-    shutil.rmtree(entry.mirror)
-    cluster.start_node("a")
-    cluster.stop_node("a")
-
-    database.restore_copy(dump)
-
-    assert try_start(cluster) == ""

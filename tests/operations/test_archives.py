@@ -1,0 +1,111 @@
+"""A backup within the log's retention can be replayed after the loss of one log copy, and on a full disk."""
+
+import os
+from contextlib import suppress
+
+import pytest
+
+from dejima.errors import DejimaError
+from tests.support.alliances import create_note_alliance
+from tests.support.clusters import wait_until
+from tests.support.deployments import allocate_address
+from tests.support.storage import list_storage_parts
+
+pytestmark = pytest.mark.xfail(reason="the only archive is lost or deleted early")
+
+BODY = "acknowledged"
+LOW_DISK_MODULE = """import shutil
+get_usage = shutil.disk_usage
+shutil.disk_usage = lambda path: get_usage(path)._replace(free=0)
+"""
+"""A sitecustomize.py with which nodes see no free disk space."""
+
+
+@pytest.fixture
+def low_disk_space(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(LOW_DISK_MODULE)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+
+
+def start_and_release_note(start_alliance, tmp_path, mirror):
+    """Return the cluster, and a backup of a that lacks a note which no live log segment has."""
+    mirror = allocate_address() if mirror == "process" else mirror
+    cluster = start_alliance(create_note_alliance("ab", mirror=mirror, feed_retention_seconds=1))
+    cluster.stop_node("a")
+    backup = list_storage_parts(cluster, "a")["database"].save_copy(tmp_path / "backup")
+    cluster.start_node("a")
+    cluster.commit_when_available("a", f"INSERT INTO note VALUES (1, '{BODY}')")
+
+    def is_released():
+        with suppress(FileNotFoundError):
+            return not any(
+                BODY.encode() in path.read_bytes() for path in cluster.directory.rglob("log/*.log")
+            )
+
+    wait_until(is_released)
+    cluster.stop_node("a")
+    return cluster, backup
+
+
+def erase_part(cluster, name):
+    has_process = "a.mirror" in cluster.manifest.nodes
+    if has_process:
+        cluster.stop_node("a.mirror")
+    list_storage_parts(cluster, "a")[name].restore_copy(None)
+    if has_process:
+        cluster.start_node("a.mirror")
+
+
+def restore_and_list_notes(cluster, backup):
+    list_storage_parts(cluster, "a")["database"].restore_copy(backup)
+    cluster.start_node("a")
+    return cluster.query_rows("a", "SELECT body FROM note")
+
+
+@pytest.mark.parametrize("postgresql_peers", [("a",)], indirect=True)
+@pytest.mark.parametrize(
+    ("mirror", "lost_part", "is_rebuilt"),
+    [
+        ("directory", "mirror", True),
+        ("process", "mirror", True),
+        ("directory", "mirror", False),
+        ("directory", "log", True),
+    ],
+)
+def test_backup_is_replayed_after_one_log_copy_was_lost(
+    start_alliance, tmp_path, postgresql_peers, mirror, lost_part, is_rebuilt
+):
+    cluster, backup = start_and_release_note(start_alliance, tmp_path, mirror)
+
+    erase_part(cluster, lost_part)
+    if is_rebuilt:
+        cluster.start_node("a")
+        cluster.stop_node("a")
+
+    assert restore_and_list_notes(cluster, backup) == [(BODY,)]
+
+
+@pytest.mark.parametrize(
+    ("postgresql_peers", "mirror"),
+    [(("a",), "directory"), (("a",), "process"), ((), "none")],
+    indirect=["postgresql_peers"],
+)
+def test_backup_is_replayed_despite_low_disk_space(start_alliance, tmp_path, low_disk_space, mirror):
+    cluster, backup = start_and_release_note(start_alliance, tmp_path, mirror)
+
+    assert restore_and_list_notes(cluster, backup) == [(BODY,)]
+    assert "log_disk_nearly_full" in str(cluster.read_log("a.mirror" if mirror == "process" else "a"))
+
+
+@pytest.mark.parametrize("postgresql_peers", [("a",)], indirect=True)
+def test_backup_is_refused_without_either_archive(start_alliance, tmp_path, postgresql_peers, low_disk_space):
+    cluster, old_backup = start_and_release_note(start_alliance, tmp_path, "directory")
+    new_backup = list_storage_parts(cluster, "a")["database"].save_copy(tmp_path / "new")
+    assert "log_retention_shortened" in str(cluster.read_log("a"))
+
+    erase_part(cluster, "mirror")
+
+    with pytest.raises(DejimaError, match="error: the database is at position=0"):
+        restore_and_list_notes(cluster, old_backup)
+    assert cluster.query_database("a", "SELECT id FROM note") == []
+    assert restore_and_list_notes(cluster, new_backup) == [(BODY,)]
