@@ -11,8 +11,6 @@ from tests.support.clusters import wait_until
 from tests.support.deployments import allocate_address
 from tests.support.storage import list_storage_parts
 
-pytestmark = pytest.mark.xfail(reason="the only archive is lost or deleted early")
-
 BODY = "acknowledged"
 LOW_DISK_MODULE = """import shutil
 get_usage = shutil.disk_usage

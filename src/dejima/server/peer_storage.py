@@ -44,6 +44,7 @@ from dejima.storage.replay import (
     list_live_transactions,
     list_replayed_tables,
     read_logged_tables,
+    select_replay_copy,
 )
 from dejima.storage.unmanaged_tables import mark_outdated_tables
 
@@ -86,7 +87,9 @@ class PeerStorage:
                 Path(launch.data_directory),
                 get_directory_owner(launch),
                 retained_count,
-                archives_segments=launch.mirror == NO_MIRROR,
+                # Only a SQLite member's mirror has a snapshot, which a rebuild stores again.
+                archives_segments=launch.mirror == NO_MIRROR or self._database_path is None,
+                has_mirror=launch.mirror != NO_MIRROR,
             )
             resources.callback(self.local.close)
             if self._database_path is not None and self._database_path.parent.is_dir():
@@ -174,16 +177,15 @@ class PeerStorage:
             if isinstance(adapter, SupportsPreparedTransactions) and (
                 transaction_ids := adapter.list_prepared()
             ):
-                transaction_ids.difference_update(
-                    list_live_transactions(self.mirror or self.local, database.position)
-                )
+                copy = select_replay_copy(self.local, self.mirror, database.position)
+                transaction_ids.difference_update(list_live_transactions(copy, database.position))
                 adapter.discard_prepared(transaction_ids)
             cleanup.pop_all()
         return database
 
     def _manage_replayed_tables(self, database: ManagedDatabase) -> None:
         """PostgreSQL applies commits only to managed tables, and the files may have released some since."""
-        copy, config = self.mirror or self.local, self._launch.peer
+        copy, config = select_replay_copy(self.local, self.mirror, database.position), self._launch.peer
         names = list_replayed_tables(copy, database.position) if copy.describe_log().segments else set()
         exempt_tables = tuple(name for name in config.exempt_tables if name not in names)
         config = replace(config, shares=(), exempt_tables=exempt_tables, keeps_managed_tables=True)

@@ -12,7 +12,7 @@ from dejima.storage.files import replace_file
 from dejima.storage.segments import CorruptLogError, decode_segment
 
 MIN_FREE_BYTES = 1 << 30
-"""Below this, the oldest segments are deleted early: a full disk would stop the node."""
+"""Below this, an archive warns, and a redundant one deletes its oldest segments early."""
 
 _READ_BYTES = 1 << 20
 
@@ -22,8 +22,10 @@ logger = logging.getLogger(__name__)
 class SegmentArchive:
     """The files `SEQUENCE-TIME.gz` in a log's directory. One background thread changes them in order."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, *, is_redundant: bool = False) -> None:
+        """With `is_redundant`, another archive has the same segments, and these need not fill the disk."""
         self._directory = directory
+        self._is_redundant = is_redundant
         self._staging_path = directory / "archive.tmp"
         self._staging_path.unlink(missing_ok=True)
         self._paths = {_parse_name(path)[0]: path for path in sorted(directory.glob("[0-9]*-[0-9]*.gz"))}
@@ -72,15 +74,24 @@ class SegmentArchive:
         archived_path = self._paths.setdefault(int(path.stem), self._directory / f"{path.stem}-{now:.0f}.gz")
         replace_file(self._staging_path, archived_path)
         on_added()
-        was_short, self._is_short_of_space = self._is_short_of_space, False
-        while self._paths and shutil.disk_usage(self._directory).free < MIN_FREE_BYTES:
+        self._check_free_space()
+
+    def _check_free_space(self) -> None:
+        was_short, self._is_short_of_space = self._is_short_of_space, self._lacks_space()
+        while self._is_redundant and self._paths and self._lacks_space():
             self._paths.pop(min(self._paths)).unlink(missing_ok=True)
-            self._is_short_of_space = True
         if self._is_short_of_space and not was_short:
-            cause = (
-                f"{self._directory} has under {MIN_FREE_BYTES} free bytes; add space, and take a new backup"
+            event = "log_retention_shortened" if self._is_redundant else "log_disk_nearly_full"
+            effect = (
+                "only the mirror keeps the oldest segments"
+                if self._is_redundant
+                else "a full disk stops the node"
             )
-            logger.warning("log_retention_shortened", extra={"cause": cause})
+            cause = f"{self._directory} has under {MIN_FREE_BYTES} free bytes, and {effect}; add space"
+            logger.warning(event, extra={"cause": cause})
+
+    def _lacks_space(self) -> bool:
+        return shutil.disk_usage(self._directory).free < MIN_FREE_BYTES
 
     def _expire_segments(self, end_time: float) -> None:
         for first_sequence, added_time in list(map(_parse_name, self._paths.values())):

@@ -31,9 +31,18 @@ class LogDirectory:
     """Implements `LogCopy`. Another thread may list, read and release closed segments during a write."""
 
     def __init__(
-        self, path: Path, owner: str, retained_segment_count: int = 0, *, archives_segments: bool = False
+        self,
+        path: Path,
+        owner: str,
+        retained_segment_count: int = 0,
+        *,
+        archives_segments: bool = False,
+        has_mirror: bool = False,
     ) -> None:
-        """With `archives_segments`, those beyond `retained_segment_count` stay for the log's retention."""
+        """With `archives_segments`, those beyond `retained_segment_count` stay for the log's retention.
+
+        With `has_mirror`, they are deleted earlier if the disk is nearly full.
+        """
         self.lock_descriptor = lock_directory(path, owner)
         self.full_segment = -1
         """The first sequence number of the newest segment that has filled up."""
@@ -50,7 +59,7 @@ class LogDirectory:
         create_directory(self._path)
         self._spares = SparePool(self._path, MAX_SEGMENT_BYTES)
         self._next_spare: Future[Path] | None = None
-        self.archive = SegmentArchive(self._path)
+        self.archive = SegmentArchive(self._path, is_redundant=has_mirror)
         self._archives_segments = archives_segments
         self._expiry: Expiry | None = None
         """That of the last checkpoint."""

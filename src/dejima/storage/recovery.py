@@ -19,7 +19,13 @@ from dejima.storage.interface import LogCopy, Mirror
 from dejima.storage.log import list_segments, reconcile_copies
 from dejima.storage.mirror import compute_schema_digest
 from dejima.storage.replacement import replace_database
-from dejima.storage.replay import adopt_header, check_ancestor, read_current_records, replay_segments
+from dejima.storage.replay import (
+    adopt_header,
+    check_ancestor,
+    read_current_records,
+    replay_segments,
+    select_replay_copy,
+)
 from dejima.storage.retention_clock import RetentionClock
 from dejima.storage.segments import CorruptLogError
 from dejima.storage.unmanaged_tables import refuse_outdated_tables
@@ -62,7 +68,7 @@ def recover_database(
     try:
         if is_missing and (has_log or (mirror is not None and mirror.describe_snapshot() is not None)):
             raise LogGapError(f"the database {database_path} is missing, empty or corrupt")
-        recovery = _open_and_replay(open_database, mirror or local, state, follower)
+        recovery = _open_and_replay(open_database, local, state, follower, mirror)
     except (LogGapError, CorruptDatabaseError) as error:
         if not is_missing and (recovery_from_archive := _replay_archives(open_database, standbys, state)):
             return recovery_from_archive
@@ -78,7 +84,7 @@ def recover_database(
                 prepare_snapshot(path)
 
             _restore_database([mirror], database_path, replay_snapshot, str(error))
-        recovery = _open_and_replay(open_database, mirror or local, state)._replace(is_restored=True)
+        recovery = _open_and_replay(open_database, local, state, None, mirror)._replace(is_restored=True)
     try:
         refresh_snapshot(mirror, database_path, mirror_frame_lag)
     except BaseException:
@@ -111,6 +117,7 @@ def _open_and_replay(
     copy: LogCopy,
     state: RecoveredState,
     follower: LogFollower | None = None,
+    mirror: LogCopy | None = None,
 ) -> Recovery:
     with ExitStack() as cleanup:
         database = cleanup.enter_context(closing(open_database()))
@@ -121,7 +128,8 @@ def _open_and_replay(
             if follower and 0 < follower.state.position <= database.get_applied_position():
                 follower.replay_frames(len(follower.payloads), database, clock.read_time())
             else:
-                replay_segments(copy, database, clock.read_time())
+                source = select_replay_copy(copy, mirror, database.get_applied_position())
+                replay_segments(source, database, clock.read_time())
             if header is not None:
                 prepared = [record for revisions in state.prepared.values() for record in revisions.values()]
                 adopt_header(database, header, [record.commit for record in prepared])

@@ -1,7 +1,7 @@
 """Brings a database up to date from log records, if they continue its history and fit its schema."""
 
 from bisect import bisect_right
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from hashlib import blake2b
 
@@ -126,16 +126,33 @@ def list_live_transactions(copy: LogCopy, position: int) -> Iterator[str]:
     yield from (record.commit.transaction_id for each in state.prepared.values() for record in each.values())
 
 
+def select_replay_copy(local: LogCopy, mirror: LogCopy | None, position: int) -> LogCopy:
+    """Return the one of two reconciled copies that continues `position`.
+
+    Either may lack old segments, because a copy that is rebuilt starts with an empty archive.
+    """
+    if mirror is None or not list_segments(mirror):
+        return local
+    is_reached = _decode_start_position(_list_segment_readers(mirror, position)[0]()) <= position
+    return mirror if is_reached else local
+
+
 def read_records_after(copy: LogCopy, position: int) -> Iterator[list[Record]]:
     """Yield the records of each segment, from the last checkpoint that `position` has reached."""
+    readers = _list_segment_readers(copy, position)
+    reached_count = bisect_right(readers, position, key=lambda read: _decode_start_position(read()))
+    for read_payloads in readers[max(0, reached_count - 1) :]:
+        yield decode_records(read_payloads(), Record)
+
+
+def _list_segment_readers(copy: LogCopy, position: int) -> Sequence[Callable[[], list[bytes]]]:
+    """Include the archived segments only if the live ones begin after `position`."""
     starts = [segment.first_sequence for segment in list_segments(copy)]
     readers = [partial(copy.read_segment, start) for start in starts]
     if _decode_start_position(readers[0]()) > position:
         archived_starts = [start for start in copy.list_archived_segments() if start < starts[0]]
         readers[:0] = [partial(copy.read_archived_segment, start) for start in archived_starts]
-    reached_count = bisect_right(readers, position, key=lambda read: _decode_start_position(read()))
-    for read_payloads in readers[max(0, reached_count - 1) :]:
-        yield decode_records(read_payloads(), Record)
+    return readers
 
 
 def read_start_position(copy: LogCopy, first_sequence: int) -> int:
