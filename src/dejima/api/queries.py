@@ -40,22 +40,36 @@ class QueryCounts(Struct):
     queued_count: int = 0
 
 
+class ReadPool:
+    """Each kind of read has its own threads and queue, so that it does not wait for another kind."""
+
+    def __init__(self, name: str, thread_count: int) -> None:
+        self.name = name
+        self.workers = ThreadPoolExecutor(thread_count, thread_name_prefix=name)
+        self.queued_count = 0
+
+
 class WorkerQuery:
     """A query on a worker thread, which the event loop can cancel."""
 
     def __init__(self, statement: Statement, timeout_seconds: float) -> None:
         self.statement = statement
         self.cpu_seconds = math.inf
-        self._timeout_seconds = timeout_seconds
+        self.timeout_seconds = self._remaining_seconds = timeout_seconds
+        self.is_expired = False
+        """Its timeout, which includes the wait for a thread, has passed, and its client has a refusal."""
         self._reader: Reader | None = None
         self._lock = threading.Lock()
         """Keeps an interrupt from reaching the reader's next query."""
 
     def execute(self, reader: Reader) -> StatementResult:
         start_time = time.thread_time()
-        self._reader = reader
+        with self._lock:
+            if self.is_expired:
+                return StatementResult([], [], 0)
+            self._reader = reader
         try:
-            result = reader.execute_query(self.statement, self._timeout_seconds)
+            result = reader.execute_query(self.statement, self._remaining_seconds)
         finally:
             with self._lock:
                 self._reader = None
@@ -63,7 +77,7 @@ class WorkerQuery:
         return result
 
     def cancel(self) -> None:
-        self._timeout_seconds = INLINE_TIMEOUT_SECONDS
+        self._remaining_seconds = INLINE_TIMEOUT_SECONDS
         with self._lock:
             if self._reader is not None:
                 self._reader.interrupt()
@@ -76,7 +90,9 @@ class QueryExecutor:
         self._service = service
         self._is_embedded = is_embedded
         self._loop = asyncio.get_running_loop()
-        self._workers = ThreadPoolExecutor(limits.QUERY_THREAD_COUNT, thread_name_prefix="query")
+        self._query_pool = ReadPool("query", limits.QUERY_THREAD_COUNT)
+        self._feed_pool = ReadPool("feed", limits.FEED_THREAD_COUNT)
+        self._describe_pool = ReadPool("describe", limits.DESCRIBE_THREAD_COUNT)
         self._idle_readers: list[tuple[Reader, int]] = []
         """Each with the `rules_version` at which it was opened."""
         self._slow_sql: set[str] = set()
@@ -107,24 +123,36 @@ class QueryExecutor:
         return query.cancel
 
     def submit_read(self, read: Callable[[Reader], T], reply: Callable[[T | Refusal], None]) -> None:
-        """Run `read` on a worker thread."""
+        """Run `read`, which describes statements but executes none, on a worker thread."""
+        self._submit_to_pool(self._describe_pool, read, reply)
+
+    def submit_feed_read(self, read: Callable[[Reader], T], reply: Callable[[T | Refusal], None]) -> None:
+        """Run `read`, which reads one page of the change feed, on a worker thread."""
+        self._submit_to_pool(self._feed_pool, read, reply)
+
+    def _submit_to_pool(
+        self, pool: ReadPool, read: Callable[[Reader], T], reply: Callable[[T | Refusal], None]
+    ) -> None:
         if self._is_closed or not self._service.is_ready():
             return reply(self.not_ready)
-        if self.counts.queued_count >= limits.MAX_QUEUED_QUERY_COUNT:
-            message = f"the query queue is full: max_queued_query_count={limits.MAX_QUEUED_QUERY_COUNT}"
+        max_count = limits.MAX_QUEUED_QUERY_COUNT if pool is self._query_pool else limits.MAX_CONNECTION_COUNT
+        if pool.queued_count >= max_count:
+            message = f"the {pool.name} queue is full: max_queued_query_count={max_count}"
             return reply(Refusal(Status.OVERLOADED, "too_many_queries", message, self._service.name))
         self.counts.queued_count += 1
-        finish = partial(self._finish_read, read, reply, self._service.rules_version)
+        pool.queued_count += 1
+        finish = partial(self._finish_read, pool, read, reply, self._service.rules_version)
         if (
             self._service.deferred_reads is not None
         ):  # `finish` will see a later version, and repeat the read.
             return self._service.deferred_reads.append(partial(finish, self.not_ready))
-        self._workers.submit(lambda: self._loop.call_soon_threadsafe(finish, self._call_reader(read)))
+        pool.workers.submit(lambda: self._loop.call_soon_threadsafe(finish, self._call_reader(read)))
 
     def close(self) -> None:
         """Discard queued reads and cancel running queries."""
         self._is_closed = True
-        self._workers.shutdown(wait=False, cancel_futures=True)
+        for pool in (self._query_pool, self._feed_pool, self._describe_pool):
+            pool.workers.shutdown(wait=False, cancel_futures=True)
         for query in self._worker_queries:
             query.cancel()
         self._close_pipeline()
@@ -168,18 +196,30 @@ class QueryExecutor:
     ) -> None:
         self._worker_queries.add(query)
         self.counts.thread_count += 1
-        self.submit_read(query.execute, partial(self._finish_query, query, reply))
+        timer = self._loop.call_later(query.timeout_seconds, self._expire_query, query, reply)
+        self._submit_to_pool(
+            self._query_pool, query.execute, partial(self._finish_query, query, timer, reply)
+        )
+
+    def _expire_query(self, query: WorkerQuery, reply: Callable[[Refusal], None]) -> None:
+        message = f"the query exceeds timeout_seconds={query.timeout_seconds:g}"
+        query.is_expired = True
+        query.cancel()
+        reply(Refusal(Status.INVALID, "query_timeout", message, self._service.name))
 
     def _finish_read(
         self,
+        pool: ReadPool,
         read: Callable[[Reader], T],
         reply: Callable[[T | Refusal], None],
         rules_version: int,
         result: T | Refusal,
     ) -> None:
         self.counts.queued_count -= 1
+        pool.queued_count -= 1
         if rules_version != self._service.rules_version:
-            return self.submit_read(read, reply)  # It may have used outdated views on a migrated database.
+            # It may have used outdated views on a migrated database.
+            return self._submit_to_pool(pool, read, reply)
         reply(result if self._service.is_ready() else self.not_ready)
 
     def _execute_inline(self, statement: Statement) -> StatementResult | Refusal | None:
@@ -203,8 +243,13 @@ class QueryExecutor:
     def _needs_thread(self, sql: str) -> bool:
         return len(sql) > MAX_INLINE_SQL_LENGTH or self._service.deferred_reads is not None
 
-    def _finish_query(self, query: WorkerQuery, reply: Callable[[T | Refusal], None], result: T) -> None:
+    def _finish_query(
+        self, query: WorkerQuery, timer: asyncio.TimerHandle, reply: Callable[[T | Refusal], None], result: T
+    ) -> None:
         self._worker_queries.discard(query)
+        timer.cancel()
+        if query.is_expired:
+            return
         if query.cpu_seconds < INLINE_TIMEOUT_SECONDS / 2:
             # The inline run was preempted, or had a cold cache or other parameters.
             self._slow_sql.discard(query.statement.sql)

@@ -106,7 +106,7 @@ class ChangeStream:
         if not self._is_reading and self._connection.is_writable and self._is_open():
             self._is_reading = True
             self._has_unread_commits = False
-            self._feed.context.queries.submit_read(self._read_page, self._send_page)
+            self._feed.context.queries.submit_feed_read(self._read_page, self._send_page)
 
     def close(self) -> None:
         self._feed.streams.discard(self)
