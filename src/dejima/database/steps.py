@@ -1,6 +1,7 @@
 """The meaning of a trial's steps, for every kind of database."""
 
 from collections.abc import Sequence
+from itertools import accumulate
 
 from msgspec import msgpack, structs
 
@@ -383,11 +384,10 @@ class StepRunner:
 
 
 def _is_large(operations: list[Operation], changes: ViewChanges, row_limit: int) -> bool:
-    """Only a view with more changes than there are `operations` is likely to need more bytes than those."""
+    """A join can repeat one wide value in every change, so a view's changes are measured one at a time."""
     for view_changes in changes.values():
-        if len(view_changes) > len(operations) and (
-            len(view_changes) > row_limit or len(msgpack.encode(view_changes)) > MAX_INLINE_BYTES
-        ):
+        byte_counts = accumulate(map(len, map(msgpack.encode, view_changes)))
+        if len(view_changes) > row_limit or any(count > MAX_INLINE_BYTES for count in byte_counts):
             return True
     return len(msgpack.encode(operations)) > MAX_INLINE_BYTES
 
