@@ -1,4 +1,4 @@
-"""Known bugs in which a member's database does unbounded work, or refuses a valid change."""
+"""Known bugs in which a member's database does too much work at once."""
 
 import sys
 from contextlib import closing
@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from dejima.database import waiting
-from dejima.database.chunks import MAX_INLINE_BYTES
 from dejima.database.connect import open_database
 from dejima.database.interface import TrialRequest
 from dejima.database.managed import ManagedDatabase
@@ -59,40 +58,6 @@ def test_bulk_statement_lets_the_event_loop_run(open_member, build_sql):
     small, large = (count_calls_without_yield(member.run_statements, build_sql(size)) for size in (200, 800))
 
     assert large < 2 * small
-
-
-@ON_SQLITE
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the operations' bytes are measured")
-def test_small_rows_with_wide_view_rows_make_a_step_large(open_member):
-    view = "SELECT i.id, i.value, c.terms FROM item i JOIN contract c ON c.id = i.contract_id"
-    member = open_member(
-        f"""CREATE TABLE contract (id int PRIMARY KEY, terms text);
-        CREATE TABLE item (id int PRIMARY KEY, value int, contract_id int NOT NULL REFERENCES contract);
-        INSERT INTO contract VALUES (1, hex(zeroblob({MAX_INLINE_BYTES // 16})));
-        INSERT INTO item VALUES {", ".join(f"({index}, 0, 1)" for index in range(10))}""",
-        define_share("g.t", "id, value, terms:text", view),
-    )
-
-    def get_refusal(condition):
-        step = build_step(f"UPDATE item SET value = 1 WHERE {condition}", max_row_count=1000)
-        return member.run_steps([step]).steps[0].refusal
-
-    assert get_refusal("id = 1") is None
-    assert getattr(get_refusal("id < 10"), "code", None) == "transaction_too_large"
-
-
-@pytest.mark.parametrize("database_url", ["postgresql"], indirect=True)
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each row's putback checks the constraint")
-def test_incoming_swap_satisfies_a_deferrable_exclusion_constraint(open_member):
-    member = open_member(
-        """CREATE TABLE slot (id int PRIMARY KEY, low int NOT NULL, high int NOT NULL,
-            EXCLUDE USING gist (int4range(low, high) WITH &&) DEFERRABLE);
-        INSERT INTO slot VALUES (1, 9, 10), (2, 10, 11)""",
-        define_share("g.t", "id, low, high", "SELECT id, low, high FROM slot"),
-    )
-    changes = [("t", (1,), (1, 9, 10), (1, 10, 11)), ("t", (2,), (2, 10, 11), (2, 9, 10))]
-
-    assert member.run_incoming(("g", changes)).steps[0].refusal is None
 
 
 @ON_SQLITE

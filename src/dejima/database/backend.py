@@ -112,6 +112,16 @@ class SupportsSerialChunks(Protocol):
 
 
 @runtime_checkable
+class SupportsExclusionDeferral(Protocol):
+    """A backend with exclusion constraints that a statement need satisfy only at its end."""
+
+    has_deferrable_exclusions: bool
+
+    def defer_exclusions(self) -> AbstractContextManager[None]:
+        """Check them at the end of the block, in which nothing may be undone. Roll back after an error."""
+
+
+@runtime_checkable
 class SupportsForeignKeyDeferral(Protocol):
     """A backend that can defer foreign keys which the schema declares as immediate."""
 

@@ -7,12 +7,17 @@ from dataclasses import dataclass, field
 from dejima.changes import Row, RowChange, create_key_update_marker
 from dejima.config.model import ColumnType
 from dejima.database.amendments.rows import list_differences
-from dejima.database.backend import Operation, SupportsForeignKeyDeferral, ViewWrite
+from dejima.database.backend import (
+    Operation,
+    SupportsExclusionDeferral,
+    SupportsForeignKeyDeferral,
+    ViewWrite,
+)
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import PUTBACK_MISMATCH
 from dejima.database.key_updates import Markers, Request, build_replacement_error, combine_key_updates
 from dejima.database.projections import ViewChanges
-from dejima.database.refusals import FOREIGN_KEY_VIOLATION, StepError
+from dejima.database.refusals import CONSTRAINT_VIOLATION, FOREIGN_KEY_VIOLATION, StepError
 from dejima.database.shares import SharedView
 from dejima.database.waiting import yield_if_due
 from dejima.rules.putbacks.form import Change, Putback, get_execution_rank
@@ -220,11 +225,29 @@ def _run_with_retries(
     duplicates = blocked.by_error_code.get("unique_violation", [])
     if len(duplicates) > 1 and sum(_release_values(*item, executor) for item in enumerate(duplicates)):
         blocked = _run_until_blocked(blocked.requests, executor, protects_rows)
+    if finished_ids := _run_exclusion_cycles(blocked, executor, protects_rows):
+        remaining = [request for request in blocked.requests if id(request) not in finished_ids]
+        blocked = _run_until_blocked(remaining, executor, protects_rows)
     violations = blocked.by_error_code.get(FOREIGN_KEY_VIOLATION[0])
     if violations and may_defer and isinstance(executor.backend, SupportsForeignKeyDeferral):
         _run_reference_cycles(blocked.requests, violations, executor)
     elif blocked.first_error:
         raise blocked.first_error
+
+
+def _run_exclusion_cycles(blocked: _Blocked, executor: SqlExecutor, protects_rows: bool) -> set[int]:
+    """Run the rows that may exclude each other with one check at the end. Return their requests' ids."""
+    backend = executor.backend
+    requests = [each for each in blocked.by_error_code.get(CONSTRAINT_VIOLATION[0], ()) if len(each[1]) == 1]
+    if len(requests) < 2 or not (
+        isinstance(backend, SupportsExclusionDeferral) and backend.has_deferrable_exclusions
+    ):
+        return set()
+    with backend.defer_exclusions():
+        for request in requests:
+            yield_if_due()
+            _run_putback(*request, executor, trusts_before=False, protects_rows=protects_rows)
+    return set(map(id, requests))
 
 
 def _release_values(number: int, request: Request, executor: SqlExecutor) -> bool:

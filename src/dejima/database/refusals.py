@@ -8,6 +8,7 @@ from dejima.transactions import Refusal, Status
 
 TRANSACTION_TOO_LARGE = "transaction_too_large"
 FOREIGN_KEY_VIOLATION = ("foreign_key_violation", "a foreign key constraint is violated")
+CONSTRAINT_VIOLATION = ("constraint_violation", "a constraint or a trigger refuses the change")
 UNIQUE_VIOLATION = ("unique_violation", "a unique constraint is violated")
 STATEMENT_TIMEOUT_SECONDS = 5.0
 MAX_RESULT_BYTES = 64 * 2**20

@@ -83,6 +83,7 @@ class PostgresqlBackend:
         self._deferred = DeferredConstraints(
             schema.tables, checks_all_deferrable=schema.may_defer_constraints
         )
+        self.has_deferrable_exclusions = bool(self._deferred.exclusion_queries)
         self.is_replay_complete = not self._deferred.trigger_queries
         """Once a statement has returned, its server transaction holds nothing that replay cannot restore."""
         self._replay_query = build_query("SELECT")
@@ -309,6 +310,14 @@ class PostgresqlBackend:
     def set_row_limit(self, row_limit: int) -> None:
         state = _get_state()
         state.row_limit, state.budget = row_limit, MemoryBudget(self._pool.max_transaction_bytes)
+
+    @contextmanager
+    def defer_exclusions(self) -> Iterator[None]:
+        set_immediate, set_deferred = self._deferred.exclusion_queries
+        with _get_state().hold_transaction():  # A replay would lose the pending checks.
+            self.fetch_rows(set_deferred, ())
+            yield
+            self.fetch_rows(set_immediate, ())
 
     def run_deferred_triggers(self) -> None:
         for query in self._deferred.trigger_queries if self.operations else ():

@@ -21,6 +21,12 @@ class KeyCheck(NamedTuple):
     reads_new_image: bool
 
 
+def _build_mode_queries(constraint_names: Sequence[str]) -> list[Query]:
+    """Return the queries that make the constraints immediate and deferred, or none without constraints."""
+    names = ", ".join(constraint_names)
+    return [Query(f"SET CONSTRAINTS {names} {mode}", ()) for mode in ("IMMEDIATE", "DEFERRED") if names]
+
+
 class DeferredConstraints:
     """Keys are checked by queries, so that replayed operations are covered too."""
 
@@ -36,11 +42,17 @@ class DeferredConstraints:
                     self._add_key_checks(constraint, table, parent)
                 else:
                     trigger_names.append(constraint.sql_name)
-        names = ", ".join(trigger_names)
-        self.trigger_queries = [
-            Query(f"SET CONSTRAINTS {names} {mode}", ()) for mode in ("IMMEDIATE", "DEFERRED") if names
-        ]
+        self.trigger_queries = _build_mode_queries(trigger_names)
         """These fire the pending events of all other constraints."""
+        self.exclusion_queries = _build_mode_queries(
+            [
+                constraint.sql_name
+                for table in tables.values()
+                for constraint in table.constraints
+                if constraint.contype == "x" and constraint.condeferrable and not constraint.condeferred
+            ]
+        )
+        """For the exclusion constraints that the server checks at the end of each statement."""
 
     def _add_key_checks(self, constraint: Any, table: StoredTable, parent: StoredTable | None) -> None:
         columns = list(map(quote_name, constraint.columns))

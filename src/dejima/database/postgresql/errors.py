@@ -4,7 +4,7 @@ from typing import Protocol
 
 from psycopg import pq
 
-from dejima.database.refusals import FOREIGN_KEY_VIOLATION, UNIQUE_VIOLATION, StepError
+from dejima.database.refusals import CONSTRAINT_VIOLATION, FOREIGN_KEY_VIOLATION, UNIQUE_VIOLATION, StepError
 from dejima.errors import StorageError
 from dejima.transactions import Status
 
@@ -87,8 +87,7 @@ def translate_error(error: StorageError, *, is_client_sql: bool) -> StepError:
             "invalid_value", _VALUE_CAUSES.get(sqlstate, "the value is invalid for its type"), detail
         )
     if not sqlstate.startswith(_STATEMENT_CLASSES):
-        default = ("constraint_violation", "a constraint or a trigger refuses the change")
-        return StepError(*_CONSTRAINT_REFUSALS.get(sqlstate, default), detail)
+        return StepError(*_CONSTRAINT_REFUSALS.get(sqlstate, CONSTRAINT_VIOLATION), detail)
     if is_client_sql:
         return StepError("invalid_sql", "the database cannot run the statement", detail, Status.INVALID)
     return StepError("rule_failed", "a view or a rule failed in the member's database", detail)

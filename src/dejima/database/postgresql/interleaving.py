@@ -11,7 +11,7 @@ from collections.abc import Callable, Container, Iterable, Sequence
 from contextvars import copy_context
 from functools import partial
 from itertools import pairwise
-from typing import Any
+from typing import Any, NoReturn
 
 from dejima.changes import EXCLUSIVE, READ, WRITE, LockKey, LockSet
 from dejima.database.backend import Operation
@@ -73,6 +73,9 @@ class StepTask(TrialState):
         del self.operations[operation_count:]
         if operation_count < self.sent_count:
             self.sent_count, self.needs_rollback = operation_count, True
+
+    def hold_transaction(self) -> NoReturn:
+        raise InterleavingError
 
     def admits_successor(self, successor: "StepTask") -> bool:
         """Return whether `successor` can begin in the next round, whose replays precede its statements."""

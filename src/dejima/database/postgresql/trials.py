@@ -2,7 +2,8 @@
 
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, contextmanager
 from typing import Any
 
 from psycopg import pq
@@ -100,6 +101,10 @@ class TrialState(ABC):
     def truncate_operations(self, operation_count: int) -> None:
         """Undo all but the first `operation_count` operations, and recover from a failed statement."""
 
+    @abstractmethod
+    def hold_transaction(self) -> AbstractContextManager[None]:
+        """Run the block's queries alone in one server transaction. An error undoes their SET CONSTRAINTS."""
+
     def execute_batch(self, queries: Sequence[tuple[Query, Any]]) -> list[list[Row]] | None:
         """Return the rows of each query, in one round trip, or None if they must run one by one."""
         return None
@@ -175,6 +180,15 @@ class TrialRunner(TrialState):
 
     def truncate_operations(self, operation_count: int) -> None:
         self.transaction.truncate_operations(operation_count)
+
+    @contextmanager
+    def hold_transaction(self) -> Iterator[None]:
+        self.may_roll_back = False
+        try:
+            yield
+        except Exception:
+            self.transaction.queue_rollback()
+            raise
 
     def end_step(self) -> None:
         """The next step shares the server's transaction, but must not see the settings of this one."""

@@ -231,6 +231,14 @@ class SessionRunner(TrialState):
         if self._sent_count is not None and operation_count < self._sent_count:
             self._sent_count = None
 
+    @contextmanager
+    def hold_transaction(self) -> Iterator[None]:
+        try:
+            yield
+        except Exception:
+            self._sent_count = None
+            raise
+
     def _list_state_calls(self) -> list[bytes]:
         """Return the calls after which the server holds `operations`. Inverses undo what no savepoint can."""
         operations, saved, calls, inverses = self.operations, self._saved_operations, [], []
