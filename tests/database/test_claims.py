@@ -72,6 +72,18 @@ def test_repeated_trial_claims_the_row_that_it_holds(database):
     assert get_claimed_cab(repeated) == get_claimed_cab(second)
 
 
+@pytest.mark.xfail(strict=True, reason="a claim prefers every row that its transaction holds")
+@pytest.mark.parametrize("is_putback", [False, True])
+def test_claim_with_an_order_ignores_a_row_that_another_statement_has_locked(open_member, is_putback):
+    sql = PUTBACKS["subquery"].replace("LIMIT", "ORDER BY id LIMIT")
+    member = open_member(SCHEMA, define_ride_share(sql))
+    request = request_ride(10, held_locks=member.run_statements("SELECT * FROM cab WHERE id = 3").locks)
+    if not is_putback:
+        request.steps = [build_step(sql.replace("new.id", "10").replace("new.zone", "7"))]
+    [trial] = member.database.run_trials([request])
+    assert get_claimed_cab(trial) == 1
+
+
 def test_claims_of_overlapping_ranges_take_different_rows_while_many_are_held(open_member):
     rows = ", ".join(f"({number}, 0)" for number in range(50))
     database = open_member(
