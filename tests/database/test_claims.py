@@ -72,7 +72,6 @@ def test_repeated_trial_claims_the_row_that_it_holds(database):
     assert get_claimed_cab(repeated) == get_claimed_cab(second)
 
 
-@pytest.mark.xfail(strict=True, reason="a claim prefers every row that its transaction holds")
 @pytest.mark.parametrize("is_putback", [False, True])
 def test_claim_with_an_order_ignores_a_row_that_another_statement_has_locked(open_member, is_putback):
     sql = PUTBACKS["subquery"].replace("LIMIT", "ORDER BY id LIMIT")
@@ -82,6 +81,14 @@ def test_claim_with_an_order_ignores_a_row_that_another_statement_has_locked(ope
         request.steps = [build_step(sql.replace("new.id", "10").replace("new.zone", "7"))]
     [trial] = member.database.run_trials([request])
     assert get_claimed_cab(trial) == 1
+
+
+def test_repeated_claim_with_an_order_keeps_its_row_after_an_earlier_one_is_released(open_member):
+    share = define_ride_share(PUTBACKS["subquery"].replace("LIMIT", "ORDER BY id LIMIT"))
+    database = open_member(SCHEMA, share).database
+    _, second = database.run_trials([request_ride(10), request_ride(11)])
+    request = request_ride(11, second, held_locks=second.locks, claimed_keys=second.claimed_keys)
+    assert get_claimed_cab(database.run_trials([request])[0]) == get_claimed_cab(second) == 2
 
 
 def test_claims_of_overlapping_ranges_take_different_rows_while_many_are_held(open_member):

@@ -8,7 +8,6 @@ from tests.support.alliances import create_item_alliance
 CLAIM = "SELECT id FROM item ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED"
 
 
-@pytest.mark.xfail(reason="a claim prefers every row that its transaction holds")
 @pytest.mark.parametrize("postgresql_peers", [(), ("a",)], ids=["sqlite", "postgresql"], indirect=True)
 def test_claim_in_a_block_does_not_prefer_the_rows_of_earlier_statements(start_alliance):
     cluster = start_alliance(create_item_alliance("ab"))

@@ -92,6 +92,8 @@ class ClaimRegistry:
             trials = run_requests(requests)
             for request, trial in zip(requests, trials, strict=True) if self.assumed_rows else ():
                 trial.assumed_rows = self.assumed_rows.get(id(request), ())
+            for request, trial in zip(requests, trials, strict=True) if self.claimants else ():
+                trial.claimed_keys = [key for key, each in self.claimants.items() if each is request]
             for trial in trials if self.key_names else ():
                 trial.changes_ordered_range = self.ranges.add_operations(trial.operations)
             if assumed_rows := {row for trial in trials for row in trial.assumed_rows}:
@@ -218,7 +220,8 @@ class ClaimRunner(Generic[T]):
         parameters = add_named_parameters(parameters)
         name = self._claim.identity.name
         # A repeated trial must claim the same rows, because their changes have already been sent.
-        if keys := [key for key in request.held_locks if key[0] == name]:
+        preferred_keys = request.claimed_keys if self._claim.select.args.get("order") else request.held_locks
+        if keys := [key for key in preferred_keys if key[0] == name]:
             result, _ = self._try_claim(request, parameters | bind_filter(keys, True), locks, None, limit)
             if result is not None:
                 return result

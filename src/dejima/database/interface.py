@@ -128,9 +128,11 @@ class TrialRequest(Struct, gc=False):
     connection_id: int | None = None
     """Run in the open transaction of this session, which has already executed the only step's `replay`."""
     held_locks: Collection[LockKey] = ()
-    """The keys that earlier trials of the same transaction locked. A claim prefers these rows."""
+    """The keys that earlier trials of the same transaction locked. A claim without ORDER BY prefers them."""
     may_assume: bool = False
     """Whether the trial may have `assumed_rows`."""
+    claimed_keys: Collection[LockKey] = ()
+    """Those of the attempt's last valid trial. A claim with ORDER BY prefers only these rows."""
 
 
 class Trial(Struct, gc=False):
@@ -145,6 +147,8 @@ class Trial(Struct, gc=False):
     """Uncommitted operations on some of `assumed_rows` that it replayed, so as to claim those rows."""
     changes_ordered_range: bool = False
     """It changes a row in a range that has ordered claims, on top of which it is probably valid."""
+    claimed_keys: Collection[LockKey] = ()
+    """The rows that its claims with SKIP LOCKED have taken."""
 
     @property
     def operations(self) -> Operations:

@@ -1,10 +1,12 @@
 """The state of one attempt at one participant, and its legal transitions."""
 
+from collections.abc import Collection
 from enum import Enum, auto
 from typing import NamedTuple, Protocol
 
 from msgspec import Struct
 
+from dejima.changes import LockKey
 from dejima.database.interface import Operations, StepResult, Trial
 from dejima.protocol.apply.queue import ApplyLatch, ViewChanges
 from dejima.protocol.attempts.cascade import Cascade
@@ -100,6 +102,7 @@ class ParticipantState(LockOwner):
         "attempt_id",
         "awaited_hints",
         "cascade",
+        "claimed_keys",
         "client_run",
         "commit_record",
         "connection_id",
@@ -147,6 +150,8 @@ class ParticipantState(LockOwner):
         self.attempt_id = (header.coordinator, header.number)
         self.transactions = transactions
         """The writes that this peer runs in the attempt, by step index."""
+        self.claimed_keys: Collection[LockKey] = ()
+        """Those of the last valid trial, whose changes may have been sent."""
         self.origin: Origin | None = None
         self.connection_id: int | None = None
         """See `Captured.connection_id`."""

@@ -54,6 +54,7 @@ class AttemptTrials:
             participation.connection_id,
             participation.held_locks,
             may_assume=may_assume,
+            claimed_keys=participation.claimed_keys,
         )
         withdrawn_steps: dict[int, Refused] = {}
         busy_count = 0
@@ -103,6 +104,8 @@ class AttemptTrials:
     def lock_run(self, participation: ParticipantState, run: TrialRun) -> Wait | None:
         """Like `TrialRunner.lock_trial`."""
         wait = self._runner.lock_trial(participation, run.trial, run.is_stale, run.predecessors)
+        if wait is None:
+            participation.claimed_keys = run.trial.claimed_keys
         if run.predecessors and wait is not Wait.RESUME:
             pipeline.link_attempts(participation, run.predecessors)
         return wait
