@@ -2,6 +2,7 @@
 
 Peer `a` has a random schema and shares random views of it with `b`, which stores each in a table. `b` also
 writes one of them. The plain database has the schema of `a`, and recomputes each view after each transaction.
+Each seed then runs the large writes, claims and key updates of `bulk_writes`.
 """
 
 import base64
@@ -19,6 +20,7 @@ import psycopg
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Share, SharedTable
 from dejima.database.connect import open_database
 from dejima.errors import ConfigurationError
+from tests.generators.bulk_writes import ChainComparison
 from tests.generators.random_sql import (
     CANONICAL_VALUES,
     DECLARED_TYPES,
@@ -309,6 +311,10 @@ def run_case(case):
     comparison = Comparison(case)
     for _ in range(TRANSACTION_COUNT):
         comparison.compare_transaction()
+    case.cleanup.close()
+    chain = ChainComparison(case)
+    for _ in range(chain.step_count):
+        chain.compare_step()
 
 
 if __name__ == "__main__":

@@ -1,7 +1,8 @@
 """Restarts a peer with a current, old or empty database, log, mirror and co-located witness, or a backup.
 
-The copies are taken between writes, restarts, migrations and earlier losses. The peer must never answer from
-an old state. It must recover by itself if enough is current, and otherwise by a resynchronization.
+The copies are taken between writes, restarts, migrations, changes of the managed set and earlier losses. The
+peer must never answer from an old state. It must recover by itself if enough is current, and otherwise by the
+manual's steps. No command may erase a log that a corrected database can replay.
 """
 
 import itertools
@@ -29,6 +30,18 @@ ROUND_COUNT = 3
 REPORT_SECONDS = 1.0
 """Other nodes know of a private write after this long."""
 WITNESS_OUTAGE_SECONDS = 4.0
+COLUMN_MISMATCH = "other columns in table note"
+ROW_COMPUTATIONS = {
+    "window function": """UPDATE note SET {column} = number
+        FROM (SELECT id, row_number() OVER () AS number FROM {source}) AS source WHERE note.id = source.id""",
+    "generated key": """CREATE TABLE numbering (number {key_type} PRIMARY KEY, note_id INTEGER);
+        INSERT INTO numbering (note_id) SELECT id FROM {source};
+        UPDATE note SET {column} = (SELECT number FROM numbering WHERE note_id = note.id);
+        DROP TABLE numbering""",
+}
+"""Scripts that number the notes in scan order."""
+SERIAL_COLUMN = """ALTER TABLE note ADD COLUMN number SERIAL; UPDATE note SET {column} = number;
+    ALTER TABLE note DROP COLUMN number"""
 
 
 class RecoveryRun:
@@ -41,6 +54,7 @@ class RecoveryRun:
         alliance.schemas["a"] += PRIVATE_SCHEMA
         if mirror := self.random.choice([None, None, "none", f"127.0.0.1:{allocate_ports(1)[0]}"]):
             alliance.peers["a"]["mirror"] = mirror
+        self.alliance = alliance
         self.cluster = case.start_alliance(alliance, "a" if self.uses_postgresql else "")
         manifest = self.cluster.manifest
         witness, *self.other_witnesses = manifest.witnesses
@@ -52,10 +66,14 @@ class RecoveryRun:
         self.numbers = itertools.count(1)
         self.note_states = [[]]
         """Every committed content of the private table. The last one is current."""
+        self.offline_scripts_by_dropped_column = {}
+        self.has_whole_log = True
+        """Whether the log and the mirror have every record since the first start."""
 
     def run_round(self):
         actions = [self.write_shared, self.write_private, self.take_snapshot] * 3
         actions += [self.fill_segments, self.restart_peer, self.migrate_online, self.migrate_offline]
+        actions += [self.change_managed_set]
         for action in self.random.choices(actions, k=self.random.randint(3, 8)):
             self.log_step(action.__name__)
             action()
@@ -70,20 +88,26 @@ class RecoveryRun:
             current = {name for name, age in ages.items() if age == "current"}
             has_database = "database" in current or ("mirror" in current and not self.uses_postgresql)
             assert not (has_database and current & {"log", "mirror"}), f"a is {state} with {ages}"
-            self.repair_peer(ages)
+            self.repair_peer(ages, state)
+        self.has_whole_log &= {ages["log"], ages.get("mirror", "current")} == {"current"}
         self.check_recovered(cursor)
 
-    def replay_migration(self):
-        """Few random rounds restore a database that precedes an online migration and no offline one."""
+    def replay_change(self, action):
+        """Few random rounds restore a database that precedes exactly one change and keep the log."""
+        self.log_step(f"replay of {action.__name__}")
         self.cluster.stop_node("a")
-        copy = self.parts["database"].save_copy(self.case.directory / "before-migration")
+        copy = self.parts["database"].save_copy(self.case.directory / f"before-{action.__name__}")
         self.cluster.start_node("a")
-        self.migrate_online()
+        action()
+        self.note_states.append(self.query_notes())
+        self.write_private()
         self.note_states.append(self.query_notes())
         self.cluster.kill_node("a")
         self.parts["database"].restore_copy(copy)
-        self.cluster.start_node("a", wait=False)
-        assert wait_until(self.observe_peer) == "ready"
+        state = self.start_peer()
+        if action == self.migrate_offline:
+            state = self.repeat_offline_migrations(state)
+        assert state == "ready", f"a is {state}: {self.read_last_error()}"
 
     def log_step(self, label):
         self.case.counts[label] += 1
@@ -119,19 +143,47 @@ class RecoveryRun:
         column = self.list_text_columns()[1]
         reordering = "; CLUSTER note USING descending; DROP INDEX descending" if self.uses_postgresql else ""
         self.execute_directly(f"CREATE INDEX descending ON note (id DESC, {column}){reordering}")
-        source = f"SELECT id, row_number() OVER () AS number FROM note WHERE {column} IS NOT NULL OR id <> 0"
-        numbering = f"UPDATE note SET {column} = number FROM ({source}) AS source WHERE note.id = source.id"
+        scripts = ROW_COMPUTATIONS | ({"serial column": SERIAL_COLUMN} if self.uses_postgresql else {})
+        self.log_step(label := self.random.choice(list(scripts)))
+        numbering = scripts[label].format(
+            column=column,
+            source=f"note WHERE {column} IS NOT NULL OR id <> 0",
+            key_type="SERIAL" if self.uses_postgresql else "INTEGER",
+        )
         file = self.cluster.directory / "peers/a/migration.sql"
         file.write_text(f"{numbering}; DROP INDEX IF EXISTS descending; {self.create_migration()}")
         self.run_tool("reconfigure", self.cluster.directory)
         file.unlink()
+
+    def change_managed_set(self):
+        """Release the notes, change them without a log record, and manage them again."""
+        self.write_private()
+        self.note_states.append(self.query_notes())
+        self.install_peer_keys(
+            self.random.choice([{"exempt_tables": ["note"]}, {"managed_tables": "shared"}])
+        )
+        number, column = next(self.numbers), self.list_text_columns()[1]
+        self.execute_directly(
+            f"""BEGIN; DELETE FROM note WHERE id % 3 = {number % 3};
+            UPDATE note SET {column} = 'direct {number}'; INSERT INTO note (id) VALUES ({number}); COMMIT"""
+        )
+        self.install_peer_keys({"exempt_tables": [], "managed_tables": "all"})
+
+    def install_peer_keys(self, peer_keys):
+        self.alliance.peers["a"].update(peer_keys)
+        self.alliance.write_directory(self.cluster.directory, ["a"])
+        if self.random.random() < 0.3:
+            self.cluster.stop_node("a")
+            self.cluster.start_all_nodes()
+        else:
+            self.run_tool("reconfigure", self.cluster.directory)
 
     def execute_directly(self, script):
         with self.cluster.connect_database("a") as connection:
             connection.execute(script)
 
     def migrate_offline(self):
-        script = self.create_migration()
+        script = self.offline_scripts_by_dropped_column[self.list_text_columns()[0]] = self.create_migration()
         self.cluster.stop_node("a")
         self.execute_directly(script)
         self.cluster.start_node("a")
@@ -222,17 +274,67 @@ class RecoveryRun:
                 assert rows == [{"value": self.count_writes(1)}], f"a answers {rows} from an old state"
             return state if state in ("ready", "fenced") else None
 
-    def repair_peer(self, ages):
-        """Follow the manual: restore a lost database, and resynchronize unless the log continues it."""
-        if ages["database"] == "empty" and self.backups:
+    def start_peer(self):
+        self.cluster.start_node("a", wait=False)
+        return wait_until(self.observe_peer)
+
+    def read_last_error(self):
+        log = RunDirectory(self.cluster.directory).get_log_file("a").read_text()
+        return log.rpartition("\nerror: ")[2][-2000:]
+
+    def repair_peer(self, ages, state):
+        """Follow the manual: restore a lost database, correct its columns, and only then resynchronize."""
+        has_database = ages["database"] != "empty"
+        if not has_database and (self.backups or (self.uses_postgresql and self.snapshots)):
             self.cluster.stop_node("a")
-            self.run_tool("peer", "restore", self.cluster.directory, "a", self.backups[-1])
-            self.cluster.start_node("a", wait=False)
-            if wait_until(self.observe_peer) == "ready":
-                return
+            if state == "exited" and self.can_replay_log(ages):
+                self.check_refusal("resynchronize")
+            if self.backups:
+                self.run_tool("peer", "restore", self.cluster.directory, "a", self.backups[-1])
+            else:
+                self.parts["database"].restore_copy(self.snapshots[-1]["database"])
+            has_database, state = True, self.start_peer()
+        if self.repeat_offline_migrations(state) == "ready":
+            return
+        assert not (has_database and self.can_replay_log(ages)), f"{ages}: {self.read_last_error()}"
         self.cluster.stop_node("a")
-        self.run_tool("peer", "resynchronize", self.cluster.directory, "a", "--discard-log")
+        process = run_command("peer", "resynchronize", self.cluster.directory, "a")
+        self.log_step("resynchronize refused" if process.returncode else "resynchronize accepted")
+        if process.returncode:
+            # The database is empty or has another history. The refusal needs a log with commits.
+            assert "--discard-log" in process.stderr, process.stderr
+            assert {ages["log"], ages.get("mirror", "empty")} != {"empty"} or state == "fenced", (
+                process.stderr
+            )
+            self.run_tool("peer", "resynchronize", self.cluster.directory, "a", "--discard-log")
+        self.has_whole_log = False
         self.cluster.start_node("a")
+
+    def can_replay_log(self, ages):
+        """Return whether the log continues every copy of the database up to the last commit."""
+        return self.has_whole_log and ages["log"] == "current"
+
+    def repeat_offline_migrations(self, state):
+        """Return the state of peer a once its replay no longer stops at a change of columns."""
+        while state == "exited" and COLUMN_MISMATCH in self.read_last_error():
+            for verb in self.random.sample(["resynchronize", "uninstall"], 2):
+                self.check_refusal(verb)
+            with self.cluster.connect_database("a") as connection:
+                sql = "SELECT name FROM pragma_table_info('note')"
+                if self.uses_postgresql:
+                    sql = "SELECT attname FROM pg_attribute WHERE attrelid = 'note'::regclass AND attnum > 0"
+                    sql += " AND NOT attisdropped ORDER BY attnum"
+                (dropped,) = connection.execute(sql).fetchall()[1]
+            self.execute_directly(self.offline_scripts_by_dropped_column[dropped])
+            self.log_step("offline migration repeated")
+            state = self.start_peer()
+        return state
+
+    def check_refusal(self, verb):
+        process = run_command("peer", verb, self.cluster.directory, "a")
+        assert process.returncode == 1, f"{verb} erased a log that can be replayed: {process.stdout}"
+        assert "--discard-log" in process.stderr, process.stderr
+        self.log_step(f"{verb} refused")
 
     def check_recovered(self, cursor):
         notes = self.query_notes()
@@ -282,7 +384,8 @@ def run_case(case):
     run = RecoveryRun(case)
     for _ in range(ROUND_COUNT):
         run.run_round()
-    run.replay_migration()
+    for action in case.random.sample([run.migrate_online, run.migrate_offline, run.change_managed_set], 3):
+        run.replay_change(action)
 
 
 if __name__ == "__main__":
