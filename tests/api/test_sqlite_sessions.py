@@ -123,7 +123,7 @@ def test_slow_query_keeps_its_locks_but_not_the_writer(cluster, connect):
 def test_read_only_block_reports_its_actual_isolation(connect):
     connection = connect()
     connection.execute("BEGIN READ ONLY")
-    assert query_value(connection, "SHOW transaction_isolation") == "read committed"
+    assert query_value(connection, "SHOW transaction_isolation") == "repeatable read"
     with pytest.raises(errors.ReadOnlySqlTransaction):
         connection.execute(f"WITH t AS (SELECT 1) {INSERT}")
     connection.execute("ROLLBACK; SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ")
@@ -148,7 +148,8 @@ def test_block_keeps_its_isolation_level_as_in_postgresql(connect, postgresql_ur
     with psycopg.connect(postgresql_url, autocommit=True) as reference:
         for connection in (reference, connect()):
             connection.execute(f"SET default_transaction_isolation = '{initial_level}'")
-            connection.execute("BEGIN READ ONLY")
+            level = "ISOLATION LEVEL READ COMMITTED" if initial_level == "read committed" else ""
+            connection.execute(f"BEGIN READ ONLY {level}")
             connection.execute(change)
             assert query_value(connection, "SHOW transaction_isolation") == initial_level
             with pytest.raises(errors.ActiveSqlTransaction):

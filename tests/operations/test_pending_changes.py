@@ -112,8 +112,12 @@ def test_partial_copy_is_never_read(start_alliance, create_postgresql_database, 
         crash_node(cluster, "c")
 
     cluster.commit_when_available("a", "DELETE FROM item WHERE id = 7")
-    install_files(cluster, "c")
-    wait_until_in_effect(cluster, "c")
+    with psycopg.connect(cluster.manifest.peers["c"].sql_url, autocommit=True) as connection:
+        connection.execute("BEGIN READ ONLY; SELECT count(*) FROM note")
+        install_files(cluster, "c")
+        wait_until_in_effect(cluster, "c")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            connection.execute("SELECT * FROM total")
     assert cluster.query_rows("c", "SELECT * FROM total") == [(9,)]
 
 

@@ -18,6 +18,7 @@ from typing import TYPE_CHECKING, TypeVar
 from msgspec import Struct
 
 from dejima.api import limits
+from dejima.api.snapshots import Snapshot, SnapshotPool
 from dejima.database.interface import Reader
 from dejima.runtime.service import DataService, create_not_primary_refusal
 from dejima.transactions import Refusal, RefusalError, Statement, StatementResult, Status
@@ -52,13 +53,14 @@ class ReadPool:
 class WorkerQuery:
     """A query on a worker thread, which the event loop can cancel."""
 
-    def __init__(self, statement: Statement, timeout_seconds: float) -> None:
+    def __init__(self, statement: Statement, timeout_seconds: float, snapshot: Snapshot | None) -> None:
         self.statement = statement
+        self._snapshot = snapshot
         self.cpu_seconds = math.inf
         self.timeout_seconds = self._remaining_seconds = timeout_seconds
         self.is_expired = False
         """Its timeout, which includes the wait for a thread, has passed, and its client has a refusal."""
-        self._reader: Reader | None = None
+        self._reader: Reader | Snapshot | None = None
         self._lock = threading.Lock()
         """Keeps an interrupt from reaching the reader's next query."""
 
@@ -67,9 +69,9 @@ class WorkerQuery:
         with self._lock:
             if self.is_expired:
                 return StatementResult([], [], 0)
-            self._reader = reader
+            self._reader = source = self._snapshot or reader
         try:
-            result = reader.execute_query(self.statement, self._remaining_seconds)
+            result = source.execute_query(self.statement, self._remaining_seconds)
         finally:
             with self._lock:
                 self._reader = None
@@ -95,6 +97,7 @@ class QueryExecutor:
         self._describe_pool = ReadPool("describe", limits.DESCRIBE_THREAD_COUNT)
         self._idle_readers: list[tuple[Reader, int]] = []
         """Each with the `rules_version` at which it was opened."""
+        self.snapshots = SnapshotPool(service)
         self._slow_sql: set[str] = set()
         self._worker_queries: set[WorkerQuery] = set()
         self._pipeline: tuple[QueryPipeline, int] | None = None
@@ -106,15 +109,19 @@ class QueryExecutor:
         """Set at a primary with standbys. See `Primary.confirm_epoch`."""
 
     def execute_query(
-        self, statement: Statement, timeout_seconds: float, reply: Callable[[StatementResult | Refusal], None]
+        self,
+        statement: Statement,
+        timeout_seconds: float,
+        reply: Callable[[StatementResult | Refusal], None],
+        snapshot: Snapshot | None = None,
     ) -> Callable[[], None] | None:
         """Return a function that cancels the query, unless it has already finished."""
         if self.confirm_epoch is not None:
             reply = partial(self._confirm_result, reply)
-        if (result := self._execute_inline(statement)) is not None:
+        if (result := self._execute_inline(statement, snapshot)) is not None:
             reply(result)
             return None
-        query = WorkerQuery(statement, timeout_seconds)
+        query = WorkerQuery(statement, timeout_seconds, snapshot)
         if self._is_embedded or self._needs_thread(statement.sql) or self._is_closed:
             self._start_worker_query(query, reply)
         else:
@@ -156,6 +163,7 @@ class QueryExecutor:
         for query in self._worker_queries:
             query.cancel()
         self._close_pipeline()
+        self.snapshots.close()
         while reader := self._pop_idle_reader():
             reader.close()
 
@@ -222,7 +230,9 @@ class QueryExecutor:
             return self._submit_to_pool(pool, read, reply)
         reply(result if self._service.is_ready() else self.not_ready)
 
-    def _execute_inline(self, statement: Statement) -> StatementResult | Refusal | None:
+    def _execute_inline(
+        self, statement: Statement, snapshot: Snapshot | None
+    ) -> StatementResult | Refusal | None:
         """Return None if the query needs a worker thread."""
         if not self._service.is_ready():
             return self.not_ready
@@ -231,7 +241,9 @@ class QueryExecutor:
             return refusal
         if not self._is_embedded or self._needs_thread(sql) or sql in self._slow_sql:
             return None
-        result = self._call_reader(lambda reader: reader.execute_query(statement, INLINE_TIMEOUT_SECONDS))
+        result = self._call_reader(
+            lambda reader: (snapshot or reader).execute_query(statement, INLINE_TIMEOUT_SECONDS)
+        )
         if isinstance(result, Refusal) and result.code == "query_timeout":
             if len(self._slow_sql) >= MAX_SLOW_SQL_COUNT:
                 self._slow_sql.clear()

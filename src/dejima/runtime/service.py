@@ -52,6 +52,9 @@ class SessionService(Protocol):
 
     def find_read_refusal(self, sql: str) -> Refusal | None: ...
 
+    def get_partial_copy_pattern(self) -> re.Pattern[str] | None:
+        """Return a pattern for the names that `find_read_refusal` refuses, if there are any."""
+
     def is_ready(self) -> bool: ...
 
     def is_current(self) -> bool:

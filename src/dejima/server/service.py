@@ -109,6 +109,9 @@ class RunningPeer:
         )
         self._call_peer(self._peer.reconfiguration.request_installation, request)
 
+    def get_partial_copy_pattern(self) -> re.Pattern[str] | None:
+        return self.partial_copy_pattern
+
     def find_read_refusal(self, sql: str) -> Refusal | None:
         pattern = self.partial_copy_pattern
         return None if pattern is None else find_partial_read_refusal(pattern, sql, self.name)

@@ -60,6 +60,25 @@ class SqliteReader:
         self._cursor = self._connection.cursor()
         self._timestamp_formats: dict[tuple[str, str], TimestampFormat] = {}
         self._schema_version = self._connection.pragma("schema_version")
+        self.wal_filename = self._connection.filename_wal
+        self._snapshot_cursor: apsw.Cursor | None = None
+
+    def begin_snapshot(self) -> int:
+        """Make all queries until `end_snapshot` read one state, and return its `data_version`.
+
+        An unfinished query holds that state. With BEGIN, a rollback after an error would drop shared views.
+        """
+        try:
+            if self._snapshot_cursor is None:
+                self._snapshot_cursor = self._connection.execute("SELECT count(*) FROM main.sqlite_schema")
+            return int(self._connection.execute("PRAGMA main.data_version").get)
+        except apsw.Error as error:
+            raise self._build_error(error) from None
+
+    def end_snapshot(self) -> None:
+        cursor, self._snapshot_cursor = self._snapshot_cursor, None
+        if cursor is not None:
+            cursor.close(True)
 
     def _refresh_schema(self) -> bool:
         """Return whether the schema has changed since the last call. The cached statements then expire."""

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import pickle
+import re
 from contextlib import suppress
 from itertools import count
 from typing import TYPE_CHECKING
@@ -88,6 +89,9 @@ class WorkerSessionService:
 
     def find_read_refusal(self, sql: str) -> Refusal | None:
         return self._worker.find_partial_read_refusal(sql)
+
+    def get_partial_copy_pattern(self) -> re.Pattern[str] | None:
+        return self._worker.get_partial_copy_pattern()
 
     def get_position(self) -> int:
         return self._position[0]

@@ -129,6 +129,9 @@ class Worker(Channel):
             self._has_urgent_message.clear()
             await self._has_urgent_message.wait()
 
+    def get_partial_copy_pattern(self) -> re.Pattern[str] | None:
+        return self._partial_copy_pattern
+
     def find_partial_read_refusal(self, sql: str) -> Refusal | None:
         pattern = self._partial_copy_pattern
         return None if pattern is None else find_partial_read_refusal(pattern, sql, self.name)

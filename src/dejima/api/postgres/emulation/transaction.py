@@ -2,7 +2,7 @@
 
 Statements are queued until the client needs their results. If that happens only at commit, they are
 submitted together as a one-shot transaction, whose conflicts the peer retries. Otherwise they run in a
-session, which holds its locks between round trips.
+session, which holds its locks between round trips. A read-only block reads a snapshot instead.
 """
 
 import asyncio
@@ -22,6 +22,7 @@ from dejima.api.postgres.emulation.settings import TRANSACTION_MODES, Settings, 
 from dejima.api.postgres.emulation.syntax import Translation
 from dejima.api.postgres.errors import SqlError, check_limit, check_outcome, convert_refusal
 from dejima.api.postgres.tasks import InlineTask
+from dejima.api.snapshots import Snapshot
 from dejima.protocol.interface import Captured
 from dejima.sql.tokens import split_words
 from dejima.transactions import (
@@ -30,6 +31,7 @@ from dejima.transactions import (
     SHORT_LIMIT_PARAMETER,
     Outcome,
     Refusal,
+    RefusalError,
     Statement,
     StatementResult,
     Status,
@@ -82,9 +84,10 @@ class TransactionManager:
         self._loop = asyncio.get_running_loop()
         self._cancellable_reply: asyncio.Future[Any] | None = None
         self._session_id: int | None = None
+        self._snapshots = context.queries.snapshots
+        self._snapshot: Snapshot | None = None
         self._client_state = {LAST_ROWID_PARAMETER: 0, CHANGES_PARAMETER: 0}
         self._reset_state(settings.values, clears_key=False)
-        self._check_isolation()
 
     def _reset_state(self, setting_values: SettingValues, *, clears_key: bool) -> None:
         self._close_session()
@@ -98,7 +101,7 @@ class TransactionManager:
         """What the client has learned about the writes of its session."""
         self._has_statements = self._has_write = self._has_table_read = False
         self._takes_locks = False
-        self._has_unlocked_reads = False
+        self._has_unlocked_reads = self._has_explicit_level = False
         self._unlocked_reads: list[UnlockedRead] = []
         """Those of an implicit transaction that may still write."""
 
@@ -109,6 +112,8 @@ class TransactionManager:
 
     def get_parameter(self, name: str) -> str:
         """Transaction modes are reported as they take effect, not as they were requested."""
+        if name == "transaction_isolation" and self._uses_snapshot():
+            return self.settings.get_mode(name) if self._repeats_reads() else "repeatable read"
         if name == "transaction_isolation":
             is_serializable = self._takes_locks or self._repeats_reads() or not self._is_read_only()
             return "serializable" if is_serializable and not self._has_unlocked_reads else "read committed"
@@ -126,7 +131,7 @@ class TransactionManager:
             # A new default applies only to later transactions.
             self.settings.set_value(mode, self.settings.get_mode(mode), is_local=True)
         self.settings.set_value(name, value, is_local=is_local)
-        self._check_isolation()
+        self._has_explicit_level |= name.lower() == "transaction_isolation"
 
     def queue_execution(self, execution: Execution) -> None:
         if execution.is_write and self._is_read_only():
@@ -138,7 +143,7 @@ class TransactionManager:
         if not self._has_table_read and not self._has_write:
             self._has_table_read = "from" in split_words(execution.statement.sql, "sqlite")
         is_writable_block = self.status is not TransactionStatus.IDLE and self._may_write_later()
-        self._takes_locks |= execution.is_write or is_writable_block or self._repeats_reads()
+        self._takes_locks |= execution.is_write or is_writable_block or self._locks_reads()
         self._queue.append(execution)
 
     async def run_queue(self, *, is_last: bool = False) -> None:
@@ -270,12 +275,14 @@ class TransactionManager:
     def _repeats_reads(self) -> bool:
         return not self.settings.get_mode("transaction_isolation").endswith("committed")
 
-    def _check_isolation(self) -> None:
-        has_higher_default = not self.settings.get_value("default_transaction_isolation").endswith(
-            "committed"
-        )
-        if (has_higher_default or self._repeats_reads()) and not self._has_write_access:
-            raise SqlError(errors.FEATURE_NOT_SUPPORTED, "a read-only token supports only READ COMMITTED")
+    def _locks_reads(self) -> bool:
+        return self._has_write_access and self._repeats_reads()
+
+    def _uses_snapshot(self) -> bool:
+        """A read-only block is READ COMMITTED only if it names that level itself."""
+        if self._takes_locks or self._may_write_later() or self._locks_reads():
+            return False
+        return self._repeats_reads() or not (self.status is TransactionStatus.IDLE or self._has_explicit_level)
 
     def _get_timeout_seconds(self) -> float:
         return self.settings.get_seconds("statement_timeout") or limits.MAX_TIMEOUT_MS / 1000
@@ -301,10 +308,19 @@ class TransactionManager:
         if self._session_id is not None:
             self._service.close_session(self._session_id)
             self._session_id = None
+        if self._snapshot is not None:
+            self._snapshots.close_snapshot(self._snapshot)
+            self._snapshot = None
 
     async def _execute_query(self, statement: Statement) -> StatementResult:
         """Run `statement` on a reader. Raise a conflict if the session lost its locks before the result."""
         execute = partial(self.context.queries.execute_query, statement, self._get_timeout_seconds())
+        if self._uses_snapshot():
+            self._snapshot = snapshot = self._snapshot or await self._open_snapshot()
+            try:
+                return await self.wait_for_reply(partial(execute, snapshot=snapshot))
+            finally:
+                self._snapshots.check_snapshot(snapshot)
         result: StatementResult = await self.wait_for_reply(execute)
         if self._session_id is None:
             self._has_unlocked_reads = True
@@ -315,6 +331,15 @@ class TransactionManager:
             raise convert_refusal(outcome.error)
         self._session_statement_count += 1
         return result
+
+    async def _open_snapshot(self) -> Snapshot:
+        while self._service.deferred_reads is not None or not self._service.is_ready():
+            # A read waits for the end of a reconfiguration, and fails if the peer is not ready.
+            await self.wait_for_reply(partial(self.context.queries.submit_read, lambda _: None))
+        try:
+            return self._snapshots.open_snapshot()
+        except RefusalError as error:
+            raise convert_refusal(error.refusal) from None
 
     async def _execute_in_session(self, execution: Execution) -> StatementResult | None:
         """Return None if a slow query has its locks, and can leave the only writer for a reader."""

@@ -5,6 +5,7 @@ Whatever may write runs inside a transaction block, and only a COMMIT that the p
 
 import asyncio
 import math
+import re
 import time
 from contextlib import suppress
 from functools import cached_property, partial
@@ -33,6 +34,7 @@ from dejima.errors import DatabaseUnavailableError
 from dejima.runtime.service import SessionService
 from dejima.sql import wire
 from dejima.sql.text import quote_name
+from dejima.transactions import Refusal, Status
 
 _BEGIN_COMPLETE, _COMMIT_COMPLETE, _NOTIFY_COMPLETE = (
     wire.build_message(b"C", tag) for tag in (b"BEGIN\0", b"COMMIT\0", b"NOTIFY\0")
@@ -74,6 +76,8 @@ class Dispatcher:
         self._channel = channel
         self._backend = channel.backend
         self._state = state
+        self._partial_copy_pattern: re.Pattern[str] | None = None
+        """The one that was in effect during the open transaction."""
 
     @cached_property
     def _has_write_token(self) -> bool:
@@ -103,6 +107,8 @@ class Dispatcher:
                 and statement.keyword in _CLEANUP_TAGS
             ):
                 return await self._clean_up_after_abort(transaction, command, prepared)
+        if transaction is not None and not is_cleanup and statement.kind is not Kind.COMMIT:
+            await self._check_partial_copy(transaction)
         if statement.execute_arguments is not None:
             statement = self.statements.resolve_execute(statement, state.database)
         if statement.is_unmanaged and self._has_write_token:
@@ -132,6 +138,41 @@ class Dispatcher:
             raise transaction.locks.error
         elif statement.savepoint_name and command.execution:
             transaction.record_savepoint_command(statement)
+        elif command.execution and self._may_become_read_only(statement):
+            await self._raise_isolation(transaction)
+
+    def _is_read_only_by_default(self) -> bool:
+        default = self._backend.parameters.get(b"default_transaction_read_only")
+        return default == b"on" or not self._has_write_token
+
+    def _may_become_read_only(self, statement: SessionStatement) -> bool:
+        if statement.kind is Kind.BEGIN and self._is_read_only_by_default():
+            return True
+        is_setting = statement.kind is Kind.UTILITY and "transaction_read_only" in statement.names
+        return is_setting or "only" in statement.transaction_modes
+
+    async def _raise_isolation(self, transaction: Transaction) -> None:
+        """Give a block that takes no locks one snapshot, unless it names its isolation level itself."""
+        can_change = transaction.locks.snapshot_position is None and not transaction.has_savepoints
+        if transaction.is_implicit or not can_change or "isolation" in transaction.options:
+            return
+        [isolation], [read_only] = await self._channel.run_calls(calls.SHOW_ISOLATION, calls.SHOW_READ_ONLY)
+        if (isolation or b"").startswith(b"read") and (read_only == b"on" or not self._has_write_token):
+            await self._channel.run_calls(calls.USE_ONE_SNAPSHOT)
+            transaction.add_options("isolation level repeatable read")
+
+    async def _check_partial_copy(self, transaction: Transaction) -> None:
+        """Fail `transaction` if its snapshot may have part of a copy that `find_read_refusal` now permits."""
+        pattern = self._service.get_partial_copy_pattern()
+        if (
+            self._partial_copy_pattern not in (None, pattern)
+            and transaction.locks.snapshot_position is not None
+            and self._backend.status == wire.IN_TRANSACTION
+            and (await transaction.get_modes()).has_one_snapshot
+        ):
+            message = "a join has copied rows since this transaction began"
+            raise convert_refusal(Refusal(Status.OVERLOADED, "conflict", message, self._service.name))
+        self._partial_copy_pattern = pattern
 
     async def _clean_up_after_abort(
         self, transaction: Transaction, command: Command, prepared: Prepared
@@ -163,6 +204,7 @@ class Dispatcher:
 
     def begin_transaction(self) -> Transaction:
         self.transaction = Transaction(self._service, self._channel, self._state, self.statements)
+        self._partial_copy_pattern = self._service.get_partial_copy_pattern()
         if self._state.database.is_closed:  # Since the command began.
             self._backend.expire_rules()
         return self.transaction
@@ -324,7 +366,7 @@ class Dispatcher:
             return
         elif statement.transaction_modes:
             transaction.add_options(statement.transaction_modes)
-        elif statement.kind is Kind.UTILITY and statement.keyword not in _SNAPSHOT_FREE_KEYWORDS:
+        elif statement.kind in (Kind.DATA, Kind.UTILITY) and statement.keyword not in _SNAPSHOT_FREE_KEYWORDS:
             transaction.locks.get_position()
         await self.statements.send_command(command, execution.prepared, execution.calls)
 
@@ -361,9 +403,8 @@ class Dispatcher:
 
     async def _begin_explicitly(self, execution: Execution, *, is_alone: bool) -> None:
         command = execution.command
-        can_defer = (
-            self.transaction is None and execution.statement.is_bare and (is_alone or command.is_simple)
-        )
+        is_bare = execution.statement.is_bare and not self._is_read_only_by_default()
+        can_defer = self.transaction is None and is_bare and (is_alone or command.is_simple)
         if can_defer and (bind_response := predict_bind_response(command)) is not None:
             self.begin_transaction()
             self._backend.defer_begin()

@@ -39,5 +39,6 @@ FIND_WAITER_SQL = """SELECT FROM pg_locks
 WHERE NOT granted AND {} = ANY (pg_blocking_pids(pid)) LIMIT 1"""
 """Returns a row if a backend waits for the one whose process id is formatted in."""
 SHOW_ISOLATION = build_call(b"SHOW transaction_isolation")
+SHOW_READ_ONLY = build_call(b"SHOW transaction_read_only")
 FAIL = build_message(b"D", b"Sdejima refused a statement\0")
 """Causes an error, so that the server treats the transaction as failed."""

@@ -1,10 +1,9 @@
-"""Known bugs of a SQLite member's SQL port."""
+"""The limit on a statement's size at a SQLite member's SQL port."""
 
 import psycopg
 import pytest
 
 from dejima.sql.templates import MAX_SQL_LENGTH
-from tests.api.stub_peer import READ_TOKEN
 from tests.sessions.member import get_result
 from tests.support.alliances import create_item_alliance
 
@@ -18,22 +17,6 @@ def cluster(start_module_alliance):
 def connection(cluster):
     with psycopg.connect(cluster.manifest.peers["a"].sql_url, autocommit=True) as connection:
         yield connection
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a read-only block is READ COMMITTED")
-def test_read_only_block_sees_all_or_none_of_a_cascade(cluster, connection):
-    connection.execute("BEGIN READ ONLY")
-    first_rows = get_result(connection, "SELECT value FROM item WHERE id = 1")
-
-    cluster.commit_transaction("b", "UPDATE item SET value = value + 1 WHERE id IN (1, 2)")
-
-    assert get_result(connection, "SELECT value FROM item WHERE id = 2") == first_rows
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="repeatable reads need locks: 0A000")
-def test_read_only_token_gets_repeatable_reads(peer):
-    with psycopg.connect(peer.sql_url, password=READ_TOKEN, autocommit=True) as connection:
-        assert get_result(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ") == "BEGIN"
 
 
 @pytest.mark.parametrize("is_prepared", [False, True])
