@@ -1,4 +1,4 @@
-"""Known bugs of a PostgreSQL member: sequences, row locks of direct readers and huge result rows."""
+"""Known bugs of a PostgreSQL member: row locks of direct readers and huge result rows."""
 
 import mmap
 from contextlib import closing
@@ -21,13 +21,6 @@ def member(postgresql_url):
 
 def run_change(member, key, old_row, new_row):
     return member.run_incoming(("pool", [("cab", (key,), old_row, new_row)]))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sequence skips only keys up to 256 ahead")
-def test_sequence_does_not_generate_a_distant_incoming_key(member):
-    member.apply_trial(run_change(member, 300, None, (300, 0)))
-
-    assert member.get_refusal("INSERT INTO cab (fare) SELECT generate_series(1, 300)") is None
 
 
 @pytest.mark.xfail(

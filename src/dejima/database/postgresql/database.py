@@ -32,11 +32,11 @@ from dejima.database.postgresql.sessions.database import SessionDatabase, build_
 from dejima.database.postgresql.sessions.host import SessionHost
 from dejima.database.postgresql.staging import StagedWrites
 from dejima.database.postgresql.store import AttachedStore, PostgresqlStore
-from dejima.database.refusals import StepError
+from dejima.database.refusals import UNIQUE_VIOLATION, StepError
 from dejima.database.shares import get_sql_name
 from dejima.errors import ConfigurationError, DejimaError, StorageError, TablesLockedError
 from dejima.sql.templates import LONG_SQL_LENGTH
-from dejima.transactions import Refusal
+from dejima.transactions import Refusal, Statement
 
 _MAX_PLANNING_SECONDS = 0.01
 _GUARD_LOCK_TIMEOUT_MS = 1000
@@ -79,6 +79,7 @@ class PostgresqlDatabase(Engine):
         self.pool.monitor.shared_tables = {
             table for view in self.views.values() for table in view.base_tables
         }
+        self.store.sequences.set_shared_tables(self.pool.monitor.shared_tables)
         self.is_closed = False
         self.close_listeners: dict[object, Callable[[], None]] = {}
         self.attached_backend_pids: dict[object, list[int]] = {}
@@ -167,7 +168,11 @@ class PostgresqlDatabase(Engine):
         try:
             self.backend.check_writability()
             detached = list(map(self._bases.detach_base, requests))
+            tried_details: set[str] = set()
+            is_partial = any(step.is_partial for request in requests for step in request.steps)
             trials = self._executor.claims.run_batch(detached, self._run_complete_trials)
+            while not is_partial and self._skip_duplicate_keys(trials, tried_details):
+                trials = self._executor.claims.run_batch(detached, self._run_complete_trials)
             if indexes := [n for n, each in enumerate(detached) if not self._bases.is_valid(each, trials[n])]:
                 repeated = self._executor.claims.run_batch(
                     [requests[n] for n in indexes], self._run_complete_trials
@@ -177,6 +182,25 @@ class PostgresqlDatabase(Engine):
         except StepError as error:
             return [self.requests.build_refused_trial(request, error, {}) for request in requests]
         return trials
+
+    def capture_statements(self, statements: Sequence[Statement]) -> Trial:
+        tried_details: set[str] = set()
+        trial = super().capture_statements(statements)
+        while self._skip_duplicate_keys([trial], tried_details):
+            trial = super().capture_statements(statements)
+        return trial
+
+    def _skip_duplicate_keys(self, trials: Sequence[Trial], tried_details: set[str]) -> bool:
+        """Return whether `trials` must run again, because a sequence may have generated a stored key."""
+        results = [
+            self.store.sequences.skip_duplicate_key(
+                step.refusal.detail, tried_details, self.pool.use_connection
+            )
+            for trial in trials
+            for step in trial.steps
+            if isinstance(step, Refused) and step.refusal.code == UNIQUE_VIOLATION[0]
+        ]
+        return any(results)
 
     def _run_complete_trials(self, requests: Sequence[TrialRequest]) -> list[Trial]:
         start_time = monotonic()

@@ -3,23 +3,44 @@
 A crash, a failover or a restore loses the progress that only rolled-back trials made in a sequence. So the
 image of an inserted row ends with the last values of its table's sequences, and a step that may have advanced
 another sequence gets an operation on `SEQUENCE_TABLE`, whose new image is that sequence and its last value.
+
+The sequence of a shared table's key also skips the keys that other members have inserted, as it nears them.
 """
 
-from collections.abc import Callable, Iterable, Mapping
-from contextlib import AbstractContextManager
+import re
+from collections.abc import Callable, Collection, Iterable, Mapping
+from contextlib import AbstractContextManager, suppress
 from typing import Any
 
 from dejima.database.backend import Operation
 from dejima.database.interface import Accepted, Step, StepResult
 from dejima.database.postgresql.connection import Connection
+from dejima.database.postgresql.errors import ServerError
 from dejima.database.postgresql.tables import StoredTable
-from dejima.sql.text import quote_text
+from dejima.errors import StorageError
+from dejima.sql.text import quote_name, quote_text
 from dejima.sql.tokens import split_words
 
 SEQUENCE_TABLE = "pg_catalog.pg_sequence"
 
 _MAX_SKIPPED_VALUE_COUNT = 256
-"""An incoming key further ahead of a sequence is taken to be in another member's range."""
+"""A key further ahead of a sequence may be in another member's range, so it is not skipped yet."""
+_SEARCH_INTERVAL = 64
+"""After this many generated values, a table is searched for the keys that its sequence has come near."""
+_MAX_DUPLICATE_COUNT = 16
+"""Of one write. The duplicates may be those of another table, whose column has the same name."""
+_LAST_TAKEN_KEY_SQL = """
+WITH RECURSIVE taken(key, is_stored) AS (
+    SELECT pg_sequence_last_value(to_regclass($1)), false
+    UNION ALL SELECT (
+        SELECT max(stored.{column})::bigint FROM {table} AS stored
+        WHERE stored.{column} > taken.key
+            AND stored.{column} <= least(taken.key::numeric + {distance}, {maximum})::bigint
+            AND (stored.{column}::numeric - {start}) % {step} = 0), true
+    FROM taken WHERE key IS NOT NULL)
+SELECT max(key) FILTER (WHERE is_stored), min(key) FROM taken"""
+"""Returns the end of the run of keys that begins just ahead of the sequence, and its last value."""
+_DUPLICATE_KEY_PATTERN = re.compile(r'\("?([^()"]+)"?\)=\((-?[0-9]{1,19})\)')
 _SEQUENCES_SQL = """
 SELECT format('%s.%I', relnamespace::regnamespace, relname), lower(relname), seqstart, seqincrement, seqmax
 FROM pg_sequence JOIN pg_class ON oid = seqrelid
@@ -40,6 +61,9 @@ class SequenceTracker:
             name: range(start, end + 1, step) for name, _, start, step, end in rows if step > 0
         }
         self._key_columns = {name: self._list_key_columns(table) for name, table in self._tables.items()}
+        self._key_queries: dict[str, tuple[str, str]] = {}
+        """By sequence, the name of its key column in a shared table, and its `_LAST_TAKEN_KEY_SQL`."""
+        self._searched_values: dict[str, int] = {}
         self.logged_names = set(self._unqualified_names)
         """The sequences that something other than an INSERT into their own table may advance."""
         self._value_ranges: dict[str, tuple[int, int]] = {}
@@ -55,6 +79,23 @@ class SequenceTracker:
             for index, (name, column) in enumerate(table.columns.items())
             if column.sequence_name in self._generated_values and (name,) in unique_keys
         ]
+
+    def set_shared_tables(self, table_names: Collection[str]) -> None:
+        for table in (table for name, table in self._tables.items() if name in table_names):
+            for name, index, _ in self._key_columns[table.name]:
+                column, values = table.definition.columns[index], self._generated_values[name]
+                if column.declared_type in ("smallint", "integer", "bigint"):
+                    self._key_queries[name] = (
+                        column.name,
+                        _LAST_TAKEN_KEY_SQL.format(
+                            table=table.sql_name,
+                            column=quote_name(column.name),
+                            distance=_MAX_SKIPPED_VALUE_COUNT * values.step,
+                            maximum=values.stop - 1,
+                            start=values.start,
+                            step=values.step,
+                        ),
+                    )
 
     def complete_results(
         self,
@@ -75,12 +116,60 @@ class SequenceTracker:
                 if step.incoming and self._tables
                 else []
             )
+            if names := self._list_advanced_sequences(result.operations):
+                with suppress(ServerError), use_connection() as connection:  # A session may lock the table.
+                    keys = {name: connection.fetch_rows(self._key_queries[name][1], name) for name in names}
+                    skips += [(SEQUENCE_TABLE, None, (name, key)) for name, [(key, _)] in keys.items() if key]
             needs_advance |= bool(skips)
             result.operations = result.operations + logged_operations + skips
             self.record_values(result.operations)
         if needs_advance:
             with use_connection() as connection:
                 self.advance_sequences(connection)
+
+    def _list_advanced_sequences(self, operations: Iterable[Any]) -> list[str]:
+        """Return the sequences for which a search is due after `operations`, and count it as done."""
+        values = {
+            name: new[value_index]
+            for table_name, old, new in (operations if self._key_queries else ())
+            if old is None
+            for name, _, value_index in self._key_columns.get(table_name, ())
+            if name in self._key_queries
+            and new[value_index] is not None
+            and (
+                name not in self._searched_values
+                or abs(new[value_index] - self._searched_values[name])
+                >= _SEARCH_INTERVAL * self._generated_values[name].step
+            )
+        }
+        self._searched_values |= values
+        return list(values)
+
+    def skip_duplicate_key(
+        self,
+        detail: str,
+        tried_details: set[str],
+        use_connection: Callable[[], AbstractContextManager[Connection]],
+    ) -> bool:
+        """Return whether a sequence may have generated the key in `detail`, that of a unique violation.
+
+        It is then past the following keys too, so the write can run again. A key that the write itself names
+        fails again, and is then in `tried_details`.
+        """
+        match = _DUPLICATE_KEY_PATTERN.search(detail)
+        if match is None or detail in tried_details or len(tried_details) >= _MAX_DUPLICATE_COUNT:
+            return False
+        tried_details.add(detail)
+        may_be_generated = False
+        for name, sql in (
+            (name, sql) for name, (column, sql) in self._key_queries.items() if column == match[1]
+        ):
+            with suppress(StorageError), use_connection() as connection:
+                [(key, last_value)] = connection.fetch_rows(sql, name)
+                if key is not None:
+                    connection.fetch_rows(_ADVANCE_SQL, name, key)
+                may_be_generated |= last_value is not None and int(match[2]) <= last_value
+        return may_be_generated
 
     def _skip_incoming_keys(self, operations: Iterable[Any]) -> list[Operation]:
         """Return operations that move sequences past keys that putbacks have inserted just ahead of them."""

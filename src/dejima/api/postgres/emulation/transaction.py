@@ -282,7 +282,9 @@ class TransactionManager:
         """A read-only block is READ COMMITTED only if it names that level itself."""
         if self._takes_locks or self._may_write_later() or self._locks_reads():
             return False
-        return self._repeats_reads() or not (self.status is TransactionStatus.IDLE or self._has_explicit_level)
+        return self._repeats_reads() or not (
+            self.status is TransactionStatus.IDLE or self._has_explicit_level
+        )
 
     def _get_timeout_seconds(self) -> float:
         return self.settings.get_seconds("statement_timeout") or limits.MAX_TIMEOUT_MS / 1000

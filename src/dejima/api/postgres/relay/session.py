@@ -55,6 +55,8 @@ class _RestartPoint(Struct, gc=False):
     """When its first run lost a conflict."""
     has_tried_trial: bool = False
     """It has run again because its key may have been used by a trial."""
+    duplicate_details: set[str] = set()
+    """Those of the unique violations after which it has run again."""
 
 
 def _may_follow_first_run(error: SqlError) -> bool:
@@ -237,8 +239,11 @@ class RelaySession:
                 continue
             if point is not None or (dispatcher.transaction and dispatcher.transaction.is_implicit):
                 error = await self._explain_error(error)
+            is_key_generated = await self._skip_duplicate_key(
+                error, point.duplicate_details if point else set()
+            )
             if point is not None:
-                if await self._restart_transaction(error, point):
+                if await self._restart_transaction(error, point, is_key_generated=is_key_generated):
                     index = point.command_index
                     continue
                 if (
@@ -315,11 +320,21 @@ class RelaySession:
         self._backend.discard_output(point.output_size)
         return True
 
-    async def _restart_transaction(self, error: SqlError, point: _RestartPoint) -> bool:
+    async def _skip_duplicate_key(self, error: SqlError, tried_details: set[str]) -> bool:
+        """Return whether `error` may be due to a sequence that has reached another member's keys."""
+        database = self._state.database
+        if not (isinstance(error, RelayedError) and error.sqlstate == "23505") or database.is_closed:
+            return False
+        detail = error.fields.get(b"D", b"").decode(self._backend.codec, "replace")
+        return await self._channel.run_in_lane(partial(database.skip_duplicate_key, detail, tried_details))
+
+    async def _restart_transaction(
+        self, error: SqlError, point: _RestartPoint, *, is_key_generated: bool
+    ) -> bool:
         """If a rerun from `point` can hide `error` from the client, prepare it and return True."""
         dispatcher, previous = self._dispatcher, self._dispatcher.transaction
         has_responses = isinstance(error, RepeatedKeyError) and get_responses(error.results) is not None
-        if previous is None or not (error.is_conflict() or has_responses):
+        if previous is None or not (error.is_conflict() or has_responses or is_key_generated):
             return False
         point.conflict_time = point.conflict_time or time.monotonic()
         age_seconds = time.monotonic() - point.conflict_time

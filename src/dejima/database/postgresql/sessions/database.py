@@ -169,6 +169,10 @@ class SessionDatabase:
         except StorageError as error:
             raise translate_error(error, is_client_sql=False) from None
 
+    def skip_duplicate_key(self, detail: str, tried_details: set[str]) -> bool:
+        """In a lane, call `SequenceTracker.skip_duplicate_key`."""
+        return self._store.sequences.skip_duplicate_key(detail, tried_details, self._pool.use_connection)
+
     def is_code_current(self, rows: Sequence[wire.RawRow]) -> bool:
         """`rows` are those of `CODE_VERSION_SQL`."""
         return self._code_version == [tuple(value and int(value) for value in row) for row in rows]
