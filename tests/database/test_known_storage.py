@@ -20,9 +20,9 @@ def expire_all_rows(member, now):
         pass
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="other text than a parameter is not converted")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells the member's format")
 def test_local_timestamp_sorts_among_earlier_incoming_ones(sqlite_url):
-    schema = "CREATE TABLE job (id INTEGER PRIMARY KEY, at DATETIME)"
+    schema = "CREATE TABLE job (id INTEGER PRIMARY KEY, at TEXT)"
     share = define_share("g.t", "id, at:timestamp", "SELECT id, at FROM job")
     with closing(Member(sqlite_url, schema, share)) as member:
         member.apply_trial(member.run_incoming(("g", [("t", (1,), None, (1, "2027-01-08T10:00:00+00:00"))])))

@@ -81,3 +81,30 @@ def test_one_value_in_another_format_does_not_change_the_format_at_restart(tmp_p
         member.restart()
         member.apply_trial(member.run_incoming(("g", [("t", (4,), None, (4, value))])))
         assert member.select_rows(f"SELECT id FROM job WHERE at = '{value}'") == [(2,), (3,), (4,)]
+
+
+@pytest.mark.parametrize(
+    ("columns", "own_start", "expected_end"),
+    [
+        ("starts_at DATETIME, ends_at TIMESTAMP", None, "2027-01-08 10:00:00"),
+        ("starts_at TEXT, ends_at TEXT", "2027-01-08 18:00:00", "2027-01-08 10:00:00"),
+        ("starts_at DATETIME, ends_at DATETIME", "2027-01-08T18:00:00.000Z", "2027-01-08T10:00:00.000Z"),
+        ("starts_at TEXT, ends_at TEXT", None, "2027-01-08T10:00:00+00:00"),
+        (
+            "starts_at DATETIME DEFAULT (strftime('%FT%TZ')), ends_at DATETIME",
+            None,
+            "2027-01-08T10:00:00+00:00",
+        ),
+    ],
+)
+def test_column_whose_first_value_is_incoming_gets_the_members_format(
+    tmp_path, columns, own_start, expected_end
+):
+    schema = f"CREATE TABLE job (id INTEGER PRIMARY KEY, {columns})"
+    share = define_share("g.t", "id, starts_at:timestamp, ends_at:timestamp", "SELECT * FROM job")
+    with closing(AuditedMember(f"sqlite:///{tmp_path}/member.db", schema, share)) as member:
+        if own_start:
+            member.commit_statements(f"INSERT INTO job (id, starts_at) VALUES (2, '{own_start}')")
+        row = (1, None, "2027-01-08T10:00:00+00:00")
+        member.apply_trial(member.run_incoming(("g", [("t", (1,), None, row)])))
+        assert member.select_rows("SELECT ends_at FROM job WHERE id = 1") == [(expected_end,)]

@@ -20,6 +20,8 @@ _FIRST_VALUE_COUNT = 1000
 """Bounds the scan of a column that gets its first values while the peer runs. A start reads all values."""
 _SAMPLE_VALUE_COUNT = 32
 _NATIVE_VALUE = r"(current_timestamp|datetime\s*\(|strftime\s*\(\s*'(%F|%Y-%m-%d) )"
+_ISO_TEXT_PATTERN = re.compile(r"[0-9]T[0-9]{2}:|%[dF]T")
+_NATIVE_TYPE_PATTERN = re.compile(r"(datetime|timestamp)\b(?!.*with time zone)", re.IGNORECASE)
 _SUFFIX_PATTERN = re.compile(r"|Z| ?[+-]([01][0-9]|2[0-3])(:?[0-5][0-9])?")
 _FORMAT_COUNTS_SQL = """SELECT substr({0}, 11, 1), ltrim(substr({0}, 20), '.0123456789'), length({0}),
     substr({0}, 20, 7) = '.000000', count(*)
@@ -65,14 +67,15 @@ class TimestampFormatTracker:
     """
 
     def __init__(self, views: Iterable["SharedView"], backend: Backend) -> None:
-        self._backend = backend
+        self._backend, views = backend, list(views)
         self._shared_columns = [
             (view, index, sorted(view.column_sources.base_columns[index]))
             for view in views
             for index, (name, column_type) in enumerate(view.shared_table.columns.items())
             if column_type is ColumnType.TIMESTAMP and name not in view.shared_table.key
         ]
-        self._formats: dict[tuple[str, str], TimestampFormat] = {}
+        self._stored_formats: dict[tuple[str, str], TimestampFormat] = {}
+        self._canonical_tables = {table for view in views for table in _list_canonical_tables(view)}
         self._empty_columns = {column for _, _, columns in self._shared_columns for column in columns}
         """The (table, column) pairs that have had only NULL."""
         self._scan_columns(list(self._empty_columns), value_limit=-1)
@@ -103,17 +106,48 @@ class TimestampFormatTracker:
     ) -> None:
         for table, column in base_columns:
             names = quote_name(column), quote_name(table)
-            stored_format = None
             if list(self._backend.stream_rows("SELECT 1 FROM {1} WHERE {0} NOTNULL LIMIT 1".format(*names))):
                 self._empty_columns.remove((table, column))
                 sql = _FORMAT_COUNTS_SQL.format(*names, value_limit)
-                stored_format = _select_format(self._backend.stream_rows(sql))
-            definition = self._backend.catalog.tables[table]
-            self._formats[table, column] = stored_format or _get_schema_format(definition, column)
+                if stored_format := _select_format(self._backend.stream_rows(sql)):
+                    self._stored_formats[table, column] = stored_format
         for view, index, columns in self._shared_columns:
             view.timestamp_formats.pop(index, None)
-            if formats := {self._formats[column] for column in columns} - {_CANONICAL_FORMAT}:
+            if formats := {self._get_format(*column) for column in columns} - {_CANONICAL_FORMAT}:
                 view.timestamp_formats[index] = min(formats)
+
+    def _get_format(self, table: str, column: str) -> TimestampFormat:
+        """For a column without values, return the format in which the member most likely writes."""
+        definition = self._backend.catalog.tables[table]
+        if stored_format := self._stored_formats.get((table, column)):
+            return stored_format
+        if _get_schema_format(definition, column) == NATIVE_FORMAT:
+            return NATIVE_FORMAT
+        if table in self._canonical_tables or _needs_canonical_format(definition, column):
+            return _CANONICAL_FORMAT
+        if self._stored_formats:
+            return min((name != table, each) for (name, _), each in self._stored_formats.items())[1]
+        declared_type = next((each.declared_type for each in definition.columns if each.name == column), "")
+        return NATIVE_FORMAT if _NATIVE_TYPE_PATTERN.match(declared_type) else _CANONICAL_FORMAT
+
+
+def _list_canonical_tables(view: "SharedView") -> frozenset[str]:
+    """Return the base tables of `view` if it has a timestamp key, or its text has a `T` separator."""
+    columns = view.shared_table.columns
+    has_timestamp_key = any(columns[name] is ColumnType.TIMESTAMP for name in view.shared_table.key)
+    return view.base_tables if has_timestamp_key or _ISO_TEXT_PATTERN.search(view.plan.sql) else frozenset()
+
+
+def _needs_canonical_format(table: Table, column: str) -> bool:
+    """Return whether `column` may reference a shared key, or the text of `table` has a `T` separator."""
+    texts = [
+        *table.checks,
+        *(each.default_sql or "" for each in table.columns),
+        *(each.sql for each in table.triggers),
+    ]
+    return any(column in key.columns for key in table.foreign_keys) or any(
+        map(_ISO_TEXT_PATTERN.search, texts)
+    )
 
 
 def sample_format(

@@ -1,0 +1,26 @@
+# A SQLite column whose first timestamp was incoming got two formats
+
+**Found by** reading the manual, which listed it as a limit. **Partly fixed.**
+
+**Symptom.** A `DATETIME` column without a default got `2027-01-08T10:00:00+00:00` from another member, and then
+`2027-01-08 18:00:00` from `datetime()`. Queries of the base table misordered the rows.
+
+**Cause.** Such a column got the canonical format, which neither SQLite's functions nor the member's other columns used.
+
+**Fix.** It gets the format of the member's other shared timestamp columns, or else SQLite's own if it is declared `DATETIME` or
+`TIMESTAMP`.
+
+**Cost.** An application that writes `T` as literal text into such a column, and has no shared timestamp yet, must store one value
+first or give the column such a default.
+
+**Remaining.** A member that has shown no format can still choose another one later. No spelling of the first value suits both
+`WHERE at > datetime('now')` and `WHERE at > '2027-01-08T09:00'`, and the peer cannot know which query will come.
+
+| Option | Why it is wrong |
+|---|---|
+| Convert the member's text to the column's format | A query for the text that the member has just written finds nothing. |
+| Convert the column when the member first writes | A one-row write would update every row, including some that the member wrote in the old format. Earlier queries stay wrong. |
+| Refuse the second format | SQLite accepts it, and applications that mix a default with their own text would stop. |
+
+**Test.** `test_column_whose_first_value_is_incoming_gets_the_members_format`, and an expected failure in
+`tests/database/test_known_storage.py`
