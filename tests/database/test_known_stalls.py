@@ -1,63 +1,18 @@
 """Known bugs in which a member's database does too much work at once."""
 
-import sys
 from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
 
-from dejima.database import waiting
 from dejima.database.connect import open_database
 from dejima.database.interface import TrialRequest
 from dejima.database.managed import ManagedDatabase
 from tests.database.members import build_step, define_share
+from tests.database.test_bulk_statements import count_calls_without_yield
 
 ON_SQLITE = pytest.mark.parametrize("database_url", ["sqlite"], indirect=True)
 ITEM_SCHEMA = "CREATE TABLE item (id int PRIMARY KEY, value int)"
-
-
-class CallCounter(waiting.Waiter):
-    """Counts the function calls between consecutive chances for the event loop to run."""
-
-    def __init__(self):
-        self.call_counts = [0]
-
-    def yield_if_due(self):
-        self.call_counts.append(0)
-
-    def record_event(self, frame, event, argument):
-        self.call_counts[-1] += event == "call"
-
-
-def count_calls_without_yield(function, *arguments):
-    previous = waiting.replace_waiter(counter := CallCounter())
-    sys.setprofile(counter.record_event)
-    try:
-        function(*arguments)
-    finally:
-        sys.setprofile(None)
-        waiting.replace_waiter(previous)
-    return max(counter.call_counts)
-
-
-def build_bulk_insert(row_count):
-    return "INSERT INTO item VALUES " + ", ".join(f"({index}, 1)" for index in range(row_count))
-
-
-def build_bulk_delete(row_count):
-    return "DELETE FROM item WHERE " + " OR ".join(f"id = {index}" for index in range(row_count))
-
-
-@ON_SQLITE
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a statement is compiled without yielding")
-@pytest.mark.parametrize("build_sql", [build_bulk_insert, build_bulk_delete])
-def test_bulk_statement_lets_the_event_loop_run(open_member, build_sql):
-    member = open_member(ITEM_SCHEMA)
-    member.run_statements(build_sql(2))
-
-    small, large = (count_calls_without_yield(member.run_statements, build_sql(size)) for size in (200, 800))
-
-    assert large < 2 * small
 
 
 @ON_SQLITE

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Collection, Container, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
+from functools import partial
 from typing import Any, NamedTuple, Protocol, runtime_checkable
 
 from dejima.changes import EXCLUSIVE, READ, LockSet, Row
@@ -11,7 +12,8 @@ from dejima.database.chunks import unpack_operations
 from dejima.database.claims import ClaimRegistry, ClaimRunner
 from dejima.database.ordered_claims import OrderedClaimRunner
 from dejima.database.refusals import StepError
-from dejima.database.waiting import yield_if_due
+from dejima.database.sql_analysis import run_analysis
+from dejima.database.waiting import run_in_thread, yield_if_due
 from dejima.rules.locks.constraints import Lookup
 from dejima.rules.locks.escalation import MAX_LOCK_COUNT
 from dejima.rules.locks.planner import LockPlanner
@@ -55,6 +57,10 @@ def needs_rows_for_locks(statement: CompiledStatement) -> bool:
     return bool(statement.claim_runner) or any(
         isinstance(each, Lookup) for bound in bounds for each in bound.values
     )
+
+
+def _plan_failure(plan: StatementPlan) -> None:
+    run_analysis(lambda _: plan.get_failure_plan(), plan.sql)
 
 
 class SqlExecutor:
@@ -107,10 +113,12 @@ class SqlExecutor:
         self, sql: str, prepare_sql: Callable[[str], Any], run_statement: Callable[[Any, Any], Any]
     ) -> CompiledStatement:
         backend = self.backend
-        text = remove_locking_clauses(sql, backend.catalog.dialect)
+        text = run_analysis(partial(remove_locking_clauses, dialect=backend.catalog.dialect), sql)
         prepared = prepare_sql(text)
-        read_tables = backend.list_read_tables(text) if isinstance(backend, ReportsReadTables) else ()
-        plan = self.planner.compile_statement(sql, read_tables)
+        read_tables = (
+            run_analysis(backend.list_read_tables, text) if isinstance(backend, ReportsReadTables) else ()
+        )
+        plan = run_analysis(partial(self.planner.compile_statement, reported_tables=read_tables), sql)
         if plan.is_query and isinstance(backend, DefersReplay):
             backend.declare_query(prepared, plan.read_plan.tables)
         runner = ClaimRunner(plan, backend, self.claims, prepare_sql, run_statement) if plan.claim else None
@@ -169,14 +177,23 @@ class SqlExecutor:
                 rules[sql].lock_plan.add_failure_locks(parameters, locks)
             raise
 
+    def _prepare_statement(self, statement: Statement) -> tuple[Template, dict[str, Any]]:
+        """Like `StatementCache.prepare_statement`, but it may wait."""
+        cache, sql = self.statement_cache, statement.sql
+        if cache.is_slow(sql):
+            return run_in_thread(partial(cache.prepare_statement, sql, statement.parameters))
+        return cache.prepare_statement(sql, statement.parameters)
+
     def compile_client_statement(self, statement: Statement) -> tuple[Template, dict[str, Any]]:
         """Return the template of `statement`, which then has a plan, and its parameters."""
         backend = self.backend
         try:
-            template, parameters = self.statement_cache.prepare_statement(statement.sql, statement.parameters)
+            template, parameters = self._prepare_statement(statement)
             if template.plan is None:
                 template.plan = self._compile_statement(
-                    template.sql, backend.prepare_client_statement, backend.execute_client_statement
+                    template.sql,
+                    partial(run_analysis, backend.prepare_client_statement),
+                    backend.execute_client_statement,
                 )
         except StatementError as error:
             raise StepError(error.code, error.message, status=Status.INVALID) from None
@@ -196,6 +213,7 @@ class SqlExecutor:
                 (reads.add_range_locks if _allows_spans.get() else reads.add_locks)(parameters, locks)
                 outcome = backend.execute_client_statement(prepared, parameters)
         except StepError:
+            _plan_failure(lock_plan)
             lock_plan.add_failure_locks(parameters, locks)
             raise
         result, view_writes = outcome
@@ -218,9 +236,12 @@ class SqlExecutor:
 
     def _find_plans(self, statements: Sequence[Statement]) -> list[tuple[str | None, StatementPlan, Any]]:
         """Return the target, plan and parameters of each of `statements` that a trial has compiled."""
+        cache = self.statement_cache
         try:
             prepared = [
-                self.statement_cache.prepare_statement(each.sql, each.parameters) for each in statements
+                cache.prepare_statement(each.sql, each.parameters)
+                for each in statements
+                if not cache.is_slow(each.sql)
             ]
         except StatementError:
             return []
@@ -238,6 +259,8 @@ class SqlExecutor:
     def lock_chunks(self, statements: Sequence[Statement], chunks: Sequence[bytes], locks: LockSet) -> None:
         """Lock the operations that a finished trial of `statements` moved to `chunks` while it ran."""
         plans = self._find_plans(statements)
+        for _, plan, _ in plans:
+            _plan_failure(plan)
         if len(plans) < len(statements) or any(plan.has_implicit_reads for _, plan, _ in plans):
             for chunk in chunks:
                 self.planner.add_operation_locks(unpack_operations(chunk), locks, is_complete=False)

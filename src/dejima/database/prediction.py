@@ -16,7 +16,7 @@ from dejima.rules.prediction.translation import ViewTranslator, split_shared_upd
 from dejima.sql.errors import StatementError
 from dejima.sql.expressions.operators import UndefinedResultError
 from dejima.sql.expressions.terms import Term, compile_term, find_columns
-from dejima.sql.templates import LONG_SQL_LENGTH, Template
+from dejima.sql.templates import BULK_SQL_LENGTH, LONG_SQL_LENGTH, Template
 from dejima.transactions import Statement
 from dejima.values import InvalidValueError, RowCanonicalizer
 
@@ -150,6 +150,8 @@ class Predictor:
             view = self._views[source.group, source.table]
             text, arguments = _split_expression(source, view)
             return (view, text), arguments | dict(zip(view.shared_table.key, source.key, strict=True))
+        if any(len(statement.sql) >= BULK_SQL_LENGTH for statement in source):
+            raise UndefinedResultError
         prepare_statement = self._executor.statement_cache.prepare_statement
         writes = []
         for statement in source:

@@ -54,6 +54,7 @@ class NameResolver:
         self._dialect = catalog.dialect
         self._columns: dict[int, tuple[exp.Expr, ColumnNames | None]] = {}
         self._items: dict[int, tuple[exp.Expr, list[FromItem]]] = {}
+        self._conditions: dict[int, tuple[exp.Expr, exp.Expr]] = {}
 
     def resolve_table(self, table: exp.Table | exp.Column) -> exp.CTE | str:
         """Return the definition or the catalog name of `table`, which is a column in SQLite's `IN name`."""
@@ -72,7 +73,7 @@ class NameResolver:
             while statement := path[-1].parent:
                 if reference := self._search_statement(statement, path, column):
                     return reference if not column.db or self._is_base_table(reference.source) else None
-                path.append(statement)
+                path.append(self._find_whole_condition(statement))
         except _UncertainNameError:
             return None
         return Reference(None, column.name)
@@ -151,6 +152,19 @@ class NameResolver:
             return None if item.name.lower() in _PLANNER_HINTS else ""
         is_computed = isinstance(item, exp.Binary | exp.Case | exp.Literal | exp.Placeholder | exp.Subquery)
         return "" if is_computed and not isinstance(item, exp.Collate | exp.Dot) else None
+
+    def _find_whole_condition(self, node: exp.Expr) -> exp.Expr:
+        """Return the root of the chain of AND and OR that `node` is a link of, or else `node`."""
+        links = []
+        while isinstance(node, exp.Connector) and isinstance(parent := node.parent, exp.Connector):
+            if id(node) in self._conditions:
+                node = self._conditions[id(node)][1]
+            else:
+                links.append(node)
+                node = parent
+        for link in links:
+            self._conditions[id(link)] = link, node
+        return node
 
     def _find_definition(self, table: exp.Expr) -> exp.CTE | None:
         node, enclosing_definition = table, None

@@ -18,6 +18,8 @@ CACHE_SIZE = 512
 LONG_SQL_LENGTH = 4096
 LONG_SQL_CACHE_SIZE = 4
 """A syntax tree is far larger than its text, so long statements have a smaller cache of their own."""
+BULK_SQL_LENGTH = 16_384
+"""The analysis of a statement of this length can take too long for an event loop."""
 
 
 @dataclass(slots=True, eq=False)
@@ -49,11 +51,12 @@ class StatementCache:
         self._known_tables = frozenset((*catalog.tables, *catalog.views, *shared_tables))
         self._resolve_short_text = lru_cache(CACHE_SIZE)(self._resolve_text)
         self._get_short_template = lru_cache(CACHE_SIZE)(self._build_template)
+        self._long_texts: dict[str, tuple[Template, dict[str, Any]]] = {}
         self._get_long_template = lru_cache(LONG_SQL_CACHE_SIZE)(self._build_template)
 
     def prepare_statement(self, sql: str, parameters: dict[str, Any]) -> tuple[Template, dict[str, Any]]:
         """Return the template of `sql` and a value for each of its parameters."""
-        resolve_text = self._resolve_short_text if len(sql) < LONG_SQL_LENGTH else self._resolve_text
+        resolve_text = self._resolve_short_text if len(sql) < LONG_SQL_LENGTH else self._resolve_long_text
         template, literals = resolve_text(sql)
         if literals:
             parameters = parameters | literals
@@ -66,6 +69,16 @@ class StatementCache:
         """Return the template of `sql` as written, with its literals in place."""
         _check_text(sql)
         return self._find_template(sql)
+
+    def is_slow(self, sql: str) -> bool:
+        """Return whether `prepare_statement` would have to analyze a bulk statement."""
+        return len(sql) >= BULK_SQL_LENGTH and sql not in self._long_texts
+
+    def _resolve_long_text(self, sql: str) -> tuple[Template, dict[str, Any]]:
+        if (resolved := self._long_texts.get(sql)) is None:
+            resolved = self._resolve_text(sql)
+            self._long_texts = dict([*self._long_texts.items(), (sql, resolved)][-LONG_SQL_CACHE_SIZE:])
+        return resolved
 
     def _resolve_text(self, sql: str) -> tuple[Template, dict[str, Any]]:
         _check_text(sql)

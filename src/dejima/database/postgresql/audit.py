@@ -19,6 +19,7 @@ from dejima.database.postgresql.notifications import TRACE_SETTINGS
 from dejima.database.postgresql.queries import NOTIFY_SCHEMA, OWN_SCHEMA
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.statements import Query
+from dejima.database.sql_analysis import run_analysis
 from dejima.sql.catalog import NOTIFICATION_TABLE
 from dejima.sql.tokens import split_words
 
@@ -173,9 +174,10 @@ class Auditor:
         """Like `find_scope`, but cached. New SQL may call a function that was only just created."""
         if query.audit_version is not self.version:
             self.refresh_code(connection)
-            self._check_trace_settings(query.sql)
-            query.claim_lock = self.find_claim_lock(query.sql)
-            query.audit_scope, query.audit_version = self.find_scope(query.sql), self.version
+            version = self.version
+            run_analysis(self._check_trace_settings, query.sql)
+            query.claim_lock = run_analysis(self.find_claim_lock, query.sql)
+            query.audit_scope, query.audit_version = run_analysis(self.find_scope, query.sql), version
         scope: AuditScope | None = query.audit_scope
         return scope
 

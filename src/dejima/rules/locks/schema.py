@@ -126,9 +126,9 @@ class Schema:
         """Return the SQL triggers of a table or view."""
         if name not in self._parsed_triggers:
             triggers = self._get_trigger_definitions(name)
-            self._parsed_triggers[name] = [parse_trigger(each) for each in triggers if each.tables is None]
+            parsed = [parse_trigger(each) for each in triggers if each.tables is None]
             can_skip_row = any(each.assigned_columns is None for each in triggers)
-            self._parsed_triggers[name] += [
+            self._parsed_triggers[name] = parsed + [  # One assignment, because other threads read it.
                 ParsedTrigger(
                     event,
                     each.is_after,

@@ -49,6 +49,7 @@ class StatementPlan:
         self._schema = schema
         self._rows = rows
         self._missed_tables: Collection[str] = ()
+        self._failure_plan: ReadPlan | None = None
         tree = parse_statement(sql, schema.dialect)
         self.writes = [
             (get_table_name(get_target(each), schema.catalog), each.key) for each in list_writes(tree)
@@ -71,12 +72,12 @@ class StatementPlan:
 
     def add_failure_locks(self, parameters: Any, locks: LockSet) -> None:
         """Lock whatever can have made the statement fail. This does not access the database."""
-        self._failure_plan.add_locks(parameters, locks)
+        self.get_failure_plan().add_locks(parameters, locks)
 
     @property
     def tables(self) -> frozenset[str]:
         """The base tables that the statement, its constraint checks and its triggers can access."""
-        return self._failure_plan.tables
+        return self.get_failure_plan().tables
 
     @cached_property
     def has_implicit_reads(self) -> bool:
@@ -151,12 +152,15 @@ class StatementPlan:
             other_reads,
         )
 
-    @cached_property
-    def _failure_plan(self) -> ReadPlan:
-        analyzer = self._analyze_tree(parse_statement(self.sql, self._schema.dialect), covers_failure=True)
-        plan = self._build_plan(analyzer.graph.solve_accesses(lambda _: False))
-        plan.tables |= analyzer.written_tables & self._schema.tables.keys()
-        return plan
+    def get_failure_plan(self) -> ReadPlan:
+        """A `cached_property` would block other threads, for all instances, in Python 3.11."""
+        if self._failure_plan is None:
+            tree = parse_statement(self.sql, self._schema.dialect)
+            analyzer = self._analyze_tree(tree, covers_failure=True)
+            plan = self._build_plan(analyzer.graph.solve_accesses(lambda _: False))
+            plan.tables |= analyzer.written_tables & self._schema.tables.keys()
+            self._failure_plan = plan
+        return self._failure_plan
 
     def _analyze_tree(self, tree: exp.Expr, *, covers_failure: bool = False) -> StatementAnalyzer:
         analyzer = StatementAnalyzer(self._schema, covers_failure=covers_failure)

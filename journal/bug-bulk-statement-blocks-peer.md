@@ -1,0 +1,18 @@
+# A bulk statement made its peer unreachable
+
+**Found by** an independent tester (a model), clients.
+
+**Symptom.** During a private `INSERT` of 10,000 rows, or a `DELETE` with 2,000 alternatives, the partner's writes got
+`peer_unreachable`. A trial worker was killed as stalled, and its job started again.
+
+**Cause.** Parsing and lock planning ran on the event loop, also for the protocol's lock estimates. Each column of a chain of
+`OR` walked the whole chain to find its statement.
+
+**Fix.** From 16,384 characters, each phase of the analysis runs in the lane's thread. Estimates skip such a statement until a
+trial has compiled it. The resolver remembers the root of a chain. Moving only the parser and the planner left pauses of up to
+1.2 s in the adapters' tokenizing at the token limit, on a loaded machine. With those moved too, the longest was 0.45 s, in
+SQLite's own compilation of a `CASE` with 15,000 branches.
+
+**Cost.** Several thread handoffs per new bulk statement. A transaction with one is not delegated.
+
+**Test.** `tests/database/test_bulk_statements.py`

@@ -1,0 +1,78 @@
+"""The analysis of a long statement lets the event loop run. Function calls stand for time."""
+
+import sys
+
+import pytest
+
+from dejima.database import waiting
+from dejima.sql.catalog import Catalog, Column, Table
+from dejima.sql.names import NameResolver
+from dejima.sql.parsing import parse_statement
+from dejima.sql.tree import exp
+
+ITEM_SCHEMA = "CREATE TABLE item (id int PRIMARY KEY, value int); INSERT INTO item VALUES (-1, 0)"
+
+
+class CallCounter(waiting.Waiter):
+    """Counts the function calls between consecutive chances for the event loop to run."""
+
+    def __init__(self):
+        self.call_counts = [0]
+
+    def yield_if_due(self):
+        self.call_counts.append(0)
+
+    def run_in_thread(self, call):
+        sys.setprofile(None)
+        try:
+            return call()
+        finally:
+            self.call_counts.append(0)
+            sys.setprofile(self.record_event)
+
+    def record_event(self, frame, event, argument):
+        self.call_counts[-1] += event == "call"
+
+
+def count_calls_without_yield(function, *arguments):
+    previous = waiting.replace_waiter(counter := CallCounter())
+    sys.setprofile(counter.record_event)
+    try:
+        function(*arguments)
+    finally:
+        sys.setprofile(None)
+        waiting.replace_waiter(previous)
+    return max(counter.call_counts)
+
+
+def build_failing_insert(row_count):
+    return "INSERT INTO item VALUES " + ", ".join(["(-1, 1000000000000)"] * row_count)
+
+
+def build_bulk_delete(row_count):
+    return "DELETE FROM item WHERE " + " OR ".join(f"value = {10**9 + index}" for index in range(row_count))
+
+
+@pytest.mark.parametrize("build_sql", [build_failing_insert, build_bulk_delete])
+def test_bulk_statement_blocks_the_event_loop_less_than_a_shorter_one(open_member, build_sql):
+    member = open_member(ITEM_SCHEMA)
+    member.run_statements(build_sql(2))
+
+    small, large = (count_calls_without_yield(member.run_statements, build_sql(size)) for size in (100, 900))
+
+    assert large < small
+
+
+def test_columns_of_a_chain_of_alternatives_are_resolved_with_linear_work():
+    catalog = Catalog("sqlite", {"item": Table("item", (Column("value", "int"),), ())})
+
+    def count_calls(row_count):
+        columns = list(parse_statement(build_bulk_delete(row_count), "sqlite").find_all(exp.Column))
+        references = []
+        call_count = count_calls_without_yield(
+            references.extend, map(NameResolver(catalog).resolve_column, columns)
+        )
+        assert {(each.source.name, each.column_index) for each in references} == {("item", 0)}
+        return call_count
+
+    assert count_calls(400) < 5 * count_calls(100)
