@@ -8,7 +8,7 @@ from datetime import UTC, datetime, timedelta
 from itertools import chain, groupby, islice
 from typing import Any
 
-from msgspec import Raw, Struct, msgpack
+from msgspec import Raw, Struct, msgpack, structs
 
 from dejima.database.chunks import split_rows
 from dejima.database.interface import Commit, CommittedChanges, Operations
@@ -22,7 +22,7 @@ EXPIRED_ENTRY = msgpack.encode([])
 MIN_EXPIRY_ROW_COUNT = 4096
 """The feed entries, and the results, that one step of expiry may delete."""
 MAX_FEED_ROW_COUNT = 100_000
-"""A reader expands a whole commit in memory, so the feed omits the largest tables of a larger one."""
+"""A reader holds a whole commit in memory, so the feed omits the largest tables of a larger one."""
 MAX_PAGE_BYTES = 2**20
 """A page ends with the batch that reaches this size."""
 _MIN_SCHEMA_COUNT = 64
@@ -36,7 +36,36 @@ class _OperationHead(Struct, array_like=True, gc=False):
     table: str
 
 
+class _Entry(Struct, array_like=True):
+    transactions: dict[str, list[Raw]]
+    timestamp: int | None
+    delegated_origins: dict[int, str] | None
+    omitted_tables: list[str] = []
+
+
 _decode_head = msgpack.Decoder(_OperationHead).decode
+_decode_entries = msgpack.Decoder(list[_Entry | dict[str, list[Raw]]]).decode
+"""An entry of format version 1 has only the transactions."""
+
+
+class _EncodedChanges(Sequence[Any]):
+    """Decodes changes on access. With column names, they take tens of times the memory."""
+
+    def __init__(self, operations: list[Raw], columns: dict[str, list[str]]) -> None:
+        self._operations = [each for each in operations if _decode_head(each).table in columns]
+        self._columns = columns
+
+    def __len__(self) -> int:
+        return len(self._operations)
+
+    def __getitem__(self, index: int | slice) -> Any:
+        if isinstance(index, slice):
+            return list(map(self._decode_change, self._operations[index]))
+        return self._decode_change(self._operations[index])
+
+    def _decode_change(self, operation: Raw) -> tuple[Any, ...]:
+        table, old, new = msgpack.decode(operation)
+        return table, _name_values(self._columns[table], old), _name_values(self._columns[table], new)
 
 
 def encode_batch(commits: Sequence[Commit]) -> tuple[bytes, int]:
@@ -111,13 +140,15 @@ def decode_batches(
     byte_count, first_position = 0, position
     for last_position, encoded in batches:
         columns = next(names for end, names in schemas if last_position < end)
-        commits = msgpack.decode(encoded)
+        commits = _decode_entries(encoded)
         skipped_count = len(commits) - (last_position - position)
         if skipped_count < 0 or columns is None:
             message = f"the changes after position={position} are no longer retained"
             raise StepError("cursor_expired", message, status=Status.INVALID)
+        if tables:
+            columns = {name: columns[name] for name in tables if name in columns}
         for entry in commits[skipped_count:]:
-            omitted_tables = entry[3] if isinstance(entry, list) and len(entry) > 3 else ()
+            omitted_tables = entry.omitted_tables if isinstance(entry, _Entry) else ()
             if names := sorted(name for name in omitted_tables if name in tables or not tables):
                 if position > first_position:
                     return
@@ -127,11 +158,8 @@ def decode_batches(
             commit = _decode_entry(position, entry)
             transactions: dict[str, Any] = commit.transactions
             for transaction_id, operations in transactions.items():
-                transactions[transaction_id] = [
-                    (name, _name_values(columns[name], old), _name_values(columns[name], new))
-                    for name, old, new in operations
-                    if name in columns and (name in tables or not tables)
-                ]
+                changes = _EncodedChanges(operations, columns)
+                transactions[transaction_id] = changes if len(encoded) > MAX_PAGE_BYTES else changes[:]
             yield commit
         byte_count += len(encoded)
         if byte_count >= MAX_PAGE_BYTES:
@@ -141,7 +169,7 @@ def decode_batches(
 def _decode_entry(position: int, entry: Any) -> CommittedChanges:
     if isinstance(entry, dict):  # Format version 1.
         return CommittedChanges(position, entry)
-    transactions, timestamp, delegated_origins = entry[:3]
+    transactions, timestamp, delegated_origins, _ = structs.astuple(entry)
     origins: dict[str, Any] = {
         match[0]: (delegated_origins or {}).get(int(match["index"] or 0), match["coordinator"])
         for match in map(_ATTEMPT_ID_PATTERN.fullmatch, transactions)

@@ -1,12 +1,15 @@
 """The change feed, as server-sent events.
 
 Each consumer pulls from the database at its own pace, so a slow one holds at most one page in memory and
-never delays a commit.
+never delays a commit. A large event is encoded and sent in parts.
 """
 
 import asyncio
 import re
-from typing import NamedTuple
+from collections import deque
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any, NamedTuple
 from urllib.parse import parse_qs
 
 from dejima.api.context import ApiContext, InvalidRequestError
@@ -19,6 +22,7 @@ from dejima.runtime.service import create_not_primary_refusal
 from dejima.transactions import Refusal, Status
 
 PAGE_COMMIT_COUNT = 128
+PART_ROW_COUNT = 1000
 HEARTBEAT_INTERVAL_SECONDS = 15
 STREAM_HEAD = format_head(200, "Cache-Control: no-store", content_type="text/event-stream; charset=utf-8")
 
@@ -41,6 +45,13 @@ class Cursor(NamedTuple):
             text += f"-{self.event_count}{'t' * self.counts_all}"
         timeline = self.find_timeline(history)
         return text if timeline is None else f"{text}.{timeline:x}"
+
+
+class Page(NamedTuple):
+    cursor: Cursor
+    """That after its last event."""
+    parts: list[Callable[[], bytes]]
+    """Each encodes the next bytes of the stream."""
 
 
 class ChangeFeed:
@@ -96,6 +107,8 @@ class ChangeStream:
         self._connection = connection
         self._token = token
         self._cursor = cursor
+        self._parts: deque[Callable[[], bytes]] = deque()
+        """The unsent rest of the page before `_cursor`. It can start within an event."""
         self._is_reading = False
         self._has_unread_commits = False
         self._heartbeat_timer: asyncio.TimerHandle | None = None
@@ -106,7 +119,7 @@ class ChangeStream:
         if not self._is_reading and self._connection.is_writable and self._is_open():
             self._is_reading = True
             self._has_unread_commits = False
-            self._feed.context.queries.submit_feed_read(self._read_page, self._send_page)
+            self._feed.context.queries.submit_feed_read(self._read_part, self._send_part)
 
     def close(self) -> None:
         self._feed.streams.discard(self)
@@ -117,9 +130,17 @@ class ChangeStream:
     def _is_open(self) -> bool:
         return self._connection.stream is self
 
-    def _read_page(self, reader: Reader) -> tuple[Cursor, bytes]:
-        """Return the next cursor and the encoded events up to it."""
-        cursor, events, history = self._cursor, [], self._feed.context.service.history
+    def _read_part(self, reader: Reader) -> tuple[Page | None, bytes]:
+        """Return the next bytes, and the rest of their page if that is new. It may be called again."""
+        if self._parts:
+            return None, self._parts[0]()
+        cursor, parts = self._read_page(reader)
+        return Page(cursor, parts[1:]), parts[0]()
+
+    def _read_page(self, reader: Reader) -> Page:
+        cursor, history = self._cursor, self._feed.context.service.history
+        parts: list[Callable[[], bytes]] = []
+        events: list[bytes] = []
         for commit in reader.read_changes(cursor.position, PAGE_COMMIT_COUNT, self._tables):
             selected = [entry for entry in enumerate(commit.transactions.items(), 1) if entry[1][1]]
             if cursor.counts_all:
@@ -133,27 +154,39 @@ class ChangeStream:
                 )
                 event_cursor = cursor if is_last else Cursor(commit.position - 1, count)
                 event_id = event_cursor.format_id(history)
-                changes = [ChangeBody(table, encode_row(old), encode_row(new)) for table, old, new in rows]
                 origin = commit.origins.get(transaction_id)
-                data = encode_json(CommitBody(event_id, transaction_id, origin, commit.time, changes))
-                events.append(b"id: %b\ndata: %b\n\n" % (event_id.encode(), data))
+                head = encode_json(CommitBody(event_id, transaction_id, origin, commit.time, []))
+                events.append(b"id: %b\ndata: %b" % (event_id.encode(), head.removesuffix(b"]}")))
+                if isinstance(rows, list) and len(rows) <= PART_ROW_COUNT:
+                    events.append(_encode_changes(rows, 0))
+                else:
+                    parts.append(partial(b"".join, events))
+                    parts += (
+                        partial(_encode_changes, rows, start) for start in range(0, len(rows), PART_ROW_COUNT)
+                    )
+                    events = []
+                events.append(b"]}\n\n")
             if not remaining or event_cursor != cursor:
                 events.append(f"id: {cursor.format_id(history)}\n\n".encode())
-        return cursor, b"".join(events)
+        return Page(cursor, [*parts, partial(b"".join, events)])
 
-    def _send_page(self, page: tuple[Cursor, bytes] | Refusal) -> None:
+    def _send_part(self, result: tuple[Page | None, bytes] | Refusal) -> None:
         self._is_reading = False
         context = self._feed.context
         if not self._is_open():
             return
         if not context.tokens.get_access(self._token):
-            page = Refusal(Status.INVALID, "unauthorized", "the token was revoked", context.service.name)
-        if isinstance(page, Refusal):
-            return self._send_error(page)
+            result = Refusal(Status.INVALID, "unauthorized", "the token was revoked", context.service.name)
+        if isinstance(result, Refusal):
+            return self._send_error(result)
         if self._heartbeat_timer is None:
             self._connection.write_stream(STREAM_HEAD)
             self._send_heartbeat()
-        self._cursor, events = page
+        page, events = result
+        if page is None:
+            self._parts.popleft()
+        else:
+            self._cursor, self._parts = page.cursor, deque(page.parts)
         if events:
             self._connection.write_stream(events)
         if events or self._has_unread_commits:
@@ -162,7 +195,8 @@ class ChangeStream:
     def _send_error(self, refusal: Refusal) -> None:
         self.close()
         if self._heartbeat_timer is not None:
-            self._connection.write_stream(b"event: error\ndata: %b\n\n" % encode_refusal(refusal))
+            if not self._parts:  # A consumer discards an incomplete event only if no blank line follows.
+                self._connection.write_stream(b"event: error\ndata: %b\n\n" % encode_refusal(refusal))
             self._connection.close()
         elif refusal.code == "cursor_expired":
             self._connection.send_response(format_head(410), encode_refusal(refusal))
@@ -171,11 +205,18 @@ class ChangeStream:
 
     def _send_heartbeat(self) -> None:
         """Send the cursor without data, so that a consumer can resume before its first commit too."""
-        if self._connection.is_writable and self._is_open():
+        if self._connection.is_writable and self._is_open() and not self._parts:
             event_id = self._cursor.format_id(self._feed.context.service.history)
             self._connection.write_stream(f"id: {event_id}\n\n".encode())
         loop = asyncio.get_running_loop()
         self._heartbeat_timer = loop.call_later(HEARTBEAT_INTERVAL_SECONDS, self._send_heartbeat)
+
+
+def _encode_changes(rows: Sequence[Any], start: int) -> bytes:
+    """Return up to `PART_ROW_COUNT` elements of the JSON array of `rows`, from index `start`."""
+    part = rows[start : start + PART_ROW_COUNT]
+    changes = [ChangeBody(table, encode_row(old), encode_row(new)) for table, old, new in part]
+    return b"," * bool(start) + encode_json(changes)[1:-1]
 
 
 def _parse_cursor(request: Request, query: dict[str, list[str]], position: int) -> tuple[Cursor, int | None]:

@@ -8,7 +8,7 @@ from itertools import islice, takewhile
 from typing import Any, NamedTuple
 
 from dejima.changes import Row
-from dejima.database.feed import decode_batches, list_schemas
+from dejima.database.feed import MAX_PAGE_BYTES, decode_batches, list_schemas
 from dejima.database.interface import CommittedChanges
 from dejima.database.metadata import FEED_SCHEMAS
 from dejima.database.postgresql.connection import Connection, build_call
@@ -51,7 +51,10 @@ BEGIN_QUERY = build_call("BEGIN ISOLATION LEVEL REPEATABLE READ")
 """At READ COMMITTED, each query of a volatile function would take a new snapshot."""
 END_QUERY = ROLLBACK, build_call("SELECT pg_advisory_unlock_all()")
 """They undo what a function of the member has done to the session."""
-_BATCHES_SQL = f"SELECT position, commits FROM {OWN_SCHEMA}.commits WHERE position > $1 ORDER BY 1 LIMIT 32"
+_BATCHES_SQL = f"""SELECT position, commits FROM (
+    SELECT position, commits, sum(octet_length(commits)) OVER (ORDER BY position) AS end_offset
+    FROM {OWN_SCHEMA}.commits WHERE position > $1 ORDER BY 1 LIMIT 32) AS batches
+WHERE end_offset - octet_length(commits) < {MAX_PAGE_BYTES} ORDER BY 1"""
 
 
 class _SchemaCopy(NamedTuple):
