@@ -1,23 +1,17 @@
 """Known bugs of what a member's database stores: its change feed, erased values and timestamps."""
 
-import shutil
 from contextlib import closing
 
 import pytest
 
-from dejima.config.model import Retention
 from dejima.database.feed import MAX_FEED_ROW_COUNT
 from dejima.database.interface import Commit
 from dejima.transactions import RefusalError
 from tests.database.members import Member, define_share
+from tests.database.test_feed_space import expire_all_rows, set_free_bytes
 
 NOTE_SCHEMA = "CREATE TABLE note (id INTEGER PRIMARY KEY, body TEXT);"
 ERASED_VALUE = "quarrington"
-
-
-def expire_all_rows(member, now):
-    while member.database.expire_rows(now, Retention.from_files(member.alliance.settings, member.config)):
-        pass
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells the member's format")
@@ -43,13 +37,11 @@ def test_feed_has_every_row_of_a_large_commit(sqlite_url):
         assert len(commit.transactions["large"]) == len(operations)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only age limits the feed")
-def test_feed_is_shortened_when_the_disk_is_full(sqlite_url, monkeypatch):
-    with closing(Member(sqlite_url, NOTE_SCHEMA)) as member:
-        for key in range(10):
-            member.commit_statements(f"INSERT INTO note VALUES ({key}, hex(zeroblob(100000)))")
-        get_usage = shutil.disk_usage
-        monkeypatch.setattr(shutil, "disk_usage", lambda path: get_usage(path)._replace(free=0))
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only age limits a PostgreSQL feed")
+def test_feed_is_shortened_when_the_postgresql_disk_is_full(postgresql_url, monkeypatch):
+    with closing(Member(postgresql_url, NOTE_SCHEMA)) as member:
+        member.commit_statements("INSERT INTO note VALUES (1, '')")
+        set_free_bytes(monkeypatch, 0)
 
         expire_all_rows(member, member.database.get_applied_time() + member.config.feed_retention_seconds / 2)
 

@@ -1,13 +1,20 @@
 """Deletes old idempotency results and feed entries in bounded steps."""
 
+import logging
+import shutil
 from collections.abc import Callable
 from contextlib import AbstractContextManager, closing
 from itertools import takewhile
+from pathlib import Path
 
 import apsw
 
 from dejima.config.model import Retention
 from dejima.database.feed import EXPIRED_ENTRY, MIN_EXPIRY_ROW_COUNT
+
+MIN_AVAILABLE_BYTES = 1 << 30
+MIN_FEED_SECONDS = 600
+"""The feed's retention while the database cannot grow by `MIN_AVAILABLE_BYTES`."""
 
 _RESULT_TIMES_SQL = "SELECT id, stored_at FROM dejima_results WHERE id > ? ORDER BY id LIMIT ?"
 _BATCH_TIMES_SQL = (
@@ -22,6 +29,9 @@ _CLEAR_RESULTS_SQL = (
 )
 
 
+logger = logging.getLogger(__name__)
+
+
 class RowExpiry:
     """The newest expired batch keeps its row without contents, because it may hold the applied position."""
 
@@ -29,6 +39,7 @@ class RowExpiry:
         self.new_result_count = 0
         """Those stored since the last step, which deletes twice as many more so that it keeps up."""
         self._connection = connection
+        self._next_warning_time = 0.0
         self._feed_position = self._results_position = 0
         """The batches up to these positions have lost their feed entries and their results."""
 
@@ -47,7 +58,8 @@ class RowExpiry:
         result_positions = list_expired_keys(
             _BATCH_TIMES_SQL, self._results_position, retention.result_seconds
         )
-        feed_positions = list_expired_keys(_BATCH_TIMES_SQL, self._feed_position, retention.feed_seconds)
+        feed_seconds = self._limit_feed_retention(retention.feed_seconds, now)
+        feed_positions = list_expired_keys(_BATCH_TIMES_SQL, self._feed_position, feed_seconds)
         if not (result_ids or result_positions or feed_positions):
             return False
         with open_transaction():
@@ -60,3 +72,20 @@ class RowExpiry:
         self._feed_position = max(feed_positions, default=self._feed_position)
         self._results_position = max(result_positions, default=self._results_position)
         return max_count in map(len, (result_ids, result_positions, feed_positions))
+
+    def _limit_feed_retention(self, feed_seconds: int, now: float) -> int:
+        if feed_seconds <= MIN_FEED_SECONDS or not self._lacks_space():
+            return feed_seconds
+        if now >= self._next_warning_time:
+            self._next_warning_time = now + MIN_FEED_SECONDS
+            cause = f"the database's disk has under {MIN_AVAILABLE_BYTES} available bytes; add space"
+            logger.warning("feed_retention_shortened", extra={"cause": cause})
+        return MIN_FEED_SECONDS
+
+    def _lacks_space(self) -> bool:
+        """A deletion frees pages within the file, which does not shrink."""
+        if not (file := self._connection.filename):
+            return False
+        pragma = self._connection.pragma
+        free_page_bytes: int = pragma("freelist_count") * pragma("page_size")
+        return shutil.disk_usage(Path(file).parent).free + free_page_bytes < MIN_AVAILABLE_BYTES
