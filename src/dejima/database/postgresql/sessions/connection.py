@@ -19,6 +19,8 @@ CANCEL_INTERVAL_SECONDS = 0.1
 """The server ignores a cancel request that precedes the statement, so it is repeated."""
 MAX_OUTPUT_BYTES = 256 * 1024
 """With more output than this, the connection stops reading until `take_output`."""
+MAX_BUFFERED_REQUEST_BYTES = 32 * 1024
+"""The server's kernel acknowledges a request of this size even while its backend waits for a lock."""
 
 _READY, _ERROR, _NOTICE, _COMPLETION, _PARSE_COMPLETE, _CLOSE_COMPLETE = b"ZENC13"
 _DATA_ROW, _PARAMETER_STATUS, _COPY_IN, _AUTHENTICATION, _BACKEND_KEY = b"DSGRK"
@@ -87,7 +89,7 @@ class SessionConnection(asyncio.Protocol):
         self._authentication: Generator[None, bytes, None] | None = None
         self._partial_message = bytearray()
         self._missing_byte_count = self._streamed_byte_count = 0
-        self._hidden_close_count = 0
+        self._hidden_close_count = self._request_byte_count = 0
         self._needs_sync = self._is_simple_query = self._is_reading_paused = False
         self._cancel_timer: asyncio.TimerHandle | None = None
 
@@ -95,6 +97,7 @@ class SessionConnection(asyncio.Protocol):
         """Connect, and start the login as the first request. Raise `OSError` if that fails."""
         opening = asyncio.wait_for(self._endpoint.open_transport(self), CONNECT_TIMEOUT_SECONDS)
         self._transport = await asyncio.create_task(opening)  # The caller is not an `asyncio.Task`.
+        self._endpoint.set_tcp_timeouts(self._transport, may_fill_window=False)
         self._authentication = self._endpoint.answer_authentication(self._transport)
         next(self._authentication)
         self.is_closed = self._transport.is_closing()
@@ -208,7 +211,14 @@ class SessionConnection(asyncio.Protocol):
         ):  # A failed write closes the socket, which libuv forbids in a lane.
             asyncio.get_running_loop().call_soon(self._write, data)
         elif not self._transport.is_closing():
+            self._set_request_size(self._request_byte_count + len(data))
             self._transport.write(data)
+
+    def _set_request_size(self, byte_count: int) -> None:
+        is_large = byte_count > MAX_BUFFERED_REQUEST_BYTES
+        if is_large != (self._request_byte_count > MAX_BUFFERED_REQUEST_BYTES):
+            self._endpoint.set_tcp_timeouts(self._transport, may_fill_window=is_large)
+        self._request_byte_count = byte_count
 
     def _resume_reading(self) -> None:
         if self._is_reading_paused and not self._transport.is_closing():
@@ -280,6 +290,7 @@ class SessionConnection(asyncio.Protocol):
     def _handle_control_message(self, message_type: int, message: bytes) -> None:
         if message_type == _READY:
             self.status, self.is_running, self._hidden_close_count = message[5], False, 0
+            self._set_request_size(0)
             if self._cancel_timer is not None:
                 self._stop_cancel_timer()
         elif message_type == _NOTICE:

@@ -7,6 +7,7 @@ import asyncio
 import copy
 import hashlib
 import hmac
+import os
 import secrets
 import socket
 import ssl
@@ -26,6 +27,14 @@ _TLS_REQUEST = build_message(b"", LENGTH.pack(80877103))
 _CANCEL_REQUEST_CODE = LENGTH.pack(80877102)
 _OK, _CLEARTEXT, _MD5, _SASL, _SASL_FINAL = (LENGTH.pack(code) for code in (0, 3, 5, 10, 12))
 _SCRAM, _SCRAM_PLUS = b"SCRAM-SHA-256", b"SCRAM-SHA-256-PLUS"
+_USER_TIMEOUT_OPTION = socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT
+_TCP_OPTIONS = (
+    (socket.SOL_SOCKET, socket.SO_KEEPALIVE),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPCNT),
+    _USER_TIMEOUT_OPTION,
+)
 
 
 class _FirstReply(asyncio.Protocol):
@@ -55,6 +64,19 @@ class Endpoint:
         self._uses_tls = libpq.ssl_in_use
         self._tls_context: ssl.SSLContext | None = None
         self._scram_keys: dict[tuple[bytes, int], tuple[bytes, bytes]] = {}
+        self._tcp_options: dict[tuple[int, int], int] = {}
+        if self._address:
+            with socket.socket(fileno=os.dup(libpq.socket)) as duplicate:
+                self._tcp_options = {option: duplicate.getsockopt(*option) for option in _TCP_OPTIONS}
+
+    def set_tcp_timeouts(self, transport: asyncio.Transport, *, may_fill_window: bool) -> None:
+        """Detect a silent server as libpq does. Its user timeout would also end one that does not read."""
+        if self._tcp_options and not transport.is_closing():
+            tcp_socket = transport.get_extra_info("socket")
+            for option, value in self._tcp_options.items():
+                tcp_socket.setsockopt(
+                    *option, 0 if may_fill_window and option == _USER_TIMEOUT_OPTION else value
+                )
 
     def get_user(self) -> str:
         return self._user.decode()
