@@ -4,7 +4,7 @@ import pytest
 
 from tests.support.clusters import wait_until
 from tests.support.deployments import invoke_command
-from tests.support.replicas import REPLICAS, create_replicated_alliance, wait_until_in_sync
+from tests.support.replicas import REPLICAS, create_replicated_alliance, wait_until_in_sync, write_continuously
 
 
 @pytest.fixture(scope="module")
@@ -57,6 +57,26 @@ def test_switchover_keeps_a_direct_write(cluster, preparation_sql, write_sql, qu
     cluster.query_database(primary, write_sql)
 
     assert cluster.query_database(switch_primary(cluster), query) == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, reason="An index that managed tables' triggers write is not copied.")
+def test_index_has_direct_and_logged_rows_once_at_each_replica(start_alliance):
+    alliance = create_replicated_alliance(exempt_tables=["page"])
+    alliance.schemas["a"] += """CREATE VIRTUAL TABLE search USING fts5 (body); CREATE TABLE page (body TEXT);
+    CREATE TRIGGER index_note AFTER INSERT ON note BEGIN INSERT INTO search VALUES ('note'); END;
+    CREATE TRIGGER index_page AFTER INSERT ON page BEGIN INSERT INTO search VALUES (new.body); END;"""
+    cluster = start_alliance(alliance)
+    primary, query = wait_until_in_sync(cluster), "SELECT count(*) FROM search('direct')"
+    with write_continuously(cluster):
+        for row_count, table in enumerate(("search", "page", "search"), 1):
+            cluster.query_database(primary, f"INSERT INTO {table} VALUES ('direct')")
+            for name in REPLICAS:
+                wait_until(lambda: cluster.query_database(name, query) == [(row_count,)])  # noqa: B023
+    query = "SELECT (SELECT count(*) FROM search('note')) - count(*) FROM note"
+    assert [cluster.query_database(name, query) for name in REPLICAS] == [[(0,)]] * 3
+
+    cluster.query_database(primary, "INSERT INTO search VALUES ('last')")
+    assert cluster.query_database(switch_primary(cluster), "SELECT * FROM search('last')") == [("last",)]
 
 
 def test_open_connection_to_a_standby_follows_a_copy_of_the_whole_file(cluster):
