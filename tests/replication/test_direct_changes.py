@@ -4,7 +4,12 @@ import pytest
 
 from tests.support.clusters import wait_until
 from tests.support.deployments import invoke_command
-from tests.support.replicas import REPLICAS, create_replicated_alliance, wait_until_in_sync, write_continuously
+from tests.support.replicas import (
+    REPLICAS,
+    create_replicated_alliance,
+    wait_until_in_sync,
+    write_continuously,
+)
 
 
 @pytest.fixture(scope="module")
@@ -59,7 +64,6 @@ def test_switchover_keeps_a_direct_write(cluster, preparation_sql, write_sql, qu
     assert cluster.query_database(switch_primary(cluster), query) == [(1,)]
 
 
-@pytest.mark.xfail(strict=True, reason="An index that managed tables' triggers write is not copied.")
 def test_index_has_direct_and_logged_rows_once_at_each_replica(start_alliance):
     alliance = create_replicated_alliance(exempt_tables=["page"])
     alliance.schemas["a"] += """CREATE VIRTUAL TABLE search USING fts5 (body); CREATE TABLE page (body TEXT);

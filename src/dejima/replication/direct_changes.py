@@ -9,8 +9,10 @@ from pathlib import Path
 
 from dejima.database.managed import ManagedDatabase
 from dejima.database.sqlite.direct_changes import (
+    export_unguarded_tables,
     export_unmanaged_tables,
     get_digest_path,
+    has_logged_indexes,
     read_schema_version,
 )
 from dejima.errors import StorageError
@@ -89,17 +91,19 @@ class DirectChangeCopier:
         start_time = time.monotonic()
         position, digest = await asyncio.to_thread(export_unmanaged_tables, self._path, self._export_path)
         self._export_seconds = time.monotonic() - start_time
+        has_indexes = await asyncio.to_thread(has_logged_indexes, self._path)
         if self._database.is_migrating or adapter is not self._database.adapter:
             return False  # A managed table that a migration rebuilds has no guards for a moment.
         for link in links:
             version = stamps[link][0], schema, digest
-            if (
-                not digest
-                or version == self._copied_rows.get(link)
-                or await self._run_upload(
+            if has_indexes:
+                is_copied = await self._run_upload(link, self._store_unguarded_tables, pauses_apply=True)
+            else:
+                is_copied = not digest or version == self._copied_rows.get(link)
+                is_copied = is_copied or await self._run_upload(
                     link, lambda client: client.store_exempt_tables(self._export_path, position)
                 )
-            ):
+            if is_copied:
                 self._copied_rows[link], self._checked_stamps[link] = version, stamps.pop(link)
                 self._primary.review_standbys()
         if links and not stamps and digest != self._copied_digest:
@@ -108,8 +112,17 @@ class DirectChangeCopier:
                 self._copied_digest = digest
         return not stamps
 
-    async def _run_upload(self, link: StandbyLink, upload: Callable[[StandbyClient], None]) -> bool:
-        request = BeginUpload(self._primary.epoch)
+    def _store_unguarded_tables(self, client: StandbyClient) -> None:
+        """The standby has paused its apply, so it is not ahead of this export."""
+        start_time = time.monotonic()
+        position = export_unguarded_tables(self._path, self._export_path)
+        self._export_seconds = time.monotonic() - start_time
+        client.store_exempt_tables(self._export_path, position, is_exact=True)
+
+    async def _run_upload(
+        self, link: StandbyLink, upload: Callable[[StandbyClient], None], *, pauses_apply: bool = False
+    ) -> bool:
+        request = BeginUpload(self._primary.epoch, pauses_apply)
 
         async def interrupt_if_silent(client: StandbyClient) -> None:
             """The other standbys and a stop wait for this upload, whose own timeout is minutes."""

@@ -57,6 +57,8 @@ class BeginUpload(_Message, tag=25):
     """Serve the `UploadRequest`s of this connection, beside the log of the primary of `epoch`."""
 
     epoch: int
+    pauses_apply: bool = False
+    """Apply no commit until `InstallStagedTables`, or until this connection ends."""
 
 
 class ProbeDatabase(_Message, tag=26):
@@ -80,9 +82,11 @@ class DescribeSchema(_Message, tag=27):
 class InstallStagedTables(_Message, tag=28):
     position: int
     """Of the state that was exported."""
+    is_exact: bool = False
+    """Later commits write the tables too, so the standby must not have applied any."""
 
     def execute(self, store: "StandbyStore") -> None:
-        store.install_staged_tables(self.position)
+        store.install_staged_tables(self.position, is_exact=self.is_exact)
 
 
 StandbyRequest = (
@@ -143,9 +147,9 @@ class StandbyClient(RemoteMirror):
             if own_version == read_schema_version(path):
                 return self._store_database(path)
 
-    def store_exempt_tables(self, export_path: Path, position: int) -> None:
+    def store_exempt_tables(self, export_path: Path, position: int, *, is_exact: bool = False) -> None:
         self._stage_file(export_path)
-        self._execute(InstallStagedTables(position))
+        self._execute(InstallStagedTables(position, is_exact))
 
     def _describe_schema(self, position: int) -> SchemaVersion | None:
         reply = self._execute(DescribeSchema(position))

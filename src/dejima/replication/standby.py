@@ -85,7 +85,10 @@ class StandbyServer(MirrorServer):
 
     def close_connection(self) -> None:
         super().close_connection()
-        self._upload_connection = None
+        self._set_upload_connection(None)
+
+    def _set_upload_connection(self, connection: Connection | None, *, pauses_apply: bool = False) -> None:
+        self._upload_connection, self._store.max_position = connection, 0 if pauses_apply else None
 
     async def wait_for_upload(self) -> None:
         """Return once no `UploadRequest` is running."""
@@ -111,6 +114,8 @@ class StandbyServer(MirrorServer):
     def handle_closed(self, connection: Connection) -> None:
         """Other nodes look for the primary at every address, so a refused connection is not logged."""
         self._connections.discard(connection)
+        if connection is self._upload_connection:
+            self._set_upload_connection(None)
         if connection is self._keep_alive_connection:
             self.has_lost_primary.set()
 
@@ -141,7 +146,7 @@ class StandbyServer(MirrorServer):
             case messages.Follow() | messages.BeginUpload() if self._upload_task is not None:
                 raise ProtocolViolationError("an upload is using the staging file")
             case messages.BeginUpload(epoch) if epoch == self.epoch and self._connection is not None:
-                self._upload_connection = connection
+                self._set_upload_connection(connection, pauses_apply=request.pauses_apply)
             case _ if connection is self._upload_connection and isinstance(request, messages.UploadRequest):
                 self._upload_task = asyncio.create_task(self._answer_upload(connection, request))
                 return None

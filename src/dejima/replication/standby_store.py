@@ -71,6 +71,8 @@ class StandbyStore:
         """Called on another thread. After a `DejimaError`, the database has to be stored again."""
         self.is_warm = False
         """A promotion would have neither rules to compile nor a backlog to apply."""
+        self.max_position: int | None = None
+        """If set, no frame is applied once the database has reached it."""
         self._database = database
         self._get_launch = get_launch
         self._path = get_sqlite_path(get_launch().database_url)
@@ -166,17 +168,21 @@ class StandbyStore:
                 raise CompactionError(str(error)) from error
             self._is_damaged, self._is_scanned = False, True
 
-    def install_staged_tables(self, position: int) -> None:
-        """Only commits up to `position` may have written those tables, so they must precede the import."""
-        self._wait_for_position(position)
-        with self._database_lock:
-            try:
+    def install_staged_tables(self, position: int, *, is_exact: bool) -> None:
+        """The commits up to `position` may have written those tables, so they must precede the import."""
+        self.max_position = position if is_exact else None
+        try:
+            self._wait_for_position(position)
+            with self._database_lock:
                 if position < self._database.schema_position:
                     raise StorageError(f"the managed tables may have changed since {position=}")
+                if is_exact and position != self._database.position:
+                    raise StorageError(f"this standby has applied commits after {position=}")
                 self._keep_uncopied_rows()
                 import_tables(self.snapshot_path, self.staging_path)
-            finally:
-                self.staging_path.unlink()
+        finally:
+            self.max_position = None
+            self.staging_path.unlink()
 
     def _keep_uncopied_rows(self) -> None:
         """The file of a former primary may have unmanaged rows that no standby has received."""
@@ -261,7 +267,11 @@ class StandbyStore:
         frame_count = follower.count_durable_frames()
         if not frame_count and self._database.position < self._durable_position:
             frame_count = min(1, len(follower.payloads))
-        if frame_count:
+        if (max_position := self.max_position) is not None:
+            for _ in range(min(frame_count, MAX_STEP_FRAME_COUNT)):
+                if self._database.position < max_position:
+                    follower.replay_frames(1, self._database, now)
+        elif frame_count:
             follower.replay_frames(min(frame_count, MAX_STEP_FRAME_COUNT), self._database, now)
         self.is_warm = frame_count <= MAX_STEP_FRAME_COUNT
         if is_check_due:

@@ -86,6 +86,22 @@ def export_unmanaged_tables(path: Path, destination: Path) -> Export:
     return Export(position, _compute_digest(destination))
 
 
+def has_logged_indexes(path: Path) -> bool:
+    """Return whether both a replay and other connections may write one of the virtual tables."""
+    with _open_file(path) as connection:
+        return bool(_list_written_virtual_tables(connection, list_guarded_tables(connection)))
+
+
+def export_unguarded_tables(path: Path, destination: Path) -> int:
+    """Export the unmanaged tables and the logged indexes. Return the only position that the export fits."""
+    destination.write_bytes(b"")
+    with _open_file(path, destination) as connection:
+        position, guarded = connection.execute(_POSITION_SQL).get, set(list_guarded_tables(connection))
+        names = list_table_names(connection, "table", "virtual")
+        _copy_tables(connection, [name for name in names if fold_name(name) not in guarded])
+    return int(position)
+
+
 def export_tables(path: Path, tables: Collection[str], destination: Path) -> bytes:
     """Write one committed state of `tables` to the file `destination`, and return its digest.
 
