@@ -115,3 +115,43 @@ def test_type_change_keeps_a_row_that_violates_an_unvalidated_domain_constraint(
     connection.execute("ALTER DOMAIN score ADD CHECK (VALUE > 0) NOT VALID")
     connection.execute("ALTER TABLE review ALTER id TYPE bigint")
     assert get_result(connection, "TABLE review") == [(1, -1)]
+
+
+@pytest.mark.xfail(strict=True, reason="The rewrite is refused or changes values.")
+def test_added_default_commits_as_the_session_read_it_in_any_settings(connect):
+    connection = connect()
+    connection.execute("CREATE TABLE depot (id int); INSERT INTO depot VALUES (1)")
+    connection.execute(
+        """SET LOCAL array_nulls = off; SET LOCAL extra_float_digits = -15;
+        ALTER TABLE depot ADD names text[] DEFAULT ARRAY[NULL, left(current_user, 0)],
+            ADD rate float8 DEFAULT 0.125 * sign(length(current_user))"""
+    )
+    assert get_result(connection, "TABLE depot") == [(1, [None, ""], 0.125)]
+
+
+def test_write_before_ddl_keeps_its_values_in_any_input_settings(connect):
+    connection = connect()
+    connection.execute(
+        """CREATE TABLE tour (id int PRIMARY KEY, found int, stops text[], remark xml);
+        INSERT INTO tour VALUES (1, 0, '{NULL}', 'no root element')"""
+    )
+    connection.execute("SET array_nulls = off; SET xmloption = document")
+    connection.execute("UPDATE tour SET found = 1")
+    connection.execute("UPDATE tour SET found = found + 1; ALTER TABLE tour ALTER found TYPE bigint")
+    assert get_result(connection, "TABLE tour") == [(1, 2, [None], "no root element")]
+
+
+@pytest.mark.xfail(strict=True, reason="The rewrite is refused or changes values.")
+def test_table_above_the_row_limit_is_converted_with_an_immutable_function(connect):
+    connection = connect()
+    connection.execute(
+        """CREATE TABLE photo (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, label text, content text);
+        ALTER TABLE photo ALTER content SET STORAGE EXTERNAL"""
+    )
+    connection.execute(
+        "INSERT INTO photo (label, content) SELECT 'n7', repeat('x', 100000) FROM generate_series(1, 340)"
+    )
+    connection.execute(
+        "ALTER TABLE photo ALTER id TYPE bigint, ALTER label TYPE int USING regexp_replace(label, 'n', '')::int"
+    )
+    assert get_result(connection, "SELECT sum(label) FROM photo") == [(7 * 340,)]
