@@ -8,8 +8,6 @@ import pytest
 
 from tests.database.test_migration_replay import Member, migrate_members
 
-pytestmark = pytest.mark.xfail(strict=True, reason="The logged script lacks these effects.")
-
 STAGING = "CREATE TABLE staging (name TEXT, rank BIGINT);"
 SQLITE_SCHEMA = f"""{STAGING}
 CREATE TABLE cab (id INTEGER PRIMARY KEY AUTOINCREMENT, plate UNIQUE); INSERT INTO cab VALUES (1, 1), (2, 2);

@@ -60,10 +60,13 @@ def test_repeatable_statement_has_no_row_limit(create_members, monkeypatch, scri
         "ALTER TABLE cab ALTER start TYPE timetz(0) USING start AT TIME ZONE ('Asia/' || 'Tokyo')",
         """ALTER TABLE cab ALTER start TYPE timestamptz USING start AT TIME ZONE 'UTC',
             ALTER start SET DEFAULT clock_timestamp(), ADD CHECK (start < statement_timestamp())""",
+        "ALTER TABLE cab ALTER start TYPE timestamptz USING start AT TIME ZONE current_setting('TimeZone')",
+        """DO $$ BEGIN IF EXISTS (SELECT FROM information_schema.columns WHERE column_name = 'start') THEN
+            ALTER TABLE cab ALTER id TYPE bigint; END IF; END $$""",
+        "CLUSTER cab USING cab_pkey",
         "UPDATE cab SET serial = add_prefix(serial) WHERE serial IS DISTINCT FROM 'x'",
     ],
 )
-@pytest.mark.xfail(strict=True, reason="The rewrite is refused or changes values.")
 def test_ordinary_conversion_has_no_row_limit(create_postgresql_database, monkeypatch, script):
     monkeypatch.setattr(migration_steps, "MAX_REPEATABLE_ROWS_LENGTH", 0)
     monkeypatch.setattr(migration_steps, "MAX_ROWS_LENGTH", 0)
@@ -77,7 +80,7 @@ def test_ordinary_conversion_has_no_row_limit(create_postgresql_database, monkey
     "action",
     [
         "ALTER serial TYPE text USING serial || nextval('cab_id_seq')",
-        "ALTER serial SET DEFAULT '', ALTER serial TYPE text[] USING ARRAY[serial, version()]",
+        "ALTER start SET DEFAULT NULL, ALTER serial TYPE text[] USING ARRAY[serial, version()]",
         "ADD CHECK (id > 0), ADD seat serial",
     ],
 )
@@ -88,7 +91,6 @@ def test_varying_conversion_has_a_row_limit(postgresql_url, monkeypatch, action)
 
 
 @pytest.mark.parametrize("alias", ["old", "AS old"])
-@pytest.mark.xfail(strict=True, reason="The rewrite is refused or changes values.")
 def test_sqlite_rebuild_with_an_alias_has_no_row_limit(create_members, monkeypatch, alias):
     monkeypatch.setattr(migration_steps, "MAX_REPEATABLE_ROWS_LENGTH", 0)
     monkeypatch.setattr(migration_steps, "MAX_ROWS_LENGTH", 0)

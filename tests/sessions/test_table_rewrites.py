@@ -117,7 +117,6 @@ def test_type_change_keeps_a_row_that_violates_an_unvalidated_domain_constraint(
     assert get_result(connection, "TABLE review") == [(1, -1)]
 
 
-@pytest.mark.xfail(strict=True, reason="The rewrite is refused or changes values.")
 def test_added_default_commits_as_the_session_read_it_in_any_settings(connect):
     connection = connect()
     connection.execute("CREATE TABLE depot (id int); INSERT INTO depot VALUES (1)")
@@ -141,7 +140,6 @@ def test_write_before_ddl_keeps_its_values_in_any_input_settings(connect):
     assert get_result(connection, "TABLE tour") == [(1, 2, [None], "no root element")]
 
 
-@pytest.mark.xfail(strict=True, reason="The rewrite is refused or changes values.")
 def test_table_above_the_row_limit_is_converted_with_an_immutable_function(connect):
     connection = connect()
     connection.execute(
@@ -152,6 +150,7 @@ def test_table_above_the_row_limit_is_converted_with_an_immutable_function(conne
         "INSERT INTO photo (label, content) SELECT 'n7', repeat('x', 100000) FROM generate_series(1, 340)"
     )
     connection.execute(
-        "ALTER TABLE photo ALTER id TYPE bigint, ALTER label TYPE int USING regexp_replace(label, 'n', '')::int"
+        """ALTER TABLE photo ALTER id TYPE bigint,
+        ALTER label TYPE int USING regexp_replace(label, 'n', '')::int"""
     )
     assert get_result(connection, "SELECT sum(label) FROM photo") == [(7 * 340,)]

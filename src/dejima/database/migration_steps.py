@@ -60,12 +60,14 @@ class RecordedStep:
     is_repeatable: bool
     """Its result follows from the rows of the tables that it reads."""
     changes_schema: bool
+    """Or it has another effect that only its text repeats."""
     altered_ids: Set[int]
     """The tables that it created, altered or dropped."""
     read_ids: Set[int]
     rows: dict[int, list[str] | None]
     """By written table, the statements that repeat the change, or None if they were not recorded."""
-    sequence_statements: Sequence[str] = ()
+    state_statements: Sequence[str] = ()
+    """They repeat its changes of sequences and settings."""
 
 
 @dataclass
@@ -164,7 +166,7 @@ class Recording:
                 statements = [step.sql] if rows is None or step.changes_schema else []
                 yield from ((sql, Requirement.REQUIRED) for sql in statements + (rows or []))
                 total_length += sum(map(len, rows or ()))
-            yield from ((sql, Requirement.OPTIONAL) for sql in step.sequence_statements)
+            yield from ((sql, Requirement.OPTIONAL) for sql in step.state_statements)
 
     def _check_other_tables(self, step: RecordedStep, other_ids: set[int], varying_ids: set[int]) -> None:
         """`step` changes a managed table, and also uses the unmanaged tables with `other_ids`."""

@@ -42,6 +42,7 @@ _CONNECTION_DEFAULTS = {
     "tcp_user_timeout": 10_000,
 }
 _SESSION_SETTINGS = {
+    "array_nulls": "on",
     "bytea_output": "hex",
     "client_min_messages": "error",
     "DateStyle": "ISO",
@@ -55,6 +56,7 @@ _SESSION_SETTINGS = {
     "row_security": "off",
     "standard_conforming_strings": "on",
     "statement_timeout": "0",
+    "xmloption": "content",
     # The server must release the locks of a peer whose machine is gone.
     "tcp_keepalives_idle": "5",
     "tcp_keepalives_interval": "1",

@@ -1,6 +1,6 @@
 """Runs a migration statement by statement without committing it, and records the rows that each changes."""
 
-import re
+import json
 from collections.abc import Iterator, Set
 from contextlib import contextmanager
 from itertools import groupby, pairwise
@@ -15,6 +15,7 @@ from dejima.database.migration_steps import (
     Requirement,
 )
 from dejima.database.postgresql.connection import Session
+from dejima.database.postgresql.migration_effects import SessionEffects
 from dejima.database.postgresql.queries import OWN_SCHEMA
 from dejima.database.postgresql.scans import (
     FIRST_APPLY_FLAG,
@@ -24,7 +25,7 @@ from dejima.database.postgresql.scans import (
 )
 from dejima.database.postgresql.sessions import recording
 from dejima.database.postgresql.triggers import REPLAY_FLAG
-from dejima.sql.repeatability import has_constant_result, is_repeatable
+from dejima.sql.repeatability import has_constant_result, is_repeatable, list_called_names
 from dejima.sql.text import quote_text
 from dejima.sql.tokens import Tokens, split_statements, split_words
 
@@ -44,13 +45,15 @@ _PREPARATION_SQL = ";".join(
 _TRIGGER_SQL = f"""CREATE OR REPLACE TRIGGER {OWN_SCHEMA} AFTER INSERT OR UPDATE OR DELETE ON {{0}}
 FOR EACH ROW WHEN (nextval('{_COUNTER}') <= {MAX_ROW_COUNT}) EXECUTE FUNCTION {recording.NAME}();
 ALTER TABLE {{0}} ENABLE ALWAYS TRIGGER {OWN_SCHEMA}"""
-_RELATIONS_SQL = f"""WITH locks AS MATERIALIZED (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid())
+_RELATIONS_SQL = f"""WITH locks AS MATERIALIZED (
+    SELECT relation, mode FROM pg_locks WHERE pid = pg_backend_pid())
 SELECT oid, oid::regclass::text AS sql_name, relname::text, relkind::text,
     relpersistence = 't' AS is_temporary,
     EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND {recording.IS_GUARD}) AS is_guarded,
     pg_has_role(relowner, 'USAGE'),
     EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = '{OWN_SCHEMA}' AND tgenabled = 'A'),
-    oid IN (TABLE locks) AS is_locked,
+    oid IN (SELECT relation FROM locks) AS is_locked,
+    relkind = 'f' AND (oid, 'RowExclusiveLock') IN (TABLE locks) AS is_written_remotely,
     pg_stat_get_xact_numscans(oid)
         + coalesce((SELECT sum(pg_stat_get_xact_numscans(indexrelid)) FROM pg_index WHERE indrelid = oid), 0)
         AS scan_count,
@@ -68,8 +71,9 @@ FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
 WHERE adrelid = ANY (%s::oid[]) AND attgenerated = '' AND pg_get_expr(adbin, adrelid) !~ '^nextval'"""
 _COMMAND_KEYWORDS = ("alter", "comment", "create", "drop", "grant", "reset", "revoke", "set")
 """Such a statement writes rows only together with the schema."""
-_TARGET_KEYWORDS = ("analyze", "delete", "lock", "update")
-_EFFECT_PATTERN = re.compile(r"notify|set_config|setval|\bset\s+(local|session|search_path)\b", re.IGNORECASE)
+_TEXT_KEYWORDS = (*_COMMAND_KEYWORDS, "analyze", "select")
+"""Such a statement is logged even if it has had no effect on a table."""
+_TARGET_KEYWORDS = ("delete", "lock", "update")
 _SKIP_FLAG = "dejima.has_skipped"
 _OPTIONAL_BLOCK = f"""BEGIN IF {{condition}} THEN
     SET LOCAL {REPLAY_FLAG} = off; EXECUTE {{sql}}; SET LOCAL {REPLAY_FLAG} = on;
@@ -91,6 +95,8 @@ class _Relation(NamedTuple):
     is_owned: bool
     is_recorded: bool
     is_locked: bool
+    is_written_remotely: bool
+    """It is a foreign table that this or an earlier statement has written, which no count shows."""
     scan_count: int
     write_count: int
     version: str
@@ -98,29 +104,30 @@ class _Relation(NamedTuple):
 
 
 class Recorder:
-    def __init__(self, session: Session) -> None:
+    def __init__(self, session: Session, script: str) -> None:
         """`session` has an open transaction with the settings of a migration."""
-        self._session = session
+        self._session, self._script = session, script
         names = [*recording.SCRIPT_SETTINGS, *_PLANNER_SETTINGS]
         self._settings = [sql for (sql,) in session.execute(_SETTINGS_SQL, (names,))]
         self.recording = Recording()
         self._sequence_states: set[str] = set()
         self.written_oids: set[int] = set()
-        with self._use_own_settings():
+        with self._use_own_settings() as suspended_values:
+            self._effects = SessionEffects(session, script)
             session.execute(_PREPARATION_SQL)
+            self._effects.take_setting_changes(suspended_values)
             relations = self._read_relations()
             self._take_statements(sets_sequences=False)
         self.recording.old_names = {oid: each.name for oid, each in relations.items()}
         self.recording.old_managed_ids = {oid for oid, each in relations.items() if each.is_guarded}
 
-    def run_script(self, script: str) -> None:
-        """Run `script`, and then remove the objects of the recording and restore the settings."""
-        statements = (Tokens(sql, "postgres") for sql in split_statements(script, "postgres"))
+    def run_script(self) -> None:
+        """Run the script, and then remove the objects of the recording and restore the settings."""
+        statements = (Tokens(sql, "postgres") for sql in split_statements(self._script, "postgres"))
         for _, group in groupby(statements, _get_group_key):
             self._run_step(list(group))
-        self._session.execute(
-            ";".join(["SET LOCAL ROLE NONE", *self._settings, *recording.REMOVAL_STATEMENTS])
-        )
+        resets = [*self._effects.list_restoring_statements(), *self._settings]
+        self._session.execute(";".join(["SET LOCAL ROLE NONE", *resets, *recording.REMOVAL_STATEMENTS]))
         self.recording.final_ids = {
             oid for oid, each in self._read_relations().items() if not each.is_temporary
         }
@@ -133,18 +140,19 @@ class Recorder:
             *settings,
             *self.recording.list_statements(),
             ("SET LOCAL ROLE NONE", Requirement.REQUIRED),
+            *((sql, Requirement.OPTIONAL) for sql in self._effects.list_restoring_statements()),
         ]
         return "\n;".join(wrap_statement(*each) for each in statements + settings if each[0])
 
     @contextmanager
-    def _use_own_settings(self) -> Iterator[None]:
-        """Suspend the script's role and search path."""
+    def _use_own_settings(self) -> Iterator[dict[str, str]]:
+        """Suspend the script's role and search path, and yield their values."""
         [values] = self._session.execute(
             "SELECT current_setting('role') AS role, current_setting('search_path')"
         )
         sql = "SELECT set_config('role', %s, true) AS role, set_config('search_path', %s, true)"
         self._session.execute(sql, ("none", "pg_catalog"))
-        yield
+        yield dict(zip(("role", "search_path"), values, strict=True))
         self._session.execute(sql, values)
 
     def _read_relations(self) -> dict[int, _Relation]:
@@ -181,12 +189,14 @@ class Recorder:
             before = self._read_relations()
             if keyword not in _COMMAND_KEYWORDS and self._add_triggers(before):
                 before = self._read_relations()
-            max_row_count = self._get_max_row_count(statements, words, before)
+            repeats = self._has_repeatable_text(statements[0])  # Only repeatable ones share a step.
+            max_row_count = self._get_max_row_count(keyword, words, before) if repeats else MAX_ROW_COUNT
             session.execute(f"SELECT setval('{_COUNTER}', {MAX_ROW_COUNT - max_row_count + 1}, false)")
             old_storage, catalog_write_count = self._read_storage(), self._count_catalog_writes()
-        session.execute(build_execution(sql))
-        with self._use_own_settings():
-            changes_schema = self._count_catalog_writes() != catalog_write_count
+        has_notified = self._effects.execute_statement(build_execution(sql))
+        with self._use_own_settings() as suspended_values:
+            setting_statements = self._effects.take_setting_changes(suspended_values)
+            changes_schema = has_notified or self._count_catalog_writes() != catalog_write_count
             after, storage = self._read_relations(), self._read_storage()
             written = {
                 oid
@@ -195,7 +205,12 @@ class Recorder:
             }
             written.update(recording.list_rewritten_tables(old_storage, storage))
             self.written_oids |= written
-            repeats = self._is_repeatable(statements, words, before, written)
+            changes_schema |= _may_write_remotely(sql, before, after, written)
+            if keyword == "insert":
+                repeats = repeats and self._has_constant_defaults(statements[0], words, written)
+            if keyword not in ("alter", "do"):
+                views = (each for each in after.values() if each.kind == "v" and each.is_locked)
+                repeats &= {view.name for view in views}.isdisjoint(words)
             if changes_schema and not repeats:
                 for oid in recording.list_extended_tables(old_storage, storage) - written:
                     fills = session.execute(recording.build_fill_query(oid, old_storage[oid].column_count))
@@ -205,49 +220,46 @@ class Recorder:
             rows = self._record_rows(
                 written, before, storage, max_bytes, needs_copy=needs_copy, repeats=repeats
             )
-            sets_sequences = bool(written) and may_set_sequences(session, sql)
+            is_plain_text = not written and (changes_schema or keyword in _TEXT_KEYWORDS)
+            sets_sequences = not is_plain_text and may_set_sequences(session, sql)
             sequence_statements = self._take_statements(rows, sets_sequences=sets_sequences)
-        # A write without an effect here could have one on a copy with other unmanaged rows.
-        if not (written or changes_schema or keyword in (*_COMMAND_KEYWORDS, "select")):
-            sql = sql if keyword == "notify" or _EFFECT_PATTERN.search(sql) else ""
+        if not (written or is_plain_text):
+            sql = ""  # A write without an effect here could have one on a copy with other unmanaged rows.
         altered_ids, read_ids = _compare_relations(before, after, words)
         if keyword in ("alter", "drop"):  # A cascade reaches only the tables that a copy has.
             unnamed_ids = {oid for oid, each in before.items() if each.name not in words}
             unnamed_ids -= {oid for oid in unnamed_ids if self._may_be_logged(oid)}
             altered_ids, read_ids = altered_ids - unnamed_ids, read_ids - unnamed_ids
         has_source = words.count("from") > (keyword == "delete") or "using" in words or "table" in words[2:]
-        if not (sql or has_source) and keyword in _TARGET_KEYWORDS:
+        if keyword == "analyze" or (not (sql or has_source) and keyword in _TARGET_KEYWORDS):
             read_ids = set()  # It uses only its target, so no row can have been copied.
-        repeats &= not sequence_statements
+        if keyword not in ("alter", "do") or "add" in words:  # Widening an identity alters its sequence.
+            repeats &= not sequence_statements
+        state_statements = sequence_statements + ([] if is_plain_text else setting_statements)
         self.recording.steps.append(
-            RecordedStep(sql, repeats, changes_schema, altered_ids, read_ids, rows, sequence_statements)
+            RecordedStep(sql, repeats, changes_schema, altered_ids, read_ids, rows, state_statements)
         )
 
-    def _get_max_row_count(
-        self, statements: list[Tokens], words: list[str], relations: dict[int, _Relation]
-    ) -> int:
-        """Record only a few rows of a statement whose text can be logged in their place."""
+    def _get_max_row_count(self, keyword: str, words: list[str], relations: dict[int, _Relation]) -> int:
+        """Record only a few rows of a repeatable statement whose text can be logged in their place."""
         other_names = {
             each.name for oid, each in relations.items() if oid not in self.recording.old_managed_ids
         }
-        is_plain = statements[0][0] != "insert" and is_repeatable(statements[0])
-        return _MAX_REPEATABLE_ROW_COUNT if is_plain and other_names.isdisjoint(words) else MAX_ROW_COUNT
+        is_plain = keyword != "insert" and other_names.isdisjoint(words)
+        return _MAX_REPEATABLE_ROW_COUNT if is_plain else MAX_ROW_COUNT
 
-    def _is_repeatable(
-        self, statements: list[Tokens], words: list[str], relations: dict[int, _Relation], written: set[int]
-    ) -> bool:
-        names = set(words)
-        if any(each.kind == "v" and each.name in names for each in relations.values()):
-            return False
-        if (tokens := statements[0])[0] == "insert":
-            has_column_list = tokens.find_token(0, "(") < tokens.find_token(0, "select", "values")
-            listed = set(words[: words.index(")")]) if has_column_list and "default" not in names else set()
-            defaults = self._session.execute(_DEFAULTS_SQL, (list(written),)).fetchall()
-            if not all(
-                name in listed or has_constant_result(Tokens(sql, "postgres")) for name, sql in defaults
-            ):
-                return False
-        return all(map(is_repeatable, statements))
+    def _has_repeatable_text(self, tokens: Tokens) -> bool:
+        if tokens.sql.startswith(recording.CHANGES_PREFIX):
+            return True
+        query = recording.IMMUTABLE_FUNCTIONS_SQL.format("%s")
+        rows = self._session.execute(query, (json.dumps(list_called_names(tokens)),))
+        return is_repeatable(tokens, {recording.decode_text(name) for (name,) in rows})
+
+    def _has_constant_defaults(self, insert: Tokens, words: list[str], written: set[int]) -> bool:
+        has_column_list = insert.find_token(0, "(") < insert.find_token(0, "select", "values")
+        listed = set(words[: words.index(")")]) if has_column_list and "default" not in words else set()
+        defaults = self._session.execute(_DEFAULTS_SQL, (list(written),)).fetchall()
+        return all(name in listed or has_constant_result(Tokens(sql, "postgres")) for name, sql in defaults)
 
     def _record_rows(
         self,
@@ -297,6 +309,17 @@ def _get_group_key(tokens: Tokens) -> object:
     index = tokens.find_token(0, "values")
     is_literal = tokens[0] == "insert" and tokens[index] == "values" and is_repeatable(tokens)
     return tokens.get_text(0, index) if is_literal else object()
+
+
+def _may_write_remotely(
+    sql: str, before: dict[int, _Relation], after: dict[int, _Relation], written: set[int]
+) -> bool:
+    """Return whether the statement `sql`, which has changed the tables `written`, may write a foreign one."""
+    return any(
+        not (written and oid in before and before[oid].is_written_remotely) or each.name in sql.lower()
+        for oid, each in after.items()
+        if each.is_written_remotely
+    )
 
 
 def _compare_relations(

@@ -1,7 +1,7 @@
 """Runs a migration statement by statement without committing it, and records the rows that each changes."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
@@ -22,12 +22,17 @@ from dejima.database.migration_steps import (
 from dejima.database.sqlite.connection import open_connection, run_script
 from dejima.database.sqlite.guards import list_guarded_tables
 from dejima.database.sqlite.indexes import mark_statement
-from dejima.database.sqlite.migration_rows import HiddenRowidChanges, format_rows
+from dejima.database.sqlite.migration_rows import (
+    HiddenRowidChanges,
+    add_counter_statements,
+    format_rows,
+    list_sequence_statements,
+)
 from dejima.database.sqlite.schema import DEFINITIONS_SQL, ROWID_NAMES
 from dejima.errors import DejimaError
 from dejima.sql.repeatability import is_repeatable
 from dejima.sql.text import quote_name, quote_names
-from dejima.sql.tokens import Tokens, fold_name, split_statements
+from dejima.sql.tokens import Tokens, fold_name, split_statements, split_words
 
 _TableName = tuple[str, str]
 """The schema and the folded name."""
@@ -42,6 +47,9 @@ _INDIRECT_SOURCES_SQL = (
 )
 _WRITE_ACTIONS = (apsw.SQLITE_DELETE, apsw.SQLITE_INSERT, apsw.SQLITE_UPDATE)
 _QUERY_KEYWORDS = ("delete", "insert", "replace", "update", "with")
+_SOURCE_ENDS = ("order", "where", ";")
+_COUNTER_FUNCTIONS = frozenset(("changes", "last_insert_rowid"))
+_TEMPORARY_TRIGGERS_SQL = "SELECT name FROM temp.sqlite_schema WHERE type = 'trigger'"
 
 
 def record_migration(path: Path, alliance: Alliance, config: PeerConfig) -> RecordedMigration:
@@ -49,8 +57,10 @@ def record_migration(path: Path, alliance: Alliance, config: PeerConfig) -> Reco
     with closing(open_connection(str(path), apsw.SQLITE_OPEN_READWRITE)) as connection:
         connection.execute("BEGIN IMMEDIATE")
         managed_names = set(list_guarded_tables(connection))
-        recorder = _Recorder(connection, managed_names)
-        for sql in split_statements(config.migration_sql or "", "sqlite"):
+        script = config.migration_sql or ""
+        reads_counters = not _COUNTER_FUNCTIONS.isdisjoint(split_words(script, "sqlite"))
+        recorder = _Recorder(connection, managed_names, reads_counters=reads_counters)
+        for sql in split_statements(script, "sqlite"):
             recorder.run_statement(sql)
         for table, *_ in connection.execute("PRAGMA foreign_key_check"):
             raise DejimaError(f"it would violate a foreign key of table {table}")
@@ -69,8 +79,9 @@ def record_migration(path: Path, alliance: Alliance, config: PeerConfig) -> Reco
 
 
 class _Recorder:
-    def __init__(self, connection: apsw.Connection, managed_names: set[str]) -> None:
+    def __init__(self, connection: apsw.Connection, managed_names: set[str], *, reads_counters: bool) -> None:
         self._connection = connection
+        self._reads_counters = reads_counters
         self._recording = Recording()
         self._definitions: dict[_TableName, str] = {}
         self._ids: dict[_TableName, int] = {}
@@ -96,7 +107,10 @@ class _Recorder:
         repeatable_sql = self._build_repeatable_sql(tokens)
         is_query, old_ids = tokens[0] in _QUERY_KEYWORDS, self._ids
         accesses = self._list_accesses(sql) if is_query or tokens[0] == "create" else set()
+        old_rowid = self._connection.last_insert_rowid()
         keys = self._execute_statement(repeatable_sql or sql)
+        for (trigger,) in self._connection.execute(_TEMPORARY_TRIGGERS_SQL) if not is_query else ():
+            raise DejimaError(f"a migration runs without triggers, so remove the temporary trigger {trigger}")
         read_ids, written_ids = set[int](), set[int]()
         for is_write, schema, name in accesses:
             table = (schema or ("temp" if ("temp", name) in old_ids else "main"), name)
@@ -107,7 +121,11 @@ class _Recorder:
         rows = {}
         for table, table_id in self._ids.items() if written_ids or tokens[0] == "create" else ():
             if table_id in written_ids:
-                rows[table_id] = self._list_row_statements(table, keys.get(table, set()))
+                statements = rows[table_id] = self._list_row_statements(table, keys.get(table, set()))
+                if statements or (statements == [] and tokens[0] == "insert"):  # An ignored row counts too.
+                    statements += list_sequence_statements(self._connection, *table)
+                if statements is not None and self._reads_counters:
+                    rows[table_id] = add_counter_statements(self._connection, statements, old_rowid)
             elif table not in old_ids and tokens[tokens.find_token(0, "as")] == "as":
                 rows[table_id] = self._list_row_statements(table, None)
         self._recording.steps.append(
@@ -141,7 +159,9 @@ class _Recorder:
             return tokens.sql
         # New rowids follow the order of the scan, which an index of only this copy would change.
         index += 3 if tokens[index + 2] == "." else 1
-        if tokens[index + 1] not in ("order", "where", ";") or not words.isdisjoint(("distinct", "group")):
+        if tokens[index + 1] not in _SOURCE_ENDS:  # An alias.
+            index += 2 if tokens[index + 1] == "as" else 1
+        if tokens[index + 1] not in _SOURCE_ENDS or not words.isdisjoint(("distinct", "group")):
             return None
         end = tokens.items[index].end
         return f"{tokens.sql[:end]} NOT INDEXED{tokens.sql[end:]}"
@@ -257,15 +277,28 @@ class _Recorder:
             statements = list(changes.list_deletes())
         else:
             statements = [f"DELETE FROM {target} WHERE {condition}" for condition in conditions]
+        queries = (f"SELECT {quote_names(columns)} FROM {target} WHERE {each}" for each in conditions)
+        images: Iterable[Row] = (
+            row for sql in queries for row in self._connection.execute(sql, can_cache=False)
+        )
+        if keys is not None:
+            images = _skip_repeated_keys(images, list(map(columns.index, key_columns)))
         length = 0
-        for condition in conditions:
-            query = f"SELECT {quote_names(columns)} FROM {target} WHERE {condition}"
-            for values in format_rows(self._connection.execute(query, can_cache=False)):
-                plain_insert = f"INSERT INTO {target} ({quote_names(columns)}) {values}"
-                statements.append(changes.build_insert(values) if changes else plain_insert)
-                if (length := length + len(values)) > MAX_ROWS_LENGTH:
-                    return None
+        for values in format_rows(images):
+            plain_insert = f"INSERT INTO {target} ({quote_names(columns)}) {values}"
+            statements.append(changes.build_insert(values) if changes else plain_insert)
+            if (length := length + len(values)) > MAX_ROWS_LENGTH:
+                return None
         return statements
+
+
+def _skip_repeated_keys(rows: Iterable[Row], key_indexes: list[int]) -> Iterator[Row]:
+    """Under a collation, both the old and the new key may select a row."""
+    keys = set()
+    for row in rows:
+        if (key := tuple(row[index] for index in key_indexes)) not in keys:
+            keys.add(key)
+            yield row
 
 
 def _select_rowid_name(columns: list[str]) -> str:

@@ -10,6 +10,7 @@ import apsw
 
 from dejima.changes import Row
 from dejima.sql.text import quote_name, quote_names, quote_text
+from dejima.sql.tokens import Tokens
 
 _ROWS_PER_STATEMENT = 200
 _ROWS_PER_DELETE = 20_000
@@ -69,6 +70,34 @@ FROM {" CROSS JOIN ".join(sources)} ON ({", ".join(stored)}) IS ({", ".join(imag
 SELECT {names}, (SELECT image.column{len(self._columns) + 1} WHERE NOT EXISTS (
     SELECT 1 FROM {self._target} WHERE {self._rowid} = image.column{len(self._columns) + 1})) AS free_id
 FROM ({values}) AS image ORDER BY free_id NULLS LAST"""
+
+
+def list_sequence_statements(connection: apsw.Connection, schema: str, table: str) -> list[str]:
+    """Return statements that set the AUTOINCREMENT counter of `table`, which its rows do not determine."""
+    query = f"SELECT name, sql FROM {schema}.sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE"
+    name, definition = connection.execute(query, (table,)).get
+    if "autoincrement" not in (token.text for token in Tokens(definition).items):
+        return []
+    source = f"FROM {schema}.sqlite_sequence WHERE name = {quote_text(name)}"
+    inserts = format_rows(connection.execute(f"SELECT name, seq {source}"))
+    return [f"DELETE {source}", *(f"INSERT INTO {schema}.sqlite_sequence {values}" for values in inserts)]
+
+
+def add_counter_statements(connection: apsw.Connection, statements: list[str], old_rowid: int) -> list[str]:
+    """Make `statements` leave changes() and last_insert_rowid() as the statement that has just run did.
+
+    Before that one, last_insert_rowid() was `old_rowid`.
+    """
+    rowid_sql = "last_insert_rowid()" if (rowid := connection.last_insert_rowid()) == old_rowid else rowid
+    return [
+        f"CREATE TEMP TABLE dejima_rowid AS SELECT {rowid_sql} AS id",
+        *statements,
+        "REPLACE INTO dejima_rowid (rowid) SELECT id FROM dejima_rowid",
+        "CREATE TEMP TABLE dejima_changes (number PRIMARY KEY) WITHOUT ROWID",
+        "WITH numbers (number) AS (SELECT 1 UNION ALL SELECT number + 1 FROM numbers "
+        f"LIMIT {connection.changes()}) INSERT INTO dejima_changes SELECT * FROM numbers",
+        *("DROP TABLE dejima_rowid", "DROP TABLE dejima_changes"),
+    ]
 
 
 def _join_exact_values(columns: Iterable[str]) -> str:

@@ -21,7 +21,7 @@ from dejima.database.postgresql.sessions.statements import SessionStatement
 from dejima.database.postgresql.triggers import CONFIRMATION_SQL
 from dejima.protocol.locks import PEER_LOCK
 from dejima.sql import wire
-from dejima.sql.repeatability import is_repeatable
+from dejima.sql.repeatability import is_repeatable, list_called_names
 from dejima.sql.text import quote_name
 from dejima.sql.tokens import Tokens
 
@@ -101,8 +101,9 @@ class Migration:
         """Record the values that the DDL `sql` has computed, because another run may compute others."""
         after = recording.decode_storage(await self._channel.run_calls(_STORAGE_CALL))
         self._new_oids |= after.keys() - before.keys()
-        repeats = is_repeatable(Tokens(replace_clock_defaults(sql, "NULL"), "postgres"))
         rewritten_oids, commands = recording.list_rewritten_tables(before, after), []
+        extended_oids = recording.list_extended_tables(before, after) - rewritten_oids
+        repeats = not (rewritten_oids or extended_oids) or await self._is_repeatable(sql)
         for oid in rewritten_oids:
             table = after[oid]
             if not (table.is_guarded or oid in self._new_oids) or self.is_unmanaged:
@@ -110,13 +111,19 @@ class Migration:
             elif not repeats or table.byte_count <= MAX_REPEATABLE_ROWS_LENGTH:
                 check_limit("migration_length", table.byte_count, limits.MAX_REQUEST_BYTES)
                 commands.append(recording.build_copy_command(oid, is_repeatable=repeats))
-        for oid in () if repeats else recording.list_extended_tables(before, after) - rewritten_oids:
+        for oid in () if repeats else extended_oids:
             query = recording.build_fill_query(oid, before[oid].column_count)
             commands.append(f"INSERT INTO {recording.NAME} (text) {query}")
         if commands:
             await self._channel.run_calls(
                 *self._backend.wrap_in_peer_role(*map(self._backend.build_call, commands))
             )
+
+    async def _is_repeatable(self, sql: str) -> bool:
+        tokens = Tokens(replace_clock_defaults(sql, "NULL"), "postgres")
+        query, names = recording.IMMUTABLE_FUNCTIONS_SQL.format("$1"), json.dumps(list_called_names(tokens))
+        rows = await self._channel.run_calls(self._backend.build_call(query, names))
+        return is_repeatable(tokens, {recording.decode_text(name) for (name,) in rows})
 
     async def _remove_clock(self, sql: str, statement: SessionStatement) -> str:
         """Return DDL that fills an added column with this transaction's time, whenever it runs."""

@@ -18,7 +18,8 @@ from dejima.sql.text import quote_text
 SCRIPT_SETTINGS = (
     *("array_nulls", "bytea_output", "check_function_bodies", "DateStyle", "default_text_search_config"),
     *("extra_float_digits", "IntervalStyle", "lc_monetary", "lc_numeric", "lc_time", "search_path"),
-    *("row_security", "TimeZone", "timezone_abbreviations", "xmlbinary", "xmloption"),
+    *("row_security", "TimeZone", "timezone_abbreviations"),
+    *("transform_null_equals", "xmlbinary", "xmloption"),
 )
 """The settings on which the meaning of DDL depends."""
 
@@ -33,12 +34,12 @@ _VALUE_SETTINGS = {
     "DateStyle": "ISO",
     "extra_float_digits": "1",
     "IntervalStyle": "iso_8601",
+    "lc_monetary": "C",
     "TimeZone": "UTC",
     "xmloption": "content",
 }
-_IMAGE_SETTINGS = " ".join(
-    f"SET {name} = {value}"
-    for name, value in (_VALUE_SETTINGS | {"search_path": "pg_catalog, pg_temp"}).items()
+_IMAGE_SETTINGS = "SET search_path = pg_catalog, pg_temp " + " ".join(
+    f"SET {name} = '{value}'" for name, value in _VALUE_SETTINGS.items()
 )
 _TRIGGER_FUNCTION_SQL = f"""CREATE OR REPLACE FUNCTION {NAME}() RETURNS trigger LANGUAGE plpgsql
 SECURITY DEFINER {_IMAGE_SETTINGS} AS $$
@@ -52,24 +53,60 @@ COPY_PREFIX = "DO $dejima_rows_"
 _DIGEST_QUERY = """SELECT pg_catalog.encode(pg_catalog.sha256(pg_catalog.convert_to(
     pg_catalog.concat(pg_catalog.array_agg(image ORDER BY image COLLATE pg_catalog."C")), 'UTF8')), 'hex')
 FROM (SELECT (t.*)::pg_catalog.text AS image FROM ONLY %1$s AS t) AS images"""
+_DIGEST = "encode(sha256(convert_to({}, 'UTF8')), 'hex')"
+CHANGES_PREFIX = "DO $dejima_changes_"
+"""It starts a statement that inserts, deletes or fills rows with literal values."""
 _SET_SETTINGS = "PERFORM pg_catalog.set_config(key, value, true) FROM pg_catalog.json_each_text({})"
-_COPY_TEMPLATE = f"""{COPY_PREFIX}%2$s$ DECLARE
+
+
+def _build_template(prefix: str, value_sql: str, other_sql: str) -> str:
+    """Return a format string for a block whose `value_sql` converts values as their recording has.
+
+    Its first arguments are the table, and a digest that no literal contains. `other_sql` has the script's
+    settings. So has the search path, which the functions of checks and indexes may need.
+    """
+    return quote_text(f"""{prefix}%2$s$ #variable_conflict use_column
+DECLARE
     dejima_settings pg_catalog.json = '{json.dumps(_VALUE_SETTINGS)}';
     dejima_old_settings pg_catalog.json = (
         SELECT pg_catalog.json_object_agg(name, pg_catalog.current_setting(name))
         FROM pg_catalog.json_object_keys(dejima_settings) AS name);
     dejima_rows %1$s[];
+    dejima_row_count bigint;
 BEGIN
     {_SET_SETTINGS.format("dejima_settings")};
-    IF %3$L OR pg_catalog.textne('%2$s', ({_DIGEST_QUERY})) THEN dejima_rows = %4$L; END IF;
+    {value_sql}
     {_SET_SETTINGS.format("dejima_old_settings")};
-    IF pg_catalog.cardinality(dejima_rows) IS NULL THEN RETURN; END IF;
+    {other_sql}
+END {prefix.removeprefix("DO ")}%2$s$""")
+
+
+_COPY_TEMPLATE = _build_template(
+    COPY_PREFIX,
+    f"IF %3$L OR pg_catalog.textne('%2$s', ({_DIGEST_QUERY})) THEN dejima_rows = %4$L; END IF;",
+    """IF pg_catalog.cardinality(dejima_rows) IS NULL THEN RETURN; END IF;
     %5$s
     DELETE FROM ONLY %1$s;
     INSERT INTO %1$s %6$s OVERRIDING SYSTEM VALUE SELECT %7$s FROM pg_catalog.unnest(dejima_rows);
-    %8$s
-END $dejima_rows_%2$s$"""
-"""It runs with the script's search path, which the functions of checks and indexes may need."""
+    %8$s""",
+)
+_INSERT_TEMPLATE = _build_template(CHANGES_PREFIX, "dejima_rows = %3$L;", "%4$s;")
+_DELETE_TEMPLATE = _build_template(
+    CHANGES_PREFIX,
+    "dejima_rows = %3$L; %4$s; GET DIAGNOSTICS dejima_row_count = ROW_COUNT;",
+    f"IF dejima_row_count <> %5$L THEN RAISE '{CONFLICT_CAUSE}'; END IF;",
+)
+_FILL_TEMPLATE = _build_template(
+    CHANGES_PREFIX,
+    "UPDATE ONLY %1$s SET %3$I = %4$L WHERE %3$I::text IS DISTINCT FROM %4$L::%5$s::text;",
+    "",
+)
+_FILL_FUNCTION_SQL = f"""CREATE OR REPLACE FUNCTION {NAME}(regclass, old_column_count int) RETURNS SETOF text
+LANGUAGE sql {_IMAGE_SETTINGS} AS $function$
+SELECT format({_FILL_TEMPLATE},
+    $1, {_DIGEST.format("value")}, attname, value, format_type(atttypid, atttypmod))
+FROM pg_attribute, LATERAL (SELECT (attmissingval::text::text[])[1] AS value) AS missing
+WHERE attrelid = $1 AND attnum > $2 AND atthasmissing $function$"""
 _COPY_PROCEDURE_SQL = f"""CREATE OR REPLACE PROCEDURE {NAME}(regclass, is_forced boolean) LANGUAGE plpgsql
 {_IMAGE_SETTINGS} SET row_security = off AS $procedure$
 DECLARE digest text; images text[]; columns text; drop_checks text; add_checks text;
@@ -86,23 +123,23 @@ BEGIN
     FROM pg_constraint JOIN (SELECT $1 UNION SELECT pg_partition_ancestors($1)) AS owners (owner)
         ON conrelid = owner
     WHERE contype = 'c' AND NOT convalidated AND coninhcount = 0;
-    INSERT INTO {NAME} (text, target) VALUES (format({quote_text(_COPY_TEMPLATE)},
+    INSERT INTO {NAME} (text, target) VALUES (format({_COPY_TEMPLATE},
         $1, digest, is_forced, images, drop_checks, '(' || columns || ')', columns, add_checks), $1);
 END $procedure$"""
 _FLUSH_PROCEDURE_SQL = f"""CREATE OR REPLACE PROCEDURE {NAME}(sets_sequences boolean) LANGUAGE plpgsql
-SET search_path = pg_catalog, pg_temp AS $$
+{_IMAGE_SETTINGS} AS $procedure$
 DECLARE used record; state record; call text;
 BEGIN
     WITH images AS (DELETE FROM {NAME} WHERE relation IS NOT NULL RETURNING *),
     totals AS (SELECT relation, text, sum(delta) AS total, min(id) AS first_id FROM images GROUP BY 1, 2),
     changes AS (
         SELECT relation, total > 0 AS is_insert, count(*) AS row_count,
-            format('unnest(%L::%s[])', array_agg(text ORDER BY first_id), relation) AS rows
+            array_agg(text ORDER BY first_id)::text AS rows
         FROM totals, generate_series(1, abs(total)) GROUP BY 1, 2)
-    INSERT INTO {NAME} (text, target) SELECT CASE WHEN is_insert OR is_guarded THEN command ELSE format(
-        'DO %L', format('DECLARE row_count bigint; BEGIN %s; GET DIAGNOSTICS row_count = ROW_COUNT;
-        IF row_count <> %s THEN RAISE %L; END IF; END', command, row_count, '{CONFLICT_CAUSE}'))
-        END, relation
+    INSERT INTO {NAME} (text, target) SELECT format(
+        CASE WHEN is_insert THEN {_INSERT_TEMPLATE} ELSE {_DELETE_TEMPLATE} END,
+        relation, {_DIGEST.format("rows")}, rows, command, CASE WHEN NOT is_guarded THEN row_count END
+    ), relation
     FROM changes, LATERAL (
         SELECT string_agg(quote_ident(attname), ', ') FILTER (WHERE attgenerated = '') AS columns,
             string_agg(quote_ident(attname), ', ') FILTER (WHERE attnum = ANY (indkey)) AS key,
@@ -120,7 +157,8 @@ BEGIN
             FROM ONLY %1$s AS t
         ) AS stored JOIN (
             SELECT (r.*)::text AS image, count(*) FROM %2$s AS r GROUP BY 1
-        ) AS deleted USING (image) WHERE row_number <= count)' END, relation, rows, columns, key) AS command
+        ) AS deleted USING (image) WHERE row_number <= count)' END,
+        relation, 'pg_catalog.unnest(dejima_rows)', columns, key) AS command
     ORDER BY is_insert;
     FOR used IN SELECT seqrelid::regclass AS name, seqincrement, age(pg_class.xmin) <= 0 AS is_private
         FROM pg_sequence JOIN pg_class ON oid = seqrelid JOIN pg_locks ON relation = oid
@@ -135,7 +173,7 @@ BEGIN
         END IF;
         INSERT INTO {NAME} (text, sequence_state) VALUES (call, concat(used.name::oid, state));
     END LOOP;
-END $$"""
+END $procedure$"""
 """Another connection may change an unguarded table, so a DELETE there must find each image unchanged."""
 _TRIGGERS_SQL = f"""DO $$ DECLARE name regclass; BEGIN
     FOR name IN SELECT oid FROM pg_catalog.pg_class AS c
@@ -154,8 +192,6 @@ ENCODED_TEXT = "pg_catalog.encode(pg_catalog.convert_to({}, 'UTF8'), 'base64')"
 APPEND_SQL = f"""INSERT INTO {NAME} (text)
 SELECT 'SELECT ' || string_agg(format('set_config(%L, %L, true)', name, value), ', ') || '; '
     || convert_from(decode($1, 'base64'), 'UTF8')
-    || CASE WHEN current_setting('array_nulls') = 'on' AND current_setting('xmloption') = 'content' THEN ''
-    ELSE chr(10) || ';SET LOCAL array_nulls = on; SET LOCAL xmloption = content' END -- For row literals.
 FROM json_array_elements_text($2) AS names (name), current_setting(name, true) AS value
 WHERE value IS NOT NULL RETURNING EXISTS (SELECT FROM {NAME} WHERE relation IS NOT NULL)"""
 """Appends encoded DDL with the settings that a JSON array names. Returns whether it recorded rows."""
@@ -168,7 +204,13 @@ FROM pg_catalog.pg_attrdef JOIN pg_catalog.pg_attribute ON (attrelid, attnum) = 
     pg_get_expr(adbin, adrelid) AS expression
 WHERE adrelid = to_regclass($1) AND expression ~* 'now|current_timestamp' AND attgenerated = ''"""
 """Returns the transaction's time as a literal, and encoded DDL that restores the clock defaults."""
-PREPARATION_STATEMENTS = (_TABLE_SQL, _TRIGGER_FUNCTION_SQL, _COPY_PROCEDURE_SQL, _FLUSH_PROCEDURE_SQL)
+PREPARATION_STATEMENTS = (
+    _TABLE_SQL,
+    _TRIGGER_FUNCTION_SQL,
+    _COPY_PROCEDURE_SQL,
+    _FILL_FUNCTION_SQL,
+    _FLUSH_PROCEDURE_SQL,
+)
 PREPARATION_CALLS = [wire.build_call(sql.encode()) for sql in PREPARATION_STATEMENTS]
 """They must precede the other calls each time, because a rollback to a savepoint may have undone them."""
 TRIGGERS_CALL = wire.build_call(_TRIGGERS_SQL.format(condition="true").encode())
@@ -184,7 +226,7 @@ AND (relkind <> 'r' OR relhassubclass OR relhasrules
 )
 """Returns a row if a write to a listed table can change another table."""
 REMOVAL_STATEMENTS = (
-    f"DROP ROUTINE {NAME}(), {NAME}(boolean), {NAME}(regclass, boolean) CASCADE",
+    f"DROP ROUTINE {NAME}(), {NAME}(boolean), {NAME}(regclass, boolean), {NAME}(regclass, int) CASCADE",
     f"DROP TABLE {NAME} CASCADE",
 )
 REMOVAL_CALLS = [wire.build_call(sql.encode()) for sql in REMOVAL_STATEMENTS]
@@ -230,6 +272,10 @@ notifying AS (
 SELECT FROM notifying WHERE to_jsonb(proname) <@ $1::jsonb
     OR oid IN (SELECT tgfoid FROM pg_catalog.pg_trigger WHERE tgrelid IN (SELECT relation FROM {NAME}))"""
 """Returns a row if a function that a JSON array names, or a trigger of a written table, may notify."""
+IMMUTABLE_FUNCTIONS_SQL = f"""SELECT {ENCODED_TEXT.format("proname")} FROM pg_catalog.pg_proc
+WHERE proname = ANY (ARRAY(SELECT pg_catalog.json_array_elements_text({{}}))::name[])
+GROUP BY proname HAVING bool_and(provolatile = 'i' AND prokind = 'f')"""
+"""Its placeholder takes a JSON array of names. Returns those that only immutable plain functions have."""
 CAPTURE_TRIGGERS_CALL = wire.build_call(
     b"""SELECT string_agg(DISTINCT format('%s.%I', connamespace::regnamespace, conname), ', ')
 FROM pg_catalog.pg_constraint WHERE contype = 't' AND conname ~ '^dejima_'"""
@@ -268,12 +314,7 @@ def list_extended_tables(before: Mapping[int, TableStorage], after: Mapping[int,
 
 def build_fill_query(oid: int, old_column_count: int) -> str:
     """Return a query for statements that give each added column the value that its default has had here."""
-    return f"""SELECT format(
-    'UPDATE ONLY %s.%I SET %I = %L WHERE %3$I::text IS DISTINCT FROM %4$L::%5$s::text',
-    relnamespace::regnamespace, relname, attname,
-    (attmissingval::text::text[])[1], format_type(atttypid, atttypmod))
-FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_class ON oid = attrelid
-WHERE oid = {oid} AND attnum > {old_column_count} AND atthasmissing"""
+    return f"SELECT {NAME}({oid}::regclass, {old_column_count})"
 
 
 def build_copy_command(oid: int, *, is_repeatable: bool) -> str:
