@@ -41,10 +41,13 @@ def url(request, tmp_path):
         INSERT INTO driver (name) SELECT name FROM saved; DROP TABLE saved""",
     ],
 )
-def test_script_cannot_move_rows_out_of_an_unmanaged_table(url, script):
+@pytest.mark.parametrize("exempt_tables", [(), ("staging",)])
+def test_script_cannot_move_rows_out_of_an_unmanaged_table(url, script, exempt_tables):
     member = Member(url, SCHEMA + STAGING)
-    member.config = replace(member.config, exempt_tables=())
-    assert "copies rows of the unmanaged table staging" in member.check_script(script).refusal
+    member.config = replace(member.config, exempt_tables=exempt_tables)
+    drops_exempt_table = exempt_tables and script.endswith("DROP TABLE staging")
+    cause = "no such table: staging" if drops_exempt_table else "copies rows of the unmanaged table staging"
+    assert cause in member.check_script(script).refusal
 
 
 def test_script_may_change_an_unmanaged_table_that_it_does_not_copy_afterwards(url):
@@ -52,6 +55,7 @@ def test_script_may_change_an_unmanaged_table_that_it_does_not_copy_afterwards(u
     for script in (
         f"DELETE FROM staging WHERE rank = 7; {COPY_SQL}",
         "DELETE FROM staging WHERE rank = 0; UPDATE driver SET rank = 0; DELETE FROM staging",
+        "UPDATE driver SET rank = 0; DROP TABLE IF EXISTS missing; DELETE FROM staging",
     ):
         assert member.check_script(script).refusal == ""
 

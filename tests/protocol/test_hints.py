@@ -76,18 +76,31 @@ def test_steady_diamond_costs_no_retry_and_no_release():
     assert scenario.list_messages(Proceed) == []
 
 
-@send_partial_inputs
-def test_partial_sum_is_withheld_although_the_complete_sum_changes_the_same_column():
+def create_sum_scenario():
+    """Peer b sends c the sum of two columns that arrive in different groups."""
     schema = """
         CREATE TABLE cell (id INTEGER PRIMARY KEY, x INTEGER, y INTEGER);
         INSERT INTO cell VALUES (1, 0, 0)"""
     inputs = [Share(name, "entry", f"SELECT id, {name} AS value FROM cell") for name in "xy"]
     total = Share("total", "entry", "SELECT id, x + y AS value FROM cell", "reject", "reject", "reject")
-    scenario = create_rule_scenario(
+    return create_rule_scenario(
         a=(schema, *inputs),
         b=(schema, *inputs, total),
         c=(schema, Share("total", "entry", "SELECT id, x AS value FROM cell")),
     )
+
+
+def test_partial_sum_needs_no_hint_if_it_is_withheld():
+    scenario = create_sum_scenario()
+    for x, y in (1, 2), (10, 20), (11, 20):
+        submit_with_slow_group(scenario, SqlAction(f"UPDATE cell SET x = {x}, y = {y}"), "y")
+        assert scenario.select_rows("c", "SELECT x FROM cell") == [(x + y,)]
+    assert scenario.get_counter("hinted_retries") == 0
+
+
+@send_partial_inputs
+def test_partial_sum_is_withheld_although_the_complete_sum_changes_the_same_column():
+    scenario = create_sum_scenario()
     for sql in "x = 1, y = 2", "x = 10, y = 20":
         submit_with_slow_group(scenario, SqlAction(f"UPDATE cell SET {sql}"), "y")
     assert scenario.get_counter("hinted_retries") == 1
@@ -98,8 +111,8 @@ def test_partial_sum_is_withheld_although_the_complete_sum_changes_the_same_colu
     assert scenario.select_rows("c", "SELECT x FROM cell") == [(31,)]
 
 
-@send_partial_inputs
-def test_peer_that_was_released_before_its_source_repeats_its_hint():
+def update_chained_sums():
+    """Return the scenario after two writes in which b adds a value to the sum of c, whose input is slow."""
     schema = """
         CREATE TABLE cell (id INTEGER PRIMARY KEY, x INTEGER, y INTEGER, z INTEGER, total INTEGER);
         INSERT INTO cell VALUES (1, 0, 0, 0, 0)"""
@@ -118,6 +131,16 @@ def test_peer_that_was_released_before_its_source_repeats_its_hint():
     scenario.wait_until_idle()
 
     submit_with_slow_group(scenario, SqlAction("UPDATE cell SET x = 10, y = 2, z = 40"), "y")
-    released = [packet.receiver for packet in scenario.packets if isinstance(packet.message, Proceed)]
-    assert released[:2] == ["b", "c"]
     assert scenario.select_rows("d", "SELECT total FROM cell") == [(52,)]
+    return scenario
+
+
+def test_chained_sums_need_no_hint_if_they_are_withheld():
+    assert update_chained_sums().get_counter("hinted_retries") == 0
+
+
+@send_partial_inputs
+def test_peer_that_was_released_before_its_source_repeats_its_hint():
+    packets = update_chained_sums().packets
+    released = [packet.receiver for packet in packets if isinstance(packet.message, Proceed)]
+    assert released[:3] == ["b", "c", "b"]

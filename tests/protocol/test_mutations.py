@@ -22,10 +22,10 @@ from dejima.protocol.decision.watches import WatchQuorum
 from dejima.protocol.decision.witness import Witness
 from dejima.protocol.decision.witness_store import WitnessStore
 from dejima.protocol.decision.witness_view import WitnessView
-from dejima.protocol.interface import InvalidStateError
 from dejima.protocol.locks import LockTable
 from dejima.protocol.messages import Floor, Vote
 from dejima.protocol.outbox import Outbox
+from dejima.protocol.peer import Peer
 from dejima.protocol.transactions.table import TransactionTable
 from dejima.simulation.run import run_seed
 from dejima.simulation.scheduler import ViolationError
@@ -254,6 +254,7 @@ def test_random_seeds_detect_the_removal_of_a_rule(rule, monkeypatch):
 def test_scripted_schedule_detects_the_removal_of_a_rule(rule, monkeypatch):
     mutation, run_schedule = SCRIPTED_CASES[rule]
     monkeypatch.setattr(*mutation)
+    monkeypatch.setattr(*return_constant(Peer, "validate_state"))  # Only the test's own checks count.
 
-    with pytest.raises((AssertionError, InvalidStateError, ViolationError)):
+    with pytest.raises((AssertionError, ViolationError)):
         run_schedule()

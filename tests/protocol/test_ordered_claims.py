@@ -126,6 +126,7 @@ def test_random_claims_detect_a_trial_on_a_wrong_base(monkeypatch):
         try:
             run_claim_seed(seed)
         except AssertionError as error:
+            assert "differs after" in str(error) or "no serial state rejects" in str(error)
             return "differs after" in str(error)
         return False
 

@@ -25,7 +25,7 @@ def write_checkpoint(scenario):
     scenario.wait_for_status(scenario.submit_transaction("a", UpdateItem(10, addend=1)))
 
 
-@pytest.mark.parametrize("restart_count", [0, 2])
+@pytest.mark.parametrize("restart_count", [0, 1, 2])
 @pytest.mark.parametrize("repeats_while_pending", [False, True])
 def test_key_lasts_for_the_retention_after_a_long_pending_write(restart_count, repeats_while_pending):
     scenario = LayoutScenario("ab", settings=Settings(idempotency_retention_seconds=RETENTION_SECONDS))

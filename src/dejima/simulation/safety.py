@@ -224,6 +224,8 @@ class _SafetyChecker:
         for transaction, outcome in self._unexplained_outcomes:
             if outcome.status is Status.COMMITTED and any(result.row_count for result in outcome.results):
                 raise ViolationError(f"P1: {transaction} was acknowledged, but no peer has it")
-            # The model lacks the states that lost local writes produced.
-            if not self._lost_numbers or (outcome.error and outcome.error.code not in _MODELLED_CODES):
+            # The model lacks the states that lost local writes produced at their origins.
+            peers = {transaction.origin, outcome.error and outcome.error.peer}
+            has_lost_state = any(self._transactions[number].origin in peers for number in self._lost_numbers)
+            if not has_lost_state or (outcome.error and outcome.error.code not in _MODELLED_CODES):
                 raise ViolationError(f"P3: no serial state explains why {transaction} got {outcome}")
