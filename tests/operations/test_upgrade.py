@@ -1,6 +1,7 @@
 """Everything that an earlier release stored opens whole. Each release runs from this repository's history."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -14,11 +15,17 @@ from dejima.client import Client
 from dejima.tools.cluster import stop_cluster
 from tests.support.alliances import create_note_alliance
 from tests.support.clusters import RunningCluster, wait_until
-from tests.support.deployments import invoke_command
-from tests.support.storage import list_storage_parts
+from tests.support.deployments import allocate_address, invoke_command
+from tests.support.replicas import REPLICAS, find_primary, wait_until_in_sync
+from tests.support.storage import PostgresqlPart
 
 INCREMENT = "UPDATE item SET value = value + 1 WHERE id = {}"
+RETURNING_INCREMENT = INCREMENT.format("1 RETURNING value")
+MIGRATION = """ALTER TABLE note ADD COLUMN author TEXT DEFAULT 'x';
+INSERT INTO note (id, body) SELECT -1, 'migrated' FROM item WHERE value = 1"""
 SELECT_VALUES = "SELECT value FROM item WHERE id <= 3 ORDER BY id"
+FIRST_CURSORS = {"befe0ab": r"1", "683fc72": r"1\.[0-9a-f]+"}
+"""By release, the pattern of the cursor at position 1."""
 
 
 @pytest.fixture(scope="module")
@@ -35,9 +42,8 @@ def run_release(request, tmp_path_factory):
     )
 
 
-def read_feed(cluster, cursor, event_count):
-    entry = cluster.manifest.peers["a"]
-    with Client(entry.http_url, entry.token) as client:
+def read_feed(cluster, cursor, event_count, node="a"):
+    with Client(cluster.manifest.nodes[node].http_url, cluster.manifest.peers["a"].token) as client:
         return list(islice(client.stream_changes(cursor), event_count))
 
 
@@ -59,6 +65,49 @@ def kill_with_unfinished_attempts(cluster):
     cluster.stop_all_nodes(signal.SIGKILL)
 
 
+class ReleaseData:
+    """An alliance that a release has run until a kill. Peer a has a backup from before a logged migration."""
+
+    def __init__(self, run_release, request, alliance, database="sqlite"):
+        directory = request.getfixturevalue("tmp_path")
+        if database == "postgresql":
+            alliance.peers["a"]["database"] = request.getfixturevalue("postgresql_url")
+        self.backup, directory = directory / "backup", alliance.write_directory(directory / "alliance")
+        request.addfinalizer(lambda: stop_cluster(directory, signal.SIGKILL))
+        run_release("cluster", "up", directory)
+        self.cluster = cluster = RunningCluster(directory)
+        if "a.standby1" in cluster.manifest.nodes:
+            assert wait_until_in_sync(cluster) == "a"
+        self.outcome = cluster.commit_transaction("a", RETURNING_INCREMENT, idempotency_key="item-1")
+        if database == "postgresql":
+            PostgresqlPart(alliance.peers["a"]["database"]).save_copy(self.backup)
+        else:
+            run_release("peer", "backup", directory, "a", self.backup)
+        self.cursor = read_feed(cluster, 0, 1)[0].cursor
+        assert re.fullmatch(FIRST_CURSORS[request.node.callspec.params["run_release"]], self.cursor)
+        (directory / "peers/a/migration.sql").write_text(MIGRATION)
+        run_release("reconfigure", directory)
+        for note_id in range(3):  # The log gets a second segment.
+            sql = f"INSERT INTO note (id, body) VALUES ({note_id}, :body)"
+            cluster.commit_transaction("a", {"sql": sql, "parameters": {"body": "x" * 200_000}})
+        kill_with_unfinished_attempts(cluster)
+
+    def check_replica(self, node="a"):
+        cluster = self.cluster
+        for origin, item_id in (("b", 2), (node, 3)):
+            cluster.commit_when_available(
+                origin, INCREMENT.format(item_id), idempotency_key=f"item-{item_id}"
+            )
+        assert cluster.commit_transaction(node, RETURNING_INCREMENT, idempotency_key="item-1") == self.outcome
+        assert [cluster.query_rows(name, SELECT_VALUES) for name in (node, "b")] == [[(1,), (1,), (1,)]] * 2
+        assert cluster.query_rows(node, "SELECT id, length(body), author FROM note ORDER BY id") == [
+            (-1, 8, "x"),
+            *((note_id, 200_000, "x") for note_id in range(3)),
+        ]
+        changes = [event.changes[0] for event in read_feed(cluster, self.cursor, 5, node)]
+        assert [change.table for change in changes] == ["note"] * 3 + ["item"] * 2
+
+
 @pytest.mark.parametrize(
     ("run_release", "database", "ordering"),
     [
@@ -70,62 +119,53 @@ def kill_with_unfinished_attempts(cluster):
     ],
     indirect=["run_release"],
 )
-def test_data_of_the_release_opens_after_a_kill(run_release, request, tmp_path, database, ordering):
+def test_data_of_the_release_opens_after_a_kill(run_release, request, database, ordering):
     alliance = create_note_alliance("ab")
     if ordering:
         alliance.document["settings"]["ordering"] = ordering
-    if database == "postgresql":
-        alliance.peers["a"]["database"] = request.getfixturevalue("postgresql_url")
-    directory, backup = alliance.write_directory(tmp_path / "alliance"), tmp_path / "backup"
-    request.addfinalizer(lambda: stop_cluster(directory, signal.SIGKILL))
-    run_release("cluster", "up", directory)
-    cluster = RunningCluster(directory)
-    parts = list_storage_parts(cluster, "a")
-    outcome = cluster.commit_transaction("a", INCREMENT.format("1 RETURNING value"), idempotency_key="item-1")
-    if database == "postgresql":
-        parts["database"].save_copy(backup)
-    else:
-        run_release("peer", "backup", directory, "a", backup)
-    [first_event] = read_feed(cluster, 0, 1)
-    assert first_event.cursor.partition(".")[0] == "1"
-    if not ordering:  # The log then has a migration in the form of that release.
-        (directory / "peers/a/migration.sql").write_text(
-            "ALTER TABLE note ADD COLUMN author TEXT DEFAULT 'x';"
-        )
-        run_release("reconfigure", directory)
-    for note_id in range(3):  # The log gets a second segment.
-        insert = {
-            "sql": f"INSERT INTO note (id, body) VALUES ({note_id}, :body)",
-            "parameters": {"body": "x" * 200_000},
-        }
-        cluster.commit_transaction("a", insert)
-    kill_with_unfinished_attempts(cluster)
+    if database == "postgresql":  # Peer b has a mirror directory in the other cases.
+        alliance.peers["b"]["mirror"] = allocate_address()
+    data = ReleaseData(run_release, request, alliance, database)
+    cluster = data.cluster
     alliance.document["settings"].pop("ordering", None)
-    alliance.write_directory(directory)
+    alliance.write_directory(cluster.directory)
     shutil.rmtree(cluster.manifest.peers["b"].data_directory)  # Peer b has only its mirror.
-
-    def check_data():
-        for origin, item_id in (("b", 2), ("a", 3)):
-            cluster.commit_when_available(
-                origin, INCREMENT.format(item_id), idempotency_key=f"item-{item_id}"
-            )
-        repeated = INCREMENT.format("1 RETURNING value")
-        assert cluster.commit_transaction("a", repeated, idempotency_key="item-1") == outcome
-        assert cluster.query_all_peers(SELECT_VALUES) == {peer: [(1,), (1,), (1,)] for peer in "ab"}
-        assert cluster.query_rows("a", "SELECT sum(length(body)) FROM note") == [(600_000,)]
-        assert ordering or cluster.query_rows("a", "SELECT DISTINCT author FROM note") == [("x",)]
-        changes = [event.changes[0] for event in read_feed(cluster, first_event.cursor, 5)]
-        assert [change.table for change in changes] == ["note"] * 3 + ["item"] * 2
 
     cluster.start_all_nodes()
     assert cluster.query_rows("a", "SELECT value FROM item WHERE id = 2") == [(1,)]
-    check_data()
+    data.check_replica()
 
     cluster.kill_node("a")
     if database == "postgresql":
-        parts["database"].restore_copy(backup)
+        PostgresqlPart(alliance.peers["a"]["database"]).restore_copy(data.backup)
     else:
-        invoke_command("peer", "restore", directory, "a", backup)
+        invoke_command("peer", "restore", cluster.directory, "a", data.backup)
     cluster.start_node("a")
-    check_data()
+    data.check_replica()
     assert "database_restored" not in [entry["event"] for entry in cluster.read_log("a")]
+
+
+@pytest.mark.parametrize("run_release", FIRST_CURSORS, indirect=True)
+def test_mirror_of_the_release_replays_its_migration(run_release, request):
+    data = ReleaseData(run_release, request, create_note_alliance("ab"))
+    shutil.rmtree(data.cluster.manifest.peers["a"].data_directory)
+
+    data.cluster.start_all_nodes()
+
+    data.check_replica()
+
+
+@pytest.mark.parametrize("run_release", ["683fc72"], indirect=True)  # The earlier release has no standbys.
+@pytest.mark.parametrize("database", ["sqlite", "postgresql"])
+def test_standbys_of_the_release_take_over_after_a_kill(run_release, request, database):
+    alliance = create_note_alliance("ab")
+    alliance.document["peers"]["a"]["standby_count"] = 2
+    data = ReleaseData(run_release, request, alliance, database)
+    cluster = data.cluster
+
+    cluster.start_all_nodes()
+    primary = wait_until_in_sync(cluster)
+    data.check_replica(primary)
+
+    cluster.kill_node(primary)
+    data.check_replica(find_primary(cluster, [name for name in REPLICAS if name != primary]))
