@@ -10,8 +10,9 @@ import json
 import logging
 import re
 from contextlib import closing
-from datetime import UTC, date, datetime
+from datetime import UTC, date, datetime, timedelta, timezone
 from decimal import Decimal
+from itertools import product
 from uuid import UUID
 
 import apsw
@@ -44,6 +45,13 @@ _ORDERED_TYPES = ("integer", "float", "decimal", "date", "timestamp")
 def _parse_timestamp(value):
     instant = datetime.fromisoformat(str(value))
     return instant.astimezone(UTC) if instant.tzinfo else instant.replace(tzinfo=UTC)
+
+
+def list_timestamp_spellings(value):
+    """Return `value` in each format that a generated SQLite column can have."""
+    instant = _parse_timestamp(value)
+    with_offset = instant.astimezone(timezone(timedelta(hours=3)))
+    return [value, instant.replace(tzinfo=None).isoformat(" "), with_offset.isoformat()]
 
 
 _PARSERS = {
@@ -184,15 +192,15 @@ class Comparison:
         else:
             description, run_plain, run_at_peer = self._prepare_statements(route)
         context = f"{route} at {self._dialects}: {description}"
+        actual = run_at_peer()
         try:
             self._plain.execute("BEGIN")
-            expected = run_plain()
+            expected = run_plain(is_refused_at_peer=isinstance(actual, str))
             self._recompute_views()
             self._plain.execute("COMMIT")
         except (*_DATABASE_ERRORS, InvalidStateError) as error:
             expected = error
             self._plain.execute("ROLLBACK")
-        actual = run_at_peer()
         is_refused = isinstance(expected, Exception)
         assert isinstance(actual, str) if is_refused else actual == expected, (
             f"{context}\n{expected=}\n{actual=}"
@@ -244,7 +252,7 @@ class Comparison:
 
         return (
             f"{[each.sql for each in statements]} {parameters}",
-            lambda: [execute_statement(self._plain, statement) for statement in inlined],
+            lambda is_refused_at_peer: [execute_statement(self._plain, statement) for statement in inlined],
             run_in_session
             if route == "sql port"
             else lambda: self._submit_statements("a", statements, parameters),
@@ -284,18 +292,20 @@ class Comparison:
             template = "UPDATE {table} SET {column} = {value} WHERE id = {key}"
             new_rows = [(*old_rows[0][:index], new_rows[0][index], *old_rows[0][index + 1 :])]
 
-        def format_write(table, columns, dialect):
+        def format_write(table, columns, dialect, values):
             literals = [format_literal(value, dialect) for value in values]
             lists = {"columns": ", ".join(columns), "values": ", ".join(literals)}
             return template.format(
                 table=table, key=key, column=columns[index], value=literals[index], **lists
             )
 
-        def run_plain():
-            if new_rows != old_rows:
-                self._plain.execute(
-                    format_write(self._table, [each.name for each in self._shared_columns], self._dialect)
-                )
+        def run_plain(is_refused_at_peer):
+            columns = [each.name for each in self._shared_columns]
+            candidates = self._list_stored_values(values, is_refused_at_peer) if new_rows != old_rows else []
+            self._plain.execute("SAVEPOINT candidate")
+            for stored_values in candidates:
+                self._plain.execute("ROLLBACK TO candidate")
+                self._plain.execute(format_write(self._table, columns, self._dialect, stored_values))
             if execute_statement(self._plain, lookup) != new_rows:
                 raise InvalidStateError("the view does not show the requested row")
             pair = [row[self._increasing_index] for row in old_rows + new_rows if self._increasing_index]
@@ -303,8 +313,24 @@ class Comparison:
                 raise InvalidStateError("the reject rule holds")
             return [1]
 
-        sql = format_write(WRITABLE_VIEW, list(name_columns(view)), self._dialects["b"])
+        sql = format_write(WRITABLE_VIEW, list(name_columns(view)), self._dialects["b"], values)
         return sql, run_plain, lambda: self._submit_statements("b", [Query(sql, [])], {})
+
+    def _list_stored_values(self, values, is_refused_at_peer):
+        """Return the spellings in which `a` may have written the incoming `values`.
+
+        A SQLite member writes a timestamp in its column's format, which only a committed row reveals.
+        """
+        spellings = []
+        for column, value in zip(self._shared_columns, values, strict=True):
+            if self._dialect != "sqlite" or column.type != "timestamp" or value is None:
+                spellings.append([value])
+            elif is_refused_at_peer:
+                spellings.append(list_timestamp_spellings(value))
+            else:
+                sql = f"SELECT {column.name} FROM {self._table} WHERE id = {values[0]}"
+                spellings.append(self._databases["a"].execute(sql).fetchone() or [value])
+        return list(product(*spellings))
 
 
 def run_case(case):
