@@ -1,6 +1,7 @@
 """Known bugs in which one client's request stalls others."""
 
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import closing
 
 import psycopg
 import pytest
@@ -15,7 +16,7 @@ BLOCKED_SECONDS = 2
 def test_slow_statement_of_a_sqlite_session_does_not_delay_an_unrelated_write(start_alliance):
     cluster = start_alliance(create_item_alliance("ab"))
     url = cluster.manifest.peers["a"].sql_url
-    with psycopg.connect(url, autocommit=True) as connection, ThreadPoolExecutor() as pool:
+    with closing(psycopg.connect(url, autocommit=True)) as connection, ThreadPoolExecutor() as pool:
         connection.execute(f"BEGIN; {INCREMENT}1")
         statement = pool.submit(connection.execute, ENDLESS_QUERY)
         wait([statement], timeout=0.5)

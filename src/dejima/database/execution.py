@@ -1,5 +1,6 @@
 """Runs SQL in a trial and collects the locks that it needs."""
 
+import operator
 from collections.abc import Callable, Collection, Container, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
@@ -110,15 +111,20 @@ class SqlExecutor:
         return compiled.claim_runner if (compiled := self._rules.get(sql)) else None
 
     def _compile_statement(
-        self, sql: str, prepare_sql: Callable[[str], Any], run_statement: Callable[[Any, Any], Any]
+        self,
+        sql: str,
+        prepare_sql: Callable[[str], Any],
+        run_statement: Callable[[Any, Any], Any],
+        analyze: Callable[[Callable[[str], Any], str], Any] = operator.call,
     ) -> CompiledStatement:
+        """A rule's analysis does not wait: the event loop must not see a closed SQLite adapter."""
         backend = self.backend
-        text = run_analysis(partial(remove_locking_clauses, dialect=backend.catalog.dialect), sql)
-        prepared = prepare_sql(text)
+        text = analyze(partial(remove_locking_clauses, dialect=backend.catalog.dialect), sql)
+        prepared = analyze(prepare_sql, text)
         read_tables = (
-            run_analysis(backend.list_read_tables, text) if isinstance(backend, ReportsReadTables) else ()
+            analyze(backend.list_read_tables, text) if isinstance(backend, ReportsReadTables) else ()
         )
-        plan = run_analysis(partial(self.planner.compile_statement, reported_tables=read_tables), sql)
+        plan = analyze(partial(self.planner.compile_statement, reported_tables=read_tables), sql)
         if plan.is_query and isinstance(backend, DefersReplay):
             backend.declare_query(prepared, plan.read_plan.tables)
         runner = ClaimRunner(plan, backend, self.claims, prepare_sql, run_statement) if plan.claim else None
@@ -192,8 +198,9 @@ class SqlExecutor:
             if template.plan is None:
                 template.plan = self._compile_statement(
                     template.sql,
-                    partial(run_analysis, backend.prepare_client_statement),
+                    backend.prepare_client_statement,
                     backend.execute_client_statement,
+                    run_analysis,
                 )
         except StatementError as error:
             raise StepError(error.code, error.message, status=Status.INVALID) from None
