@@ -16,3 +16,9 @@ SQLite's own compilation of a `CASE` with 15,000 branches.
 **Cost.** Several thread handoffs per new bulk statement. A transaction with one is not delegated.
 
 **Test.** `tests/database/test_bulk_statements.py`
+
+**Other instances.** A SQLite member's SQL port translated the text on the event loop, and SQLite compiles named parameters in
+quadratic time: with 20,000 of them, a status request waited 3.3 s. The translation now runs in a thread
+(`tests/api/test_bulk_translation.py`), and so does a statement with over 5,000 parameters. That request still waits 1.0 s on a
+loaded machine, presumably while the driver binds the names. Other bulk statements execute in the lane, because in a thread each
+captured row would wait for the interpreter lock.

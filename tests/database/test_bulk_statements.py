@@ -1,14 +1,17 @@
 """The analysis of a long statement lets the event loop run. Function calls stand for time."""
 
 import sys
+from unittest.mock import Mock
 
 import pytest
 
 from dejima.database import waiting
+from dejima.database.interface import Step
 from dejima.sql.catalog import Catalog, Column, Table
 from dejima.sql.names import NameResolver
 from dejima.sql.parsing import parse_statement
 from dejima.sql.tree import exp
+from dejima.transactions import Statement
 
 ITEM_SCHEMA = "CREATE TABLE item (id int PRIMARY KEY, value int); INSERT INTO item VALUES (-1, 0)"
 
@@ -76,3 +79,18 @@ def test_columns_of_a_chain_of_alternatives_are_resolved_with_linear_work():
         return call_count
 
     assert count_calls(400) < 5 * count_calls(100)
+
+
+@pytest.mark.parametrize("database_url", ["sqlite"], indirect=True)
+@pytest.mark.parametrize(("parameter_count", "thread_call_count"), [(5000, 0), (5001, 1)])
+def test_sqlite_compiles_many_parameters_on_another_thread(
+    open_member, monkeypatch, parameter_count, thread_call_count
+):
+    member, parameters = open_member(ITEM_SCHEMA), {f"p{index}": -index for index in range(parameter_count)}
+    sql = f"DELETE FROM item WHERE id IN (:{', :'.join(parameters)})"
+    step = Step(statements=[Statement(sql, parameters)])
+    member.run_steps([step])
+    monkeypatch.setattr(waiting, "run_in_thread", run_in_thread := Mock(wraps=waiting.run_in_thread))
+
+    assert member.run_steps([step]).steps[0].results[0].row_count == 1
+    assert run_in_thread.call_count == thread_call_count

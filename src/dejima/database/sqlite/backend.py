@@ -44,6 +44,8 @@ from dejima.transactions import SHORT_LIMIT_PARAMETER, StatementResult, Status
 
 _PROGRESS_INTERVAL_INSTRUCTIONS = 2000
 _SHORT_TIME_LIMIT_SECONDS = 0.02
+_MAX_INLINE_PARAMETER_COUNT = 5000
+"""SQLite compiles named parameters in quadratic time, and calls no progress handler meanwhile."""
 _CAPTURE_ALLOWANCE_SECONDS = 20e-6
 
 
@@ -323,7 +325,8 @@ class SqliteBackend:
             self.connection.limit(apsw.SQLITE_LIMIT_LENGTH, min(length_limit, statement.max_value_bytes))
         try:
             fetch_rows = partial(self.fetch_rows, statement.sql, parameters, is_client_sql=True)
-            rows = waiting.run_in_thread(fetch_rows) if statement.may_block else fetch_rows()
+            may_block = statement.may_block or len(parameters) > _MAX_INLINE_PARAMETER_COUNT
+            rows = waiting.run_in_thread(fetch_rows) if may_block else fetch_rows()
         finally:
             self._view_writes = None
             if length_limit is not None:
