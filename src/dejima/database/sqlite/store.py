@@ -123,7 +123,7 @@ class SqliteStore:
         connection = self._connection
         connection.config(apsw.SQLITE_DBCONFIG_ENABLE_FKEY, 0)
         try:
-            with self._open_transaction():
+            with self._lift_length_limit(), self._open_transaction():
                 self._index_results()
                 triggers.drop_copies(connection)
                 run_migration(connection, commit.migration, is_first_apply=isinstance(commit, NewMigration))
@@ -149,18 +149,25 @@ class SqliteStore:
 
     def _commit_without_limits(self, commits: Sequence[Commit], position: int, now: float) -> None:
         connection = self._connection
-        # A stored result or feed row may be longer than any value that SQL is allowed to compute.
-        length_limit = connection.limit(apsw.SQLITE_LIMIT_LENGTH, self._apply_length_limit)
         # COMMIT misses the repair of a deferred violation by an operation that bypassed foreign keys.
         connection.config(apsw.SQLITE_DBCONFIG_ENABLE_FKEY, 0)
         # The trial has evaluated each check. Another evaluation may differ, or cover an unchanged column.
         connection.pragma("ignore_check_constraints", True)
         try:
-            self._commit_batch(commits, position, now)
+            with self._lift_length_limit():
+                self._commit_batch(commits, position, now)
         finally:
             connection.pragma("ignore_check_constraints", False)
             connection.config(apsw.SQLITE_DBCONFIG_ENABLE_FKEY, 1)
-            connection.limit(apsw.SQLITE_LIMIT_LENGTH, length_limit)
+
+    @contextmanager
+    def _lift_length_limit(self) -> Iterator[None]:
+        """A stored row, result or feed entry may be longer than any value that a client's SQL may compute."""
+        length_limit = self._connection.limit(apsw.SQLITE_LIMIT_LENGTH, self._apply_length_limit)
+        try:
+            yield
+        finally:
+            self._connection.limit(apsw.SQLITE_LIMIT_LENGTH, length_limit)
 
     def _commit_batch(self, commits: Sequence[Commit], position: int, now: float) -> None:
         execute = self._execute
