@@ -227,8 +227,18 @@ end:
         start_boot()
     }
 #ifdef LOSE_WITNESS_DISK
-    /* A witness's recovery copies the marks of the others, but not their ranges of lost revisions. */
+    /* A witness's recovery copies no range of lost revisions that a copied record names. */
     :: witnesses[0].lost_revisions = 0
+#endif
+#if LOSES_WITNESS_DISK
+    /* While no witness holds a record, it copies the ranges of the others. */
+    :: d_step { is_registered && attempts[0].acceptors == 0 && attempts[0].outcome == UNDECIDED ->
+#ifdef SKIP_RANGE_COPY
+        witnesses[0].lost_revisions = 0
+#else
+        witnesses[0].lost_revisions = witnesses[1].lost_revisions | witnesses[2].lost_revisions
+#endif
+    }
 #endif
     od
 }

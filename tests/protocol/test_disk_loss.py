@@ -1,7 +1,7 @@
 import pytest
 
 from dejima.protocol.messages import Decision, Delta, Vote
-from dejima.protocol.witness_messages import Accept, BallotReply, Promise, Voided, Watch
+from dejima.protocol.witness_messages import Accept, BallotReply, Promise, Register, Voided, Watch
 from dejima.simulation.actions import IncrementCounter, UpdateItem
 from dejima.simulation.log import SimulatedLog
 from dejima.transactions import Status
@@ -62,8 +62,11 @@ def test_hazard_19_vote_that_an_old_disk_lacks_does_not_commit():
     assert scenario.get_values("ab") == [1, 1]
 
 
-def deliver_lost_vote(scenario):
-    """Deliver a vote that b has lost, after w1 has lost its disk too. Return the transaction."""
+def deliver_lost_vote(scenario, *, is_accepted_first):
+    """Let w1 lose its disk after it has voided a vote that b has lost. Return the transaction.
+
+    With `is_accepted_first`, w3 has accepted that vote's commit record by then.
+    """
     participant, witness = scenario.nodes["b"], scenario.nodes["w1"]
     backup = participant.create_backup()
     old_vote = scenario.hold_messages(Vote)
@@ -73,17 +76,33 @@ def deliver_lost_vote(scenario):
     participant.restore_database_and_log(backup)
     participant.start()
     scenario.wait_until(lambda: participant.has_state("ready"))
+    if is_accepted_first:
+        early_accepts = scenario.hold_messages(Accept, receiver="w1")
+        scenario.release_messages(old_vote)
+        scenario.wait_for_message(BallotReply, sender="w3")
+    scenario.hold_messages(Register, receiver="w1")
     witness.restore_log(SimulatedLog())
     witness.start()
     scenario.wait_until(lambda: not witness.node.is_recovering)
 
-    scenario.release_messages(old_vote)
+    scenario.release_messages(early_accepts if is_accepted_first else old_vote)
     return transaction
+
+
+def test_witness_that_lost_its_disk_still_voids_a_lost_vote():
+    scenario = LayoutScenario("ab")
+
+    deliver_lost_vote(scenario, is_accepted_first=False)
+    scenario.run_for(30.0)
+
+    assert scenario.list_messages(Voided) and scenario.nodes["b"].has_state("ready")
+    assert scenario.get_values("a") == scenario.get_values("b")
+    scenario.heal_and_check()
 
 
 def test_peer_is_fenced_by_the_commit_of_a_lost_vote_that_a_witness_forgot_to_void():
     scenario = LayoutScenario("ab")
-    participant, transaction = scenario.nodes["b"], deliver_lost_vote(scenario)
+    participant, transaction = scenario.nodes["b"], deliver_lost_vote(scenario, is_accepted_first=True)
     scenario.wait_until(lambda: participant.has_state("fenced"))
     assert transaction.status is Status.PENDING
 

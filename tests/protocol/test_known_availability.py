@@ -13,11 +13,11 @@ from tests.protocol.test_vouching import WITNESSES, commit_write, crash_nodes
 RECOVERY_SECONDS = 30.0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the witness forgets that it voided the vote")
-def test_lost_vote_does_not_commit_after_a_witness_loses_its_disk():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the witness may have accepted the record")
+def test_lost_vote_that_one_witness_accepted_does_not_commit_after_another_loses_its_disk():
     scenario = LayoutScenario("ab")
 
-    deliver_lost_vote(scenario)
+    deliver_lost_vote(scenario, is_accepted_first=True)
     scenario.run_for(RECOVERY_SECONDS)
 
     assert scenario.get_values("a") == scenario.get_values("b")

@@ -213,6 +213,8 @@ class RecoverReply(_Message, tag=61):
     logs: dict[str, DecisionLog]
     marks: dict[str, PeerMark]
     is_recovering: bool
+    lost_revisions: dict[str, list[tuple[int, int]]] = {}
+    """By peer, the open intervals of revisions that the sender has promised not to accept."""
 
 
 WitnessMessage = (

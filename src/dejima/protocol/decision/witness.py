@@ -53,6 +53,8 @@ class Witness:
                 self.store.add_record(record)
         self._deferred_losses: set[tuple[str, tuple[int, int]]] = set()
         """Peers' lost revisions. A recovery may still copy a chosen record that names one of them."""
+        self._copied_losses: set[tuple[str, tuple[int, int]]] = set()
+        """Those that only other members have stored. This witness may have lost the same promise."""
         self._merged_from: dict[str, bool] = {}
         """For each member whose state was merged, whether it had finished its own recovery."""
         self._notified_peers: set[str] = set()
@@ -170,7 +172,7 @@ class Witness:
             if self.store.names_lost_revision(cast.record):
                 self._send_when_durable(sender, witness_messages.Voided(coordinator, number))
                 return
-            for peer, (low, high) in self._deferred_losses:
+            for peer, (low, high) in self._deferred_losses | self._copied_losses:
                 if low < cast.record.revisions.get(peer, 0) < high:
                     return
         if (
@@ -283,7 +285,9 @@ class Witness:
         state, stamp = self.store.create_checkpoint(), self._stamp
         self._send_when_durable(
             sender,
-            witness_messages.RecoverReply(stamp.incarnations, state.logs, state.marks, stamp.is_recovering),
+            witness_messages.RecoverReply(
+                stamp.incarnations, state.logs, state.marks, stamp.is_recovering, state.lost_revisions
+            ),
         )
 
     def _handle_recover_reply(self, sender: str, reply: witness_messages.RecoverReply) -> None:
@@ -303,6 +307,7 @@ class Witness:
         if reported < own or not self._stamp.is_recovering or sender in self._merged_from:
             return
         self.store.merge_state(reply.logs, reply.marks)
+        self._copied_losses.update(self.store.list_unknown_losses(reply.lost_revisions))
         self._outbox.log(self.store.create_checkpoint())
         self._merged_from[sender] = not reply.is_recovering
         self._update_recovery()
@@ -312,9 +317,12 @@ class Witness:
         is_recovered = sum(merged.values()) >= self._majority or len(merged) == len(self._members) - 1
         self._stamp = replace(self._stamp, is_recovering=not is_recovered)
         if is_recovered:
-            for peer, lost_revisions in sorted(self._deferred_losses):
+            # A record in a copied interval may have been chosen, with a vote that this disk has lost.
+            losses = {loss for loss in self._copied_losses if not self.store.has_record_within(*loss)}
+            for peer, lost_revisions in sorted(self._deferred_losses | losses):
                 self._store_record(PeerMarked(peer, PeerMark(), lost_revisions))
             self._deferred_losses.clear()
+            self._copied_losses.clear()
         self._is_starting = True
         if self.is_serving():
             for peer in self._list_peers():

@@ -1,6 +1,7 @@
 """A witness's durable state: Paxos ballots per attempt, and a high-water mark per peer."""
 
 from collections import defaultdict
+from operator import itemgetter
 
 from msgspec.structs import replace
 
@@ -37,7 +38,8 @@ class WitnessStore:
             case PeerMarked(peer, mark, lost_revisions):
                 self._merge_mark(peer, mark)
                 if lost_revisions and lost_revisions not in self._lost_revisions.get(peer, ()):
-                    self._lost_revisions[peer] = [*self._lost_revisions.get(peer, ()), lost_revisions]
+                    ranges = [*self._lost_revisions.get(peer, ()), lost_revisions]
+                    self._lost_revisions[peer] = sorted(ranges, key=itemgetter(1))
             case WitnessCheckpoint(logs, marks, lost_revisions_by_peer):
                 self.logs = defaultdict(DecisionLog, _copy_logs(logs))
                 self.marks = defaultdict(PeerMark, {peer: replace(mark) for peer, mark in marks.items()})
@@ -61,6 +63,21 @@ class WitnessStore:
             if ranges and revision < ranges[-1][1] and any(low < revision < high for low, high in ranges):
                 return True
         return False
+
+    def list_unknown_losses(
+        self, lost_revisions: dict[str, list[tuple[int, int]]]
+    ) -> list[tuple[str, tuple[int, int]]]:
+        """Return each (peer, interval) of `lost_revisions` that this witness has not stored."""
+        return [
+            (peer, interval)
+            for peer, intervals in lost_revisions.items()
+            for interval in set(intervals).difference(self._lost_revisions.get(peer, ()))
+        ]
+
+    def has_record_within(self, peer: str, interval: tuple[int, int]) -> bool:
+        """Return whether an accepted commit record names a revision of `peer` in the open `interval`."""
+        records = (entry.record for log in self.logs.values() for entry in log.ballots.values())
+        return any(record and interval[0] < record.revisions.get(peer, 0) < interval[1] for record in records)
 
     def merge_state(self, logs: dict[str, DecisionLog], marks: dict[str, PeerMark]) -> None:
         """Take on another witness's promises and values, which may replace ones that this disk lost."""
