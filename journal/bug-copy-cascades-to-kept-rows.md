@@ -17,6 +17,4 @@ The preview uses the copy's two checks, writes rows together that fail singly, a
 **Cost.** A resynchronization tries each deletion of a row that two groups share singly. It stays fenced, and names the row, where it
 formerly converged by deleting and inserting it. The preview holds one partner's differences in memory.
 
-**Open.** A key that changed after the backup is still a deletion and an insertion. No member keeps which old key became which new one.
-
 **Tests.** `tests/protocol/test_copy_cascades.py`, `tests/operations/test_replacement_preview.py`

@@ -11,6 +11,7 @@ from tests.support.alliances import create_note_alliance
 from tests.support.clusters import wait_until
 from tests.support.deployments import invoke_command
 from tests.support.load import submit_continuously
+from tests.support.storage import list_storage_parts
 
 INCREMENT = "UPDATE item SET value = value + 1 WHERE id = 1"
 SELECT_NOTES = "SELECT body FROM note ORDER BY id"
@@ -149,6 +150,31 @@ def test_postgresql_peer_without_its_log_resynchronizes(start_alliance):
     cluster.commit_when_available("b", INCREMENT)
     assert cluster.query_rows("a", "SELECT value, body FROM item JOIN note USING (id)") == [(2, "kept")]
     cluster.assert_copies_equal()
+
+
+@pytest.mark.parametrize("postgresql_peers", [(), ("a", "b")], indirect=True)
+def test_resynchronization_keeps_the_private_column_of_a_row_whose_key_changed(start_alliance, tmp_path):
+    alliance = create_note_alliance("ab", mirror="none")
+    alliance.schemas["a"] += "ALTER TABLE item ADD label TEXT; UPDATE item SET label = 'of ' || id;"
+    cluster = start_alliance(alliance)
+    parts = list_storage_parts(cluster, "a")
+    cluster.stop_node("a")
+    backup = parts["database"].save_copy(tmp_path / "backup")
+    cluster.start_node("a")
+    cluster.commit_when_available("b", "UPDATE item SET id = 21, value = 5 WHERE id = 1")
+    cluster.commit_transaction("a", "UPDATE item SET id = 22 WHERE id = 2")
+    cluster.kill_node("a")
+    parts["database"].restore_copy(backup)
+    parts["log"].restore_copy(None)
+    with pytest.raises(DejimaError, match="a is fenced"):
+        cluster.start_node("a")
+    cluster.stop_node("a")
+
+    invoke_command("peer", "resynchronize", cluster.directory, "a")
+    cluster.start_node("a")
+
+    query = "SELECT id, value, label FROM item WHERE id < 3 OR id > 10 ORDER BY id"
+    assert cluster.query_rows("a", query) == [(21, 5, "of 1"), (22, 0, "of 2")]
 
 
 def test_hazard_38_keys_outlive_the_disk_and_a_key_rotation_but_not_the_secret(start_alliance):

@@ -106,7 +106,6 @@ def test_resynchronization_deletes_rows_that_two_groups_have_lost():
     assert scenario.select_rows("b", COUNT_SQL) == [(0, 0, ROW_COUNT + 1)]
 
 
-@pytest.mark.xfail(strict=True, reason="The source keeps no history of key updates.")
 def test_resynchronization_keeps_the_private_columns_of_a_row_whose_key_changed():
     scenario = resynchronize_after(
         "UPDATE leg SET id = 1000 WHERE id = 1", create_share("legs", "entry", "leg")

@@ -98,6 +98,8 @@ class Accepted(Struct, gc=False):
     """By group, the markers of the key updates that `client_operations` have as deletions and insertions."""
     completing_groups: dict[str, tuple[str, ...]] | None = None
     """Like `awaited_groups`, for the tables whose missing input could hide or alter the changed rows."""
+    key_updates: dict[str, list[RowChange]] | None = None
+    """With `chunks`, the markers of the first key updates of each group, incoming ones included."""
     refusal: ClassVar[None] = None
 
     def get_net_changes(self) -> dict[str, list[RowChange]]:

@@ -397,6 +397,8 @@ class CopyChunk(_Message, tag=33):
     timestamp: int = 0
     members: tuple[str, ...] = ()
     """Of the sender's definition, if `state` is `MISMATCHED`."""
+    former_keys: list[tuple[tuple[str, Row], list[Row]]] = []
+    """For a resynchronization, the earlier keys of some of `rows`. See `find_former_keys`."""
 
 
 class ReleaseRequest(_Message, tag=36):

@@ -1,11 +1,13 @@
 """A participant's open attempts, and the effects of their transitions: records, order and locks."""
 
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 from itertools import takewhile
 
 import msgspec
 
+from dejima.changes import RowChange
 from dejima.database.interface import MISPREDICTED, Accepted, Commit, Refused
 from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
@@ -13,6 +15,7 @@ from dejima.protocol.attempts.participant_state import Execution, Failure, Parti
 from dejima.protocol.attempts.prepared_sessions import PrepareCallback, SessionPreparer
 from dejima.protocol.clock import Clock
 from dejima.protocol.decision.fencing import Fencing
+from dejima.protocol.former_keys import list_client_results, list_entries
 from dejima.protocol.identifiers import AttemptId, format_attempt_id
 from dejima.protocol.locks import LockTable
 from dejima.protocol.membership.roster import Roster
@@ -64,7 +67,7 @@ class AttemptTable:
         participation.may_be_prepared = header.coordinator == self._roster.name
         for record in records.values():
             outcomes = {}
-            for key, encoded in record.commit.results:
+            for key, encoded in list_client_results(record.commit):
                 stored = decode_result(encoded)
                 transaction = self._transactions.by_key.get(key)
                 if transaction is None:
@@ -114,6 +117,7 @@ class AttemptTable:
         )
         assert execution is not None
         commit, outcomes = _build_commit(participation, execution, attempt_id)
+        commit.results += list_entries(self._fencing.position_key, _iterate_changes(participation, execution))
         proposal = self._order.create_proposal(header.timestamp, lead_seconds)
         if participation.revisions or participation.predecessors:
             proposal = max(proposal, self.get_min_proposal(participation))
@@ -342,6 +346,16 @@ def _collect_key_digests(participation: ParticipantState, execution: Execution) 
         if isinstance(execution.results.get(index), Accepted) and not (batch and index in batch.probes):
             digests[origin] = digests.get(origin, b"") + digest
     return digests
+
+
+def _iterate_changes(
+    participation: ParticipantState, execution: Execution
+) -> Iterator[tuple[str, Sequence[RowChange]]]:
+    """Yield each group with its changes, for the steps that `execution` commits."""
+    batch = participation.header.batch
+    for index, result in execution.results.items():
+        if isinstance(result, Accepted) and not (batch and index in batch.probes):
+            yield from (result.key_updates or result.get_net_changes()).items()
 
 
 def _build_commit(

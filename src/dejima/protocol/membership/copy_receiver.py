@@ -1,7 +1,8 @@
 """Makes this member's view show another member's rows, through its putbacks, one chunk at a time."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
 from dataclasses import dataclass
+from functools import partial
 from random import Random
 
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.locks import PEER_LOCK, LockOwner, LockTable
 from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT, KeyQueue
+from dejima.protocol.membership.key_updates import KeyUpdates, describe_key_update
 from dejima.protocol.membership.plan import PROPOSED_SUFFIX
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.tracking import COPY_ID, TrackedCopy, Tracker
@@ -55,6 +57,7 @@ class RowWriter:
         self.postponed_keys: list[TableKey] = []
         """Deletions to request again after all other keys."""
         self._ever_postponed_keys: set[TableKey] = set()
+        self.key_updates = KeyUpdates()
 
     def write_rows(self, copy: TrackedCopy, *, is_join: bool, has_peer_lock: bool) -> bool:
         """Continue with `rows`, and return whether all are applied or refused.
@@ -77,19 +80,25 @@ class RowWriter:
         lock_holders = self._locks.list_peer_lock_holders() if has_peer_lock else []
         own_rows = yield ReadSharedRows(view, [row[:2] for row in rows])
         pairs = zip(rows, own_rows or (), strict=False)
-        changes = [(table, key, own_row, row) for (table, key, row), own_row in pairs if own_row != row]
+        differences = [(table, key, own_row, row) for (table, key, row), own_row in pairs if own_row != row]
+        found_changes = yield from self.key_updates.add_updates(view, differences)
+        changes = found_changes or []
         # A step with `replay` is this member's own write, to which no `reject` rule applies.
         step = Step(replay=None if is_join else [], incoming=[(view, changes)])
         [trial] = yield RunTrials([TrialRequest([step])])
         view_changes = self._tracker.split_changes([step], trial, is_copy=True)
         is_valid = not (
-            own_rows is None or self.is_stopped or self._history.is_stale(trial.locks, position, {})
+            own_rows is None
+            or found_changes is None
+            or self.key_updates.ambiguity
+            or self.is_stopped
+            or self._history.is_stale(trial.locks, position, {})
         )
         if not (is_valid and self._acquire_locks(trial.locks, lock_holders)):
             self._is_blocked = True
         elif refusal := describe_refusal(trial, is_join):
-            self._handle_refusal(len(rows), refusal)
-        elif refusal := describe_lost_row(trial, view, view_changes, self._tracker.is_absent_at_source):
+            self._handle_refusal(len(rows), describe_key_update(view, changes) + refusal)
+        elif refusal := describe_lost_row(trial, view, view_changes, partial(self._is_absent, view, changes)):
             if not self._postpone_deletions(rows):
                 self._handle_refusal(len(rows), refusal)
         else:
@@ -104,6 +113,20 @@ class RowWriter:
                 entry = QueuedCommit(commit, trial.locks, self._finish_chunk, None, view_changes)
                 return self._apply_queue.enqueue_local(entry)
         self._finish_chunk()
+
+    def _is_absent(self, view: str, changes: list[RowChange], name: str, key: TableKey) -> bool:
+        """Return whether the source lacks `key` in the view `name`. It lacks the old keys of `changes`."""
+        is_updated = (
+            name == view and key in self.key_updates.new_keys and any(each[:2] == key for each in changes)
+        )
+        return is_updated or self._tracker.is_absent_at_source(name, key)
+
+    def add_chunk(self, chunk: CopyChunk, tables: Container[str]) -> None:
+        """Take the rows of `chunk`, once all earlier ones are written."""
+        updated_keys, self.key_updates.former_keys = self.key_updates.new_keys, dict(chunk.former_keys)
+        self.rows += [
+            row for row in chunk.rows if row[0] in tables and (row[2] or row[:2] not in updated_keys)
+        ]
 
     def _acquire_locks(self, locks: LockSet, peer_lock_holders: list[LockOwner]) -> bool:
         if any(holder.held_locks for holder in peer_lock_holders):
@@ -195,7 +218,7 @@ class CopyReceiver:
         expected = (self.source, self._request.session, self._request.sequence)
         if self.chunk is None and (sender, chunk.session, chunk.sequence) == expected:
             self.chunk = chunk
-            self.writer.rows += [row for row in chunk.rows if row[0] in self.queue.copy.tables]
+            self.writer.add_chunk(chunk, self.queue.copy.tables)
             if chunk.sequence == 0 and chunk.state is CopyState.RUNNING:
                 self.were_digests_equal = not chunk.ranges
                 self.queue.add_ranges(self._scans, chunk.ranges)

@@ -1,18 +1,19 @@
 """Sends a joining or resynchronizing member the current state of every row in which it may differ."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
-from functools import partial
+from dataclasses import dataclass, field
 
 from msgspec import msgpack
 
 from dejima.changes import Row
-from dejima.database.jobs import ReadSharedRows
+from dejima.database.jobs import Procedure, ReadSharedRows
 from dejima.database.ranges import SUBRANGE_COUNT, KeyRanges, list_different_residues
 from dejima.database.scans import ScanRunner, TableKey
 from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
+from dejima.protocol.decision.fencing import Fencing
+from dejima.protocol.former_keys import find_former_keys
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.membership.groups import Groups
@@ -36,6 +37,8 @@ class _Session:
     is_reading: bool = False
     rows: list[tuple[str, Row, Row | None]] | None = None
     """Read for the next chunk."""
+    former_keys: dict[TableKey, list[Row]] = field(default_factory=dict)
+    """Of `rows`."""
 
 
 class CopySource:
@@ -45,6 +48,7 @@ class CopySource:
         outbox: Outbox,
         jobs: JobQueue,
         scans: ScanRunner,
+        fencing: Fencing,
         groups: Groups,
         order: TimestampOrder,
         attempts: AttemptTable,
@@ -55,6 +59,7 @@ class CopySource:
         self._outbox = outbox
         self._jobs = jobs
         self._scans = scans
+        self._fencing = fencing
         self._groups = groups
         self._order = order
         self._attempts = attempts
@@ -122,25 +127,26 @@ class CopySource:
             return chunk
         if session.rows is None and (keys := queue.take_keys()):
             session.is_reading = True
-            self._jobs.submit_job(
-                ReadSharedRows(queue.copy.view, keys), partial(self._add_rows, session, queue, keys)
-            )
+            self._jobs.run_procedure(self._read_rows(session, queue, keys))
             return None
         chunk.rows, session.rows = session.rows or [], None
+        chunk.former_keys, session.former_keys = list(session.former_keys.items()), {}
         if queue.is_drained():
             chunk.state = CopyState.DRAINED
         return chunk if chunk.rows or queue.is_drained() else None
 
-    def _add_rows(
-        self, session: _Session, queue: KeyQueue, keys: list[TableKey], rows: list[Row | None] | None
-    ) -> None:
-        session.is_reading, session.rows, byte_count = False, [], 0
-        queue.has_read_error |= rows is None
+    def _read_rows(self, session: _Session, queue: KeyQueue, keys: list[TableKey]) -> Procedure[None]:
+        view, chunk_rows, byte_count = queue.copy.view, [], 0
+        rows: list[Row | None] | None = yield ReadSharedRows(view, keys)
         for key, row in zip(keys, rows or (), strict=False):
             if byte_count < _MAX_CHUNK_BYTES:
-                session.rows.append((*key, row))
+                chunk_rows.append((*key, row))
                 byte_count += len(msgpack.encode(row))
-        queue.keys.update(dict.fromkeys(keys[len(session.rows) :]))
+        row_keys = [] if session.request.is_proposed else [row[:2] for row in chunk_rows if row[2]]
+        former_keys = yield from find_former_keys(self._fencing.position_key, view, row_keys)
+        queue.has_read_error |= rows is None or former_keys is None
+        session.is_reading, session.rows, session.former_keys = False, chunk_rows, former_keys or {}
+        queue.keys.update(dict.fromkeys(keys[len(chunk_rows) :]))
 
     def _end_session(self, sender: str, request: CopyRequest, state: CopyState) -> None:
         session = self.sessions.pop((sender, request.session), None)

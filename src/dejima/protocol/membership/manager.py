@@ -97,7 +97,9 @@ class Reconfiguration:
         )
         create_writer = partial(RowWriter, roster, jobs, history, locks, apply_queue, tracker)
         self._receivers = receivers = Receivers(clock, outbox, random, scans, create_writer)
-        self._source = CopySource(clock, outbox, jobs, scans, groups, order, attempts, self._find_copy)
+        self._source = CopySource(
+            clock, outbox, jobs, scans, fencing, groups, order, attempts, self._find_copy
+        )
         self._switches = switches = Switches(
             roster, clock, outbox, fencing, groups, locks, attempts, participant, coordinator, receivers
         )

@@ -137,6 +137,10 @@ class Resynchronizer:
         if receiver is None:
             if (copy := self._get_copy(name)).digests is not None:
                 self._receivers.start_copy(name, state.fingerprint, copy, source, is_proposed=False)
+        elif ambiguity := receiver.writer.key_updates.ambiguity:
+            self._end_pass(name, receiver)
+            remedy = "restore the backup again, give that row its current key there, and repeat it"
+            self._fencing.fence_peer(f"resynchronization failed: {ambiguity}; {remedy}")
         elif receiver.were_digests_equal or receiver.is_caught_up:
             self._end_pass(remaining_groups.pop(), receiver)
             self._difference_counts[-1] += not receiver.were_digests_equal

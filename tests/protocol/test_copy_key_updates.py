@@ -1,0 +1,125 @@
+"""A resynchronization repeats the key updates that followed the backup, so rows keep their private data."""
+
+import pytest
+
+from dejima.transactions import Status
+from tests.protocol.scenarios import SqlAction, create_rule_scenario
+from tests.protocol.test_copy_cascades import COLUMN_NAMES, create_share
+
+SCHEMA = """CREATE TABLE ride (id INTEGER PRIMARY KEY, parent_id INTEGER, driver_id INTEGER, note TEXT);
+    CREATE TABLE payment (id INTEGER PRIMARY KEY,
+        ride_id INTEGER REFERENCES ride ON UPDATE CASCADE ON DELETE CASCADE);
+    CREATE INDEX payment_by_ride ON payment (ride_id);
+    WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {row_count})
+        INSERT INTO ride SELECT i, 0, 0, 'of ' || i FROM n;
+    INSERT INTO payment SELECT id, id FROM ride;"""
+RIDES_SQL = "SELECT ride.id, note, payment.id FROM ride LEFT JOIN payment ON ride_id = ride.id ORDER BY 1"
+RIDES = create_share("rides", "entry", "ride")
+SECOND = (2, "of 2", 2)
+
+
+def run_after_backup(statements, *, origin="a", row_count=2, shares=(RIDES,), earlier=(), schema=""):
+    """Return the scenario, and a backup of b that precedes `statements`, each of which is a transaction."""
+    peers = dict.fromkeys("ab", (SCHEMA.format(row_count=row_count) + schema, *shares))
+    scenario = create_rule_scenario(columns=COLUMN_NAMES, **peers)
+
+    def commit_statements(texts):
+        for text in texts:
+            transaction = scenario.submit_transaction(origin, *map(SqlAction, text.split(";")))
+            assert scenario.wait_for_status(transaction) is Status.COMMITTED
+
+    commit_statements(earlier)
+    backup = scenario.nodes["b"].create_backup()
+    commit_statements(statements)
+    return scenario, backup
+
+
+def resynchronize_peer(scenario, backup):
+    """Return the rides of b, or why it is fenced."""
+    peer = scenario.nodes["b"]
+    peer.restore_database_and_log(backup)
+    peer.resynchronize()
+    scenario.wait_until(lambda: peer.has_state("ready") or peer.has_state("fenced"), timeout=60.0)
+    return scenario.select_rows("b", RIDES_SQL) if peer.has_state("ready") else repr(peer.get_status())
+
+
+def change_key(old_key, new_key):
+    return f"UPDATE ride SET id = {new_key} WHERE id = {old_key}"
+
+
+def insert_ride(key):
+    return f"INSERT INTO ride (id) VALUES ({key})"
+
+
+@pytest.mark.parametrize("origin", "ab")
+@pytest.mark.parametrize(
+    ("statements", "expected_rides"),
+    [
+        (["UPDATE ride SET id = 7, driver_id = 3 WHERE id = 1"], [SECOND, (7, "of 1", 1)]),
+        ([change_key(1, 7), change_key(7, 8), change_key(8, 9)], [SECOND, (9, "of 1", 1)]),
+        ([change_key(1, 7), change_key(7, 1)], [(1, "of 1", 1), SECOND]),
+        ([change_key(1, 7), "DELETE FROM ride WHERE id = 7"], [SECOND]),
+        (["DELETE FROM ride WHERE id = 1", insert_ride(7)], [SECOND, (7, None, None)]),
+    ],
+)
+def test_row_keeps_its_private_data_under_its_last_key(origin, statements, expected_rides):
+    assert resynchronize_peer(*run_after_backup(statements, origin=origin)) == expected_rides
+
+
+def test_key_update_before_the_backup_moves_no_other_row():
+    earlier = [change_key(1, 7), "DELETE FROM ride WHERE id = 7", change_key(2, 1)]
+
+    rides = resynchronize_peer(*run_after_backup([insert_ride(7)], earlier=earlier))
+
+    assert rides == [(1, "of 2", 2), (7, None, None)]
+
+
+@pytest.mark.parametrize("origin", "ab")
+@pytest.mark.parametrize("row_count", [300, 1200])
+def test_many_rows_of_two_groups_keep_their_private_data(origin, row_count):
+    shares = RIDES, create_share("others", "entry", "ride", "id % 2 = 0")
+    statements = ["UPDATE ride SET id = id + 10000"]
+
+    rides = resynchronize_peer(
+        *run_after_backup(statements, origin=origin, row_count=row_count, shares=shares)
+    )
+
+    assert rides == [(key + 10000, f"of {key}", key) for key in range(1, row_count + 1)]
+
+
+def test_key_update_outlasts_a_restart_of_the_source():
+    scenario, backup = run_after_backup([change_key(1, 7)])
+
+    scenario.restart_node("a")
+
+    assert resynchronize_peer(scenario, backup) == [SECOND, (7, "of 1", 1)]
+
+
+def test_peer_is_fenced_if_two_rows_have_had_the_key():
+    status = resynchronize_peer(*run_after_backup([change_key(1, 7), insert_ride(1), change_key(1, 8)]))
+
+    assert "have both had key [1]" in status
+
+
+def test_row_stays_if_its_key_update_is_refused():
+    schema = """CREATE TABLE hold (id INTEGER PRIMARY KEY REFERENCES ride ON DELETE CASCADE);
+        INSERT INTO hold VALUES (1);"""
+    scenario, backup = run_after_backup([], schema=schema)
+    for origin, sql in (("a", "DELETE FROM hold"), ("b", "DELETE FROM hold"), ("a", change_key(1, 7))):
+        transaction = scenario.submit_transaction(origin, SqlAction(sql))
+        assert scenario.wait_for_status(transaction) is Status.COMMITTED
+
+    assert "key [1] of rides_entry has become [7]" in resynchronize_peer(scenario, backup)
+    assert scenario.select_rows("b", RIDES_SQL) == [(1, "of 1", 1), SECOND]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the last update to each key is stored")
+@pytest.mark.parametrize(
+    ("statements", "expected_rides"),
+    [
+        ([change_key(1, 7), change_key(7, 8), change_key(8, 7)], [SECOND, (7, "of 1", 1)]),
+        ([change_key(1, 7), insert_ride(1)], [(1, None, None), SECOND, (7, "of 1", 1)]),
+    ],
+)
+def test_row_keeps_its_private_data_if_a_key_is_used_again(statements, expected_rides):
+    assert resynchronize_peer(*run_after_backup(statements)) == expected_rides
