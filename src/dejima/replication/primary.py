@@ -99,6 +99,18 @@ class Primary(Replicator[StandbyLink]):
         while self._has_unlisted_replica or not all(link.has_log for link in self._required):
             await asyncio.sleep(TICK_SECONDS / 5)
 
+    async def check_not_replaced(self) -> None:
+        """Raise `ReplacedError` if another replica has taken over. It is for use before `has_database`."""
+        if not self.is_provisional:
+            if (await self._register.peek_configuration()).epoch != self.epoch:
+                await self._validate_epoch()
+            return
+        for link in list(self._in_sync):  # One that takes over, or follows another, closes this connection.
+            try:
+                await asyncio.to_thread(link.client.describe_log)
+            except MirrorUnavailableError as error:
+                raise ReplacedError(f"replica {link.index} no longer grants the provisional epoch") from error
+
     def release_standbys(self) -> None:
         """Let a standby take over at once."""
         for sender in self._keep_alive_senders.values():

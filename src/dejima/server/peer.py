@@ -84,7 +84,7 @@ async def start_peer(
         await primary.replicate_log()
         if primary.database_path is None:
             primary.start_task(watch_database_server(primary, launch.database_url, storage.managed_database))
-    recovery = await storage.retry_while_unavailable(partial(storage.recover_database, primary))
+    recovery = await storage.retry_while_unavailable(partial(storage.recover_database, primary), primary)
     managed_database = resources.enter_context(closing(storage.managed_database))
     scans = resources.enter_context(closing(ChildScanRunner(launch.database_url, managed_database)))
 

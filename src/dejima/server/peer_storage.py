@@ -64,6 +64,8 @@ class PeerStorage:
         self._identity = identity
         self._is_standby = is_standby
         self._ends_other_writers = False
+        self._unknown_prepared_ids: set[str] = set()
+        """Prepared before the last check that this replica is the primary, and so not by a successor."""
         self._is_database_known = False
         """`managed_database` has been opened, so any later adapter must have its position."""
         self._written_history: TimelineHistory | None = None
@@ -179,6 +181,11 @@ class PeerStorage:
             ):
                 copy = select_replay_copy(self.local, self.mirror, database.position)
                 transaction_ids.difference_update(list_live_transactions(copy, database.position))
+                if self._ends_other_writers and not transaction_ids <= self._unknown_prepared_ids:
+                    self._unknown_prepared_ids = transaction_ids
+                    raise DatabaseUnavailableError(
+                        "the log lacks prepared transactions; checking that no other replica has taken over"
+                    )
                 adapter.discard_prepared(transaction_ids)
             cleanup.pop_all()
         return database
@@ -240,8 +247,13 @@ class PeerStorage:
     def create_header(self, read_time: Callable[[], float]) -> LogHeader:
         return LogHeader(self.history, self._table_versions, read_time())
 
-    async def retry_while_unavailable(self, operation: Callable[[], _Result]) -> _Result:
-        """Wait for a database server, and for a mirror process, which tells whether the disk is current."""
+    async def retry_while_unavailable(
+        self, operation: Callable[[], _Result], primary: Primary | None = None
+    ) -> _Result:
+        """Wait for a database server, and for a mirror process, which tells whether the disk is current.
+
+        Raise `ReplacedError` if `primary` is replaced meanwhile, because its successor has the same server.
+        """
         last_cause = ""
         while True:
             try:
@@ -255,6 +267,8 @@ class PeerStorage:
                     event = "mirror_unavailable" if is_mirror else "database_unavailable"
                     logger.warning(event, extra={"cause": last_cause})
                 await asyncio.sleep(RETRY_SECONDS)
+                if primary is not None and self._database_path is None:
+                    await primary.check_not_replaced()
 
     def _open_adapter(self, alliance: Alliance, config: PeerConfig) -> Database:
         for listener in self.open_listeners:
