@@ -32,6 +32,8 @@ CREATE FUNCTION add_note(int) RETURNS int LANGUAGE sql AS 'INSERT INTO note VALU
 CREATE FUNCTION add_cache(int) RETURNS void LANGUAGE sql AS 'INSERT INTO cache VALUES ($1)';
 CREATE FUNCTION get_value(int) RETURNS bigint STABLE LANGUAGE plpgsql
     AS 'BEGIN RETURN (SELECT value FROM item WHERE id = $1); END';
+CREATE FUNCTION hold_cursor(text) RETURNS void LANGUAGE plpgsql
+    AS $$ BEGIN EXECUTE 'DECLARE held CURSOR WITH HOLD FOR ' || $1; END $$;
 CREATE PROCEDURE commit_note() LANGUAGE plpgsql AS 'BEGIN INSERT INTO note VALUES (99); COMMIT; END';
 CREATE SCHEMA archive;
 CREATE TABLE archive.item (id int PRIMARY KEY, value bigint) PARTITION BY RANGE (id);

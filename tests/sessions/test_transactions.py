@@ -146,7 +146,7 @@ def test_session_that_blocks_another_member_is_aborted(cluster, connect, sql):
 
 def test_held_cursor_cannot_write_after_the_vote(cluster, connect):
     connection = connect()
-    connection.execute(f"BEGIN; {INCREMENT}; DECLARE held CURSOR WITH HOLD FOR SELECT add_note(1)")
+    connection.execute(f"BEGIN; {INCREMENT}; SELECT hold_cursor('SELECT add_note(1)')")
     with pytest.raises(psycopg.errors.TransactionResolutionUnknown, match="rows are committed"):
         connection.execute("COMMIT")
     assert (get_values(cluster), get_result(connection, "TABLE note")) == ((100, 100, 100), [])
@@ -157,7 +157,7 @@ def test_hazard_49_backend_that_ends_during_its_commit_leaves_the_change_once(cl
     connection = connect()
     process_id = connection.info.backend_pid
     connection.execute(f"BEGIN; {INCREMENT}; INSERT INTO note VALUES (1)")
-    connection.execute("DECLARE held CURSOR WITH HOLD FOR SELECT pg_sleep(0.9)")
+    connection.execute("SELECT hold_cursor('SELECT pg_sleep(0.9)')")
     condition = "wait_event = 'PgSleep'" if phase == "commit" else "query LIKE 'RELEASE%'"
     terminate = (
         f"SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid = {process_id} AND {condition}"

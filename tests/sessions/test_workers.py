@@ -80,7 +80,7 @@ def test_decided_commit_of_a_lost_worker_is_applied_once(cluster, connect, fault
     connection = connect()
     worker = find_worker(cluster, connection)
     connection.execute("BEGIN; UPDATE item SET value = value + 1 WHERE id = 1")
-    connection.execute("DECLARE held CURSOR WITH HOLD FOR SELECT pg_sleep(0.9)")
+    connection.execute("SELECT hold_cursor('SELECT pg_sleep(0.9)')")
     with ThreadPoolExecutor() as pool:
         commit = pool.submit(connection.execute, "COMMIT")
         wait_until_sleeping(cluster)

@@ -79,6 +79,7 @@ class Committer:
             )
         if transaction.migration is not None:
             return await self._commit_migration(transaction, transaction.migration)
+        await transaction.fill_held_cursors()
         if (
             transaction.has_effect
             and not transaction.exempt_table

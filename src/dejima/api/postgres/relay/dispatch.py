@@ -29,6 +29,7 @@ from dejima.api.postgres.relay.transaction import Transaction
 from dejima.api.tokens import WRITE_ACCESS
 from dejima.database.postgresql.sessions import calls, guard
 from dejima.database.postgresql.sessions.database import SessionDatabase
+from dejima.database.postgresql.sessions.held_cursors import build_stored_cursor
 from dejima.database.postgresql.sessions.statements import Kind, SessionStatement
 from dejima.errors import DatabaseUnavailableError
 from dejima.runtime.service import SessionService
@@ -239,6 +240,13 @@ class Dispatcher:
 
     async def _run_statement(self, execution: Execution, *, is_alone: bool) -> None:
         command, statement, state = execution.command, execution.statement, self._state
+        if statement.holds_cursor and command.sql is not None and self._has_write_token:
+            is_only_use = (
+                self.transaction is None and is_alone and command.execution and not command.statement_name
+            )
+            if statement.may_write or not is_only_use:  # Otherwise no vote precedes its commit.
+                sql = build_stored_cursor(execution.prepared.sql)
+                replace_sql(command, sql.encode(self._backend.codec, "surrogateescape"))
         if statement.shared_tables and not (
             state.views.has_names(statement.shared_tables) or execution.prepared.has_view_text
         ):

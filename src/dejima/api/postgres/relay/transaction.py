@@ -39,6 +39,7 @@ from dejima.database.postgresql.sessions.calls import (
     SHOW_ISOLATION,
 )
 from dejima.database.postgresql.sessions.guard import build_unsupported_error
+from dejima.database.postgresql.sessions.held_cursors import FILL_SQL
 from dejima.database.postgresql.sessions.planning import PlannedQuery
 from dejima.database.postgresql.sessions.statements import DEFERRED_WORK, Kind, SessionStatement
 from dejima.database.refusals import StepError
@@ -91,7 +92,7 @@ class Transaction:
         self._may_have_new_key = True
         self._may_have_writing_cursor = False
         self._service = service
-        self._has_audited_cursor = self._needs_confirmation = False
+        self._has_audited_cursor = self._has_held_cursor = self._needs_confirmation = False
         self._channel = channel
         self._backend = channel.backend
         self._state = state
@@ -192,6 +193,7 @@ class Transaction:
         command, statement = execution.command, execution.statement
         self.has_effect |= statement.has_effect or changes_setting
         self.has_write |= statement.has_write
+        self._has_held_cursor |= statement.holds_cursor
         self._drops_at_commit |= statement.changes_objects and statement.names >= {"on", "commit", "drop"}
         if not (self.transcript.is_repetition() and _is_repeated(statement)):
             self.has_session_effect |= statement.has_session_effect or changes_setting
@@ -576,6 +578,20 @@ class Transaction:
             write = partial(self._database.write_shared_table, self._backend, statement, view_writes, locks)
             self._operations.extend(written := await self._channel.run_in_lane(write))
             self.has_effect |= self._database.has_effect(written)
+
+    async def fill_held_cursors(self) -> None:
+        """Compute the rows of its held cursors now, as a MOVE would, so that COMMIT only copies them."""
+        if not self._has_held_cursor:
+            return
+        modes = await self.get_modes()
+        statement = SessionStatement(keyword="move", runs_unknown_code=self._has_audited_cursor)
+        query = self._planner.plan_statement(statement, modes.foreign_names)
+        position = self._get_read_position(modes, is_resumed=True)
+        calls = [] if query.audit_scope is None else [AVOID_WORKERS, ACTIVITY_CALL]
+        await self._channel.relay_messages(wire.SYNC, [*calls, self._backend.build_call(FILL_SQL)])
+        locks: LockSet = {}
+        await self._collect_effects(statement, query, locks)
+        await self.locks.acquire_locks(locks, position)
 
     async def run_deferred_work(self) -> None:
         """Check the member's deferred constraints, and run its deferred triggers."""

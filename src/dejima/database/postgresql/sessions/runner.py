@@ -36,8 +36,8 @@ from dejima.sql import wire
 from dejima.sql.text import quote_text
 from dejima.transactions import Status
 
-COMMIT_TIMEOUT_SECONDS = 1.0
-"""COMMIT fills held cursors, and all later commits of the peer wait for it."""
+COMMIT_TIMEOUT_SECONDS = 20.0
+"""COMMIT copies the rows of held cursors, and all later commits of the peer wait for it."""
 
 PREPARE_REFUSED = "prepare_refused"
 """The refusal code of a transaction that the server cannot prepare. The detail is the remedy."""

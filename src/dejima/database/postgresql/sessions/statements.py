@@ -66,6 +66,8 @@ class SessionStatement(Struct):
     """It may do something that a rollback undoes and that captured rows do not reproduce."""
     has_session_effect: bool = False
     """It holds a cursor or listens, or calls a function that listens or changes a session setting."""
+    holds_cursor: bool = False
+    """It is DECLARE ... WITH HOLD."""
     holds_locks: bool = False
     """It takes server locks, or shows row versions, that must last until its changes are visible."""
     forbids_block: bool = False
@@ -308,7 +310,7 @@ class StatementClassifier:
         elif keyword == "declare":
             query_start = tokens.find_token(start + 2, "for") + 1
             if (tokens[query_start - 3], tokens[query_start - 2]) == ("with", "hold"):
-                statement.has_effect = statement.has_session_effect = True
+                statement.has_effect = statement.has_session_effect = statement.holds_cursor = True
             self._add_query(statement, tokens, query_start, tokens.find_token(query_start))
         elif keyword == "copy":
             self._add_copy(statement, tokens, start + 1)
