@@ -74,6 +74,36 @@ def test_provisional_primary_needs_every_replica():
     run_schedule(inject_faults)
 
 
+def restart_standby_and_witness(scenario):
+    restarted_witness, *_, absent_witness = witnesses = list_witnesses(
+        scenario.cluster, scenario.replica_set.name
+    )
+    assert len(witnesses) == 3
+    for process in (absent_witness, restarted_witness, scenario.other):
+        process.crash()
+    scenario.run_for(1.0)
+    for process in (restarted_witness, scenario.other):
+        process.start()
+
+
+def test_primary_serves_again_after_a_standby_restarts_together_with_a_witness():
+    def inject_faults(scenario):
+        restart_standby_and_witness(scenario)
+        scenario.run_for(2 * ELECTION_SECONDS)
+        assert scenario.submit_write().status is Status.COMMITTED
+
+    run_schedule(inject_faults)
+
+
+def test_primary_keeps_its_role_if_no_provisional_election_could_follow():
+    with closing(Scenario()) as scenario:
+        primary = scenario.primary.primary
+        restart_standby_and_witness(scenario)
+        scenario.successor.crash()
+        scenario.run_for(2 * ELECTION_SECONDS)
+        assert scenario.primary.primary is primary
+
+
 def test_returned_witness_lets_the_primary_drop_a_standby():
     with closing(Scenario()) as scenario:
         restart_without_witness(scenario)

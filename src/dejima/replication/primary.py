@@ -28,6 +28,8 @@ from dejima.storage.replay import read_current_records
 TICK_SECONDS = 0.025
 DISK_TIMEOUT_SECONDS = 5.0
 SWITCHOVER_TIMEOUT_SECONDS = 30.0
+WITNESS_RECOVERY_SECONDS = 2.0
+"""Witnesses that take longer to recover presumably wait for one that is down."""
 
 logger = logging.getLogger(__name__)
 
@@ -92,6 +94,7 @@ class Primary(Replicator[StandbyLink]):
         work = [
             self._count_ticks(),
             self._wait_for_witnesses() if self.is_provisional else self._change_membership(),
+            self._watch_witness_recovery(),
             *(link.replicate_log() for link in self.links),
         ]
         for coroutine in work:
@@ -249,6 +252,19 @@ class Primary(Replicator[StandbyLink]):
             self.switchover_event.set()
             await asyncio.sleep(SWITCHOVER_TIMEOUT_SECONDS)
         raise ReplacedError("a majority of the witnesses has recovered")
+
+    async def _watch_witness_recovery(self) -> None:
+        """Give way to a provisional election, which can admit a restarted standby without the witnesses."""
+        while not self.is_provisional:
+            was_needed = self._needs_provisional_election()
+            await asyncio.sleep(WITNESS_RECOVERY_SECONDS)
+            if was_needed and self._needs_provisional_election():
+                raise ReplacedError("a standby has restarted, and the witnesses cannot recover")
+
+    def _needs_provisional_election(self) -> bool:
+        base = self._register.get_unconfirmed_configuration()
+        is_possible = base is not None and base.epoch == self.epoch and len(base.in_sync) > 1
+        return is_possible and not self.is_available and all(link.is_following for link in self.links)
 
     async def _change_membership(self) -> None:
         while True:
