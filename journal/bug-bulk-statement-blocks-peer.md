@@ -22,3 +22,6 @@ quadratic time: with 20,000 of them, a status request waited 3.3 s. The translat
 (`tests/api/test_bulk_translation.py`), and so does a statement with over 5,000 parameters. That request still waits 1.0 s on a
 loaded machine, presumably while the driver binds the names. Other bulk statements execute in the lane, because in a thread each
 captured row would wait for the interpreter lock.
+
+A PostgreSQL member's SQL port planned the locks of a statement that failed after a savepoint on the event loop, for 7.7 s with
+15,000 rows. That also runs in a thread now.

@@ -202,7 +202,7 @@ class CommittedChanges(Struct):
     """One commit of the change feed."""
 
     position: int
-    transactions: dict[str, list[tuple[str, dict[str, Any] | None, dict[str, Any] | None]]]
+    transactions: dict[str, Sequence[tuple[str, dict[str, Any] | None, dict[str, Any] | None]]]
     """(base table, old row, new row) triples by transaction id, in execution order."""
     origins: dict[str, str] = {}
     """By transaction id, the member whose client sent it."""

@@ -1,14 +1,14 @@
 """The simple and extended query protocols of one authenticated connection."""
 
-import asyncio
 from collections.abc import Awaitable, Callable
-from typing import Any, TypeVar
+from typing import Any
 
 from pygwire import messages
 from pygwire.constants import TransactionStatus
 
 from dejima.api import limits
 from dejima.api.postgres import errors
+from dejima.api.postgres.analysis import analyze_text
 from dejima.api.postgres.connection import SqlConnection
 from dejima.api.postgres.emulation.commands import Command
 from dejima.api.postgres.emulation.copy_in import receive_copy
@@ -22,22 +22,13 @@ from dejima.api.postgres.emulation.statements import (
 from dejima.api.postgres.emulation.syntax import split_statements, unquote_name
 from dejima.api.postgres.emulation.transaction import TransactionManager
 from dejima.api.postgres.errors import FatalError, SqlError, check_limit
-from dejima.sql.templates import BULK_SQL_LENGTH, MAX_SQL_LENGTH
+from dejima.sql.templates import MAX_SQL_LENGTH
 from dejima.transactions import StatementResult
 
 PARSE_COMPLETE = messages.ParseComplete().to_wire()
 BIND_COMPLETE = messages.BindComplete().to_wire()
 CLOSE_COMPLETE = messages.CloseComplete().to_wire()
 READY_FOR_QUERY = {status: messages.ReadyForQuery(status).to_wire() for status in TransactionStatus}
-
-T = TypeVar("T")
-
-
-async def _analyze_text(analyze: Callable[..., T], sql: str, *arguments: object) -> T:
-    """Return `analyze(sql, *arguments)`, without blocking the event loop for a bulk statement."""
-    if len(sql) < BULK_SQL_LENGTH:
-        return analyze(sql, *arguments)
-    return await asyncio.to_thread(analyze, sql, *arguments)
 
 
 class Backend:
@@ -117,24 +108,24 @@ class Backend:
         await self._output.send_messages()
 
     async def _handle_query(self, message: messages.Query) -> None:
-        statements = await _analyze_text(split_statements, message.query_string) or [""]
+        statements = await analyze_text(split_statements, message.query_string) or [""]
         check_limit("statement_count", len(statements), limits.MAX_STATEMENT_COUNT)
         for sql in statements:
             check_limit("sql_length", len(sql), MAX_SQL_LENGTH)
-            prepared = await _analyze_text(PreparedStatement, sql, ())  # Literals would flush the cache.
+            prepared = await analyze_text(PreparedStatement, sql, ())  # Literals would flush the cache.
             portal = Portal(prepared, await prepared.bind_parameters((), (), self._transactions))
             await self._execute_portal(portal, 0, has_description=True, is_simple=True)
         await self._handle_sync(message)
 
     async def _handle_parse(self, message: messages.Parse) -> None:
-        sql, *other_statements = await _analyze_text(split_statements, message.query) or [""]
+        sql, *other_statements = await analyze_text(split_statements, message.query) or [""]
         if other_statements:
             raise SqlError(errors.SYNTAX_ERROR, "a prepared statement cannot contain multiple commands")
         check_limit("sql_length", len(sql), MAX_SQL_LENGTH)
         if message.statement not in self._statements:
             check_limit("prepared_statement_count", len(self._statements) + 1, limits.MAX_STATEMENT_COUNT)
         # Replacing a name is allowed: a deferred error can drop the confirmation of an earlier Parse.
-        prepared = await _analyze_text(self._cache.prepare_statement, sql, tuple(message.param_types))
+        prepared = await analyze_text(self._cache.prepare_statement, sql, tuple(message.param_types))
         prepared.is_named = bool(message.statement)
         self._statements[message.statement] = prepared
         self._output.add_message(PARSE_COMPLETE)

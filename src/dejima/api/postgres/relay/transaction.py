@@ -6,6 +6,7 @@ from typing import Any, cast
 
 from msgspec.structs import replace
 
+from dejima.api.postgres.analysis import analyze_text
 from dejima.api.postgres.errors import SqlError
 from dejima.api.postgres.relay.channel import Channel, RelayedError
 from dejima.api.postgres.relay.claims import ClaimRun, add_claim_locks, add_recheck_locks
@@ -483,7 +484,8 @@ class Transaction:
             await self._take_operations(locks)
             # The client can act on the error and commit.
             if self.has_savepoints and self.locks.error is None and not error.is_interruption():
-                self._planner.add_failure_locks(statement, query, parameters, locks)
+                add_locks = partial(self._planner.add_failure_locks, statement, query, parameters, locks)
+                await analyze_text(lambda _: add_locks(), statement.query)
                 await self.locks.acquire_locks(locks, position)
             raise
         await self._collect_effects(statement, query, locks)
