@@ -31,7 +31,7 @@ def test_restore_replays_both_halves_of_a_mixed_transaction(start_alliance, tmp_
     cluster.stop_node("a")
 
     database.restore_copy(dump)
-    cluster.start_node("a")
+    try_start(cluster)
 
     query = "SELECT value, (SELECT count(*) FROM note) FROM item WHERE id = 1"
     assert cluster.query_database("a", query) == [(1, 1)]

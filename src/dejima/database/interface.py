@@ -182,6 +182,8 @@ class Commit(Struct, array_like=True, omit_defaults=True, gc=False):
     """An encoded `TableImage` of the tables that become managed, in place of `operations`."""
     clock_offset_seconds: int = 0
     """How far `timestamp` is ahead of the wall clock of the commit's coordinator."""
+    is_prepared: bool = False
+    """Its session ran PREPARE TRANSACTION, so `operations` may lack rows of unmanaged tables."""
 
     def get_wall_timestamp(self) -> int:
         """Return the commit time that clients see, in microseconds since 1970, or 0 until decided."""

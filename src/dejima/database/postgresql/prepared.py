@@ -13,7 +13,7 @@ import psycopg
 
 from dejima.database.postgresql.connection import Connection, Session, build_call
 from dejima.database.postgresql.queries import OWN_SCHEMA
-from dejima.errors import DejimaError
+from dejima.errors import DejimaError, LogGapError
 from dejima.sql.text import quote_text
 
 MARKERS_TABLE = f"{OWN_SCHEMA}.prepared_commits"
@@ -37,6 +37,8 @@ BLOCKING_LOCK_SQL = """SELECT relation::regclass FROM pg_catalog.pg_locks WHERE 
         AND EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = relation AND relpersistence <> 't'))
 LIMIT 1"""
 """Returns a relation whose lock would keep a restarted peer from reading views or compiling rules."""
+_CONSENT_SQL = f"SELECT 1 FROM {OWN_SCHEMA}.metadata WHERE name = 'accepts_partial_commits'"
+"""The operator inserts this row. See docs/managed-tables.md."""
 _MAX_DISCARDED_COUNT = 4096
 
 logger = logging.getLogger(__name__)
@@ -84,13 +86,21 @@ class PreparedTransactions:
         return bool(discarded_ids)
 
     def commit_transaction(self, connection: Connection, transaction_id: str) -> bool:
-        """Return whether the server has the transaction's rows. One that was restored may have lost them."""
+        """Return whether the server has the transaction's rows. One that was restored may have lost them.
+
+        Raise `LogGapError` in that case, unless the operator accepts a commit of only the managed rows.
+        """
         identifiers: dict[str, str] = dict(connection.fetch_rows(_PREPARED_SQL))
         if identifier := identifiers.get(transaction_id):
             connection.execute_command(*build_call(f"COMMIT PREPARED {quote_text(identifier)}"))
             return True
         if connection.fetch_rows(f"SELECT 1 FROM {MARKERS_TABLE} WHERE transaction_id = $1", transaction_id):
             return True
+        if not connection.fetch_rows(_CONSENT_SQL):
+            raise LogGapError(
+                f"the server lacks the unmanaged rows of transaction {transaction_id}, which no log has. "
+                'Restore a later state of it, or see "Lost unmanaged rows" in docs/managed-tables.md'
+            )
         cause = f"the server has lost transaction {transaction_id}, so only its managed rows are committed"
         logger.error("prepared_transaction_lost", extra={"cause": cause})
         return False

@@ -159,7 +159,7 @@ class PostgresqlStore:
         If it returns False, that transaction may or may not have committed, and the operations are replayed.
         """
         prepared_ids = self.prepared.transaction_ids
-        is_prepared = bool(prepared_ids) and any(commit.transaction_id in prepared_ids for commit in commits)
+        is_prepared = any(commit.is_prepared or commit.transaction_id in prepared_ids for commit in commits)
         if is_prepared and len(commits) > 1:
             return self._apply_separately(commits, position, now)
         for operations in _group_operations(commits) if self.is_recovering else ():
@@ -272,6 +272,8 @@ class PostgresqlStore:
                 if sqlstate.startswith(_REFUSAL_CLASSES):
                     error_type = LogGapError
                     cause += '. See "A commit that cannot be applied" in docs/postgresql.md'
+                elif isinstance(error, LogGapError):
+                    error_type = LogGapError
                 if not self.repeats_failures:
                     raise error_type(f"applying commits up to position={state.position} failed: {cause}")
                 self._set_problem(f"decided commits cannot be applied: {cause}")

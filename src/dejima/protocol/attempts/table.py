@@ -375,6 +375,7 @@ def _build_commit(
     for index, transaction in participation.transactions.items():
         if isinstance(result := results[index], Refused) or (batch is not None and index in batch.probes):
             continue
+        commit.is_prepared |= transaction.captured is not None and transaction.captured.needs_prepare
         replayed = participation.client_run.get_replayed_result(index) if participation.client_run else None
         source = transaction.captured or replayed or result
         outcome = outcomes[transaction] = Outcome(
