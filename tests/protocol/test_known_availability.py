@@ -13,6 +13,18 @@ from tests.protocol.test_vouching import WITNESSES, commit_write, crash_nodes
 RECOVERY_SECONDS = 30.0
 
 
+def restart_witness_during_a_decision():
+    """Return a scenario in which another witness is down."""
+    scenario = LayoutScenario("ab")
+    crash_nodes(scenario, "w3")
+    accepts = scenario.hold_messages(Accept)
+    scenario.submit_transaction("a", UpdateItem(0))
+    scenario.wait_for_message(Accept)
+    scenario.restart_node("w1")
+    scenario.release_messages(accepts, drop=True)
+    return scenario
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the witness may have accepted the record")
 def test_lost_vote_that_one_witness_accepted_does_not_commit_after_another_loses_its_disk():
     scenario = LayoutScenario("ab")
@@ -25,14 +37,7 @@ def test_lost_vote_that_one_witness_accepted_does_not_commit_after_another_loses
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restarted witness needs both others")
 def test_majority_decides_an_attempt_after_a_witness_restarts_while_another_is_down():
-    scenario = LayoutScenario("ab")
-    crash_nodes(scenario, "w3")
-    accepts = scenario.hold_messages(Accept)
-    scenario.submit_transaction("a", UpdateItem(0))
-    scenario.wait_for_message(Accept)
-
-    scenario.restart_node("w1")
-    scenario.release_messages(accepts, drop=True)
+    scenario = restart_witness_during_a_decision()
     scenario.run_for(RECOVERY_SECONDS)
 
     assert not scenario.has_undecided_attempts("ab")

@@ -7,14 +7,13 @@ import pytest
 from dejima.config.model import Settings, Share
 from dejima.protocol.messages import ChunkRequest
 from dejima.protocol.transactions.admission import BatchSizeLimit
-from dejima.protocol.witness_messages import Accept
 from dejima.simulation.actions import UpdateItem, UpdatePair
 from dejima.simulation.schema import STATE_QUERY, build_alliance, open_databases
 from dejima.transactions import Status
-from tests.protocol.scenarios import LayoutScenario, Scenario, SqlAction, create_rule_scenario
+from tests.protocol.scenarios import Scenario, SqlAction, create_rule_scenario
 from tests.protocol.test_admission import list_limits
 from tests.protocol.test_hints import generate_cyclic_layout
-from tests.protocol.test_vouching import crash_nodes
+from tests.protocol.test_known_availability import restart_witness_during_a_decision
 
 ITEM_SHARE = Share("ab", "entry", "SELECT id, value FROM item")
 
@@ -87,13 +86,7 @@ def test_writes_that_cannot_converge_are_rejected_within_the_default_timeout():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an undecided attempt precedes all later ones")
 def test_undecided_write_does_not_block_other_rows_after_a_witness_restarts_while_another_is_down():
-    scenario = LayoutScenario("ab")
-    crash_nodes(scenario, "w3")
-    accepts = scenario.hold_messages(Accept)
-    scenario.submit_transaction("a", UpdateItem(0))
-    scenario.wait_for_message(Accept)
-    scenario.restart_node("w1")
-    scenario.release_messages(accepts, drop=True)
+    scenario = restart_witness_during_a_decision()
     scenario.run_for(5.0)
 
     assert scenario.wait_for_status(scenario.submit_transaction("a", UpdateItem(1))) is Status.COMMITTED
