@@ -73,5 +73,19 @@ def create_key_update_marker(table: str, old_key: Row, new_key: Row) -> RowChang
     return table, old_key + new_key, None, None
 
 
+def list_key_updates(changes: Sequence[RowChange]) -> list[tuple[RowChange, RowChange, RowChange]]:
+    """Return the deletion, the insertion and the marker of each key update that `changes` have in full."""
+    if not (markers := list(filter(is_key_update_marker, changes))):
+        return []
+    deletions = {change[:2]: change for change in changes if change[2] and not change[3]}
+    insertions = {change[:2]: change for change in changes if change[3] and not change[2]}
+    return [
+        (deletion, insertion, marker)
+        for marker in markers
+        if (deletion := deletions.get((marker[0], marker[1][: len(marker[1]) // 2])))
+        and (insertion := insertions.get((marker[0], marker[1][len(marker[1]) // 2 :])))
+    ]
+
+
 def is_key_update_marker(change: RowChange) -> bool:
     return change[2] is change[3]

@@ -29,7 +29,7 @@ def combine_key_updates(requests: list[Request], markers: Markers, *, is_own: bo
     """
     combined, written_tables = [], set[str]()
     for view, changes in requests:
-        new_keys = _map_keys(view, markers.get(view, ()))
+        new_keys = map_keys(view, markers.get(view, ()))
         # Where one row takes the key of another, a lookup cannot tell whether the rows have moved already.
         may_shift = written_tables.isdisjoint(view.plan.row_tables) and (
             _protects_rows(view) or (is_own and not _has_cycle(new_keys))
@@ -45,7 +45,7 @@ def combine_key_updates(requests: list[Request], markers: Markers, *, is_own: bo
     return combined
 
 
-def _map_keys(view: SharedView, changes: Iterable[RowChange]) -> dict[Row, Row]:
+def map_keys(view: SharedView, changes: Iterable[RowChange]) -> dict[Row, Row]:
     """Return the new key for each old key, according to the markers among `changes`."""
     length = len(view.shared_table.key)
     return {each[1][:length]: each[1][length:] for each in changes if is_key_update_marker(each) and each[1]}
@@ -53,7 +53,7 @@ def _map_keys(view: SharedView, changes: Iterable[RowChange]) -> dict[Row, Row]:
 
 def list_rule_changes(view: SharedView, changes: list[RowChange], markers: Markers) -> list[RowChange]:
     """Return `changes` as `reject` rules see them: a key update is a deletion, an insertion and an update."""
-    if not (new_keys := _map_keys(view, [*changes, *markers.get(view, ())])):
+    if not (new_keys := map_keys(view, [*changes, *markers.get(view, ())])):
         return changes
     combined = _combine_changes(view, list(filterfalse(is_key_update_marker, changes)), new_keys)
     for table, key, before, after in combined.copy():

@@ -27,7 +27,7 @@ from dejima.database.amendments.writes import Write, find_deferred_rows, list_as
 from dejima.database.deltas import ViewMaintainer
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import Step
-from dejima.database.key_updates import Markers, Request, combine_key_updates
+from dejima.database.key_updates import Markers, Request, combine_key_updates, map_keys
 from dejima.database.projections import ViewChanges
 from dejima.database.putbacks import build_before_image_error, build_mismatch_error, run_putbacks
 from dejima.database.refusals import StepError
@@ -55,6 +55,7 @@ class RoundRunner:
         self.changes: ViewChanges = {}
         """The net changes of the step so far."""
         self.markers: Markers = {}
+        self._sent_markers: Markers = {}
         self.round_number = 0
         """The last round that this member knows of."""
         self._peer = peer
@@ -76,8 +77,7 @@ class RoundRunner:
         yield_if_due()
         _, key, before, after, round_number, *_ = version
         if before is after and not round_number:
-            if not is_sent:
-                self.markers.setdefault(view, []).append(version[:4])
+            (self._sent_markers if is_sent else self.markers).setdefault(view, []).append(version[:4])
             return
         row = self.rows.setdefault((view, key), SharedRow(view, key, before, before))
         if row.before != before:
@@ -106,6 +106,7 @@ class RoundRunner:
     def run_rounds(self, *, separates_authors: bool) -> None:
         """With `separates_authors`, a row gets one putback for each member that set some of its values."""
         self._follow_writes(None)
+        self._follow_key_updates()
         for row_id, change in self._predicted.items():
             self._amendments.own.add_cells(self._list_deviations(self.rows[row_id], change[3]))
         numbers = {each.round_number for row in self.iterate_rows() for each in row.sent + row.received}
@@ -138,6 +139,13 @@ class RoundRunner:
         self._attribute_cells()
         if not self.round_number:
             self._supersede_inputs()
+
+    def _follow_key_updates(self) -> None:
+        for view, markers in (*self.markers.items(), *self._sent_markers.items()):
+            for old_key, new_key in _interleave_events(map_keys(view, markers).items()):
+                old_row, new_row = self.rows.get((view, old_key)), self.rows.get((view, new_key))
+                if old_row and new_row and not new_row.before:
+                    new_row.moved_from = old_row.before
 
     def _apply_writes(self, writes: list[Write], author: str | None) -> None:
         """A row that arrives through several views waits for the first putback that may amend it."""
@@ -253,7 +261,8 @@ class RoundRunner:
 
     def _is_partial(self, row: SharedRow, version: RowVersion, index: int) -> bool:
         """Return whether `version` only lacks a change of the client that another input has brought."""
-        if not (row.before and row.current and version.after) or version.after[index] != row.before[index]:
+        before = row.before or row.moved_from
+        if not (before and row.current and version.after) or version.after[index] != before[index]:
             return False
         cell = self._client_cells.find_equal_cell(
             AmendedCell(row.view, row.key, index, row.current[index], "", False)
@@ -267,8 +276,8 @@ class RoundRunner:
             AmendedCell(row.view, row.key, index, version.after[index], "", False)
             for row in self.iterate_rows()
             for version in row.received
-            if row.before and version.after
-            for index in list_differences(row.before, version.after)
+            if (before := row.before or row.moved_from) and version.after
+            for index in list_differences(before, version.after)
             if index not in version.authors
         )
         return cells

@@ -29,6 +29,8 @@ class SharedRow:
     """Both are as in `RowVersion`, for `current`."""
     replaced_values: dict[int, Any] = field(default_factory=dict)
     """By column index, what this member held or was told before an amendment."""
+    moved_from: Row | None = None
+    """If a key update inserts this row, its image before the step, under the old key."""
 
     def find_version(self, max_round_number: float = float("inf")) -> RowVersion | None:
         """Return the last version that the group knows, up to a round."""

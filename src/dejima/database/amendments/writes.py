@@ -18,6 +18,10 @@ def list_assignments(row: SharedRow, version: RowVersion, *, separates_authors: 
     row_author = version.authors.get(WHOLE_ROW, "")
     if previous.after is None or version.after is None:
         indexes, assignments = list(range(len(version.after or ()))), {row_author: list[int]()}
+        if row.moved_from and version.after:  # A sender with a narrower view may lack the other values.
+            indexes = sorted(
+                {*list_differences(row.moved_from, version.after), *version.authors} - {WHOLE_ROW}
+            )
     else:
         indexes, assignments = list_differences(previous.after, version.after), {}
         indexes += [index for index, _ in version.authors.items() - previous.authors.items()]

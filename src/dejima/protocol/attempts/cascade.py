@@ -7,7 +7,7 @@ checksums agree have seen the same deltas, so their copies change identically.
 from collections.abc import Container, Iterable, Iterator
 from typing import NamedTuple
 
-from dejima.changes import Row, RowChange, SideEffects, merge_side_effects
+from dejima.changes import Row, RowChange, SideEffects, list_key_updates, merge_side_effects
 from dejima.database.amendments.versions import EARLY_ROUND, has_amendment
 from dejima.database.chunks import expand_changes, get_chunks
 from dejima.database.interface import Step, StepResult
@@ -47,6 +47,18 @@ def list_withdrawn(outputs: Iterable[Output], results: Results) -> list[tuple[st
                     made = set(result.changes.get(group, ())) if result else ()
                     withdrawn += [(group, change) for change in changes if change not in made]
     return withdrawn
+
+
+def _complete_key_updates(new_changes: list[RowChange], changes: list[RowChange]) -> None:
+    """Add to `new_changes` the rest of each key update in `changes` whose insertion it has.
+
+    By itself, a second value for the new key would be taken for a new row.
+    """
+    if len(new_changes) < len(changes) and (key_updates := list_key_updates(changes)):
+        included = set(new_changes)
+        for deletion, insertion, marker in key_updates:
+            if insertion in included:
+                new_changes += [each for each in (deletion, marker) if each not in included]
 
 
 class Cascade:
@@ -153,6 +165,8 @@ class Cascade:
                     if (entry := (group, index, change)) not in propagated:
                         propagated.add(entry)
                         new_steps.setdefault(index, []).append(change)
+                if index in new_steps:
+                    _complete_key_updates(new_steps[index], changes)
             if new_steps:
                 self._inputs.append(_Input(group, new_steps, (delta.tag, *delta.ancestors)))
                 for index, effect, keys in delta.side_effects:
@@ -241,6 +255,8 @@ class Cascade:
                     if (entry := (group, index, change)) not in told:
                         told.add(entry)
                         groups.setdefault(group, {}).setdefault(index, []).append(change)
+                if group in groups and index in groups[group]:
+                    _complete_key_updates(groups[group][index], changes)
         if groups:
             self.outputs.append(Output(tag, groups, len(self._inputs)))
             for group in groups:

@@ -4,13 +4,13 @@ A hint names a *shape*: the group, the table and the changed columns. Unlike val
 shapes are equal in every attempt. Other peers see only keyed digests (journal/hints.md).
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from hashlib import blake2b
 from random import Random
 
 from msgspec import structs
 
-from dejima.changes import RowChange
+from dejima.changes import RowChange, list_key_updates
 from dejima.protocol.attempts.cascade import Results
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Hint
@@ -27,11 +27,57 @@ def _list_changed_columns(change: RowChange) -> list[int]:
     return [index for index, value in enumerate(after) if value != before[index]]
 
 
+def _merge_key_updates(changes: Sequence[RowChange]) -> dict[RowChange, RowChange]:
+    """Map each of `changes` to itself, or to the one update that stands for the parts of its key update."""
+    merged = {change: change for change in changes}
+    for parts in list_key_updates(changes):
+        (table, key, before, _), (*_, after), _ = parts
+        merged |= dict.fromkeys(parts, (table, key, before, after))
+    return merged
+
+
 def _iterate_changes(results: Results) -> Iterator[tuple[str, RowChange]]:
     for result in results.values():
         for group, changes in result.changes.items():
-            for change in changes:
+            for change in set(_merge_key_updates(changes).values()):
                 yield group, change
+
+
+def _iterate_withdrawn(
+    withdrawn: Iterable[tuple[str, RowChange]], results: Results
+) -> Iterator[tuple[str, RowChange]]:
+    """Yield `withdrawn`, with an update in place of each insertion whose key update `results` still make."""
+    old_rows = {
+        (group, insertion[:2]): deletion[2]
+        for result in results.values()
+        for group, changes in result.changes.items()
+        for deletion, insertion, _ in list_key_updates(changes)
+    }
+    by_group: dict[str, list[RowChange]] = {}
+    for group, (table, key, before, after) in withdrawn:
+        by_group.setdefault(group, []).append(
+            (table, key, before or old_rows.get((group, (table, key))), after)
+        )
+    for group, changes in by_group.items():
+        for change in _merge_key_updates(changes).values():
+            yield group, change
+
+
+def list_partial_changes(
+    sent: Iterable[tuple[str, Sequence[RowChange]]], known: Iterable[tuple[str, Sequence[RowChange]]]
+) -> list[tuple[str, RowChange]]:
+    """Return each (group, change) of `sent` for whose row `known` changes the same and further columns."""
+    column_sets: dict[tuple[str, object], list[set[int]]] = {}
+    for group, changes in known:
+        for change in _merge_key_updates(changes).values():
+            if change[2] and change[3]:
+                column_sets.setdefault((group, change[:2]), []).append(set(_list_changed_columns(change)))
+    return [
+        (group, change)
+        for group, changes in sent
+        for change, merged in _merge_key_updates(changes).items()
+        if any(set(_list_changed_columns(merged)) < each for each in column_sets.get((group, merged[:2]), ()))
+    ]
 
 
 def _count_cells(results: Results) -> int:
@@ -52,7 +98,9 @@ class HintCodec:
         final_shapes = {self._compute_shape(*entry) for entry in _iterate_changes(results)}
         cell_count = _count_cells(results)
         ineffective_shapes = self._select_shapes(earlier_hints, cell_count)
-        for shape in dict.fromkeys(self._compute_shape(*entry) for entry in withdrawn):
+        for shape in dict.fromkeys(
+            self._compute_shape(*entry) for entry in _iterate_withdrawn(withdrawn, results)
+        ):
             needs_count = shape in final_shapes and shape not in ineffective_shapes
             threshold = cell_count if needs_count else _UNTIL_RELEASED
             digest = self._compute_digest((shape, threshold))
@@ -68,7 +116,11 @@ class HintCodec:
             else structs.replace(
                 result,
                 changes={
-                    group: [change for change in changes if self._compute_shape(group, change) not in shapes]
+                    group: [
+                        change
+                        for change, merged in _merge_key_updates(changes).items()
+                        if self._compute_shape(group, merged) not in shapes
+                    ]
                     for group, changes in result.changes.items()
                 },
             )

@@ -4,10 +4,11 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from random import Random
 
+from dejima.database.amendments.versions import AMENDMENT_PENDING
 from dejima.database.interface import PUTBACK_MISMATCH, Accepted, Step
 from dejima.protocol.attempts.amendments import RoundGrants
 from dejima.protocol.attempts.cascade import Output, Results, list_withdrawn
-from dejima.protocol.attempts.hints import HintCodec
+from dejima.protocol.attempts.hints import HintCodec, list_partial_changes
 from dejima.protocol.attempts.input_search import find_alternatives
 from dejima.protocol.attempts.partial_inputs import PartialInputFilter
 from dejima.protocol.attempts.participant_state import Execution, ParticipantState
@@ -56,6 +57,14 @@ class Propagator:
             is_contradicted = cascade.is_contradicted()
             is_mismatch = execution.refusals[first_index].code == PUTBACK_MISMATCH
             has_alternatives = batch is None and not (participation.transactions or cascade.is_packed)
+            is_amending = execution.refusals[first_index].code == AMENDMENT_PENDING
+            if (
+                is_contradicted
+                and is_amending
+                and has_alternatives
+                and self._retract_partial_outputs(participation)
+            ):
+                execution.vote_type = VoteType.RETRACTED
             if (is_contradicted or is_mismatch) and has_alternatives:
                 yield from self._forward_alternatives(participation, execution, {})
             if is_contradicted:
@@ -108,6 +117,15 @@ class Propagator:
         ):
             hints = self._hint_codec.create_hints(withdrawn, results, participation.header.hints)
             participation.hints = tuple(dict.fromkeys([*participation.hints, *hints]))
+        return bool(withdrawn)
+
+    def _retract_partial_outputs(self, participation: ParticipantState) -> bool:
+        """Like `_retract_outputs`, for a step that has no result until it gets a round."""
+        cascade = participation.cascade
+        sent = [(group, steps[0]) for output in cascade.outputs for group, steps in output.groups.items()]
+        withdrawn = list_partial_changes(sent, cascade.list_candidates())
+        hints = self._hint_codec.create_hints(withdrawn, {}, participation.header.hints)
+        participation.hints = tuple(dict.fromkeys([*participation.hints, *hints]))
         return bool(withdrawn)
 
     def _forward_alternatives(
