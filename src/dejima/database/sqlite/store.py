@@ -23,6 +23,7 @@ from dejima.database.sqlite.indexes import run_migration
 from dejima.database.sqlite.replay import Replayer
 from dejima.database.sqlite.rowids import RowidAllocator
 from dejima.database.sqlite.schema import read_tables
+from dejima.database.sqlite.script_state import discard_script_state
 from dejima.database.sqlite.wal_syncs import WalSyncer
 from dejima.errors import FormatVersionError, StorageError
 from dejima.sql.catalog import Table
@@ -126,7 +127,10 @@ class SqliteStore:
             with self._lift_length_limit(), self._open_transaction():
                 self._index_results()
                 triggers.drop_copies(connection)
-                run_migration(connection, commit.migration, is_first_apply=isinstance(commit, NewMigration))
+                with discard_script_state(connection):
+                    run_migration(
+                        connection, commit.migration, is_first_apply=isinstance(commit, NewMigration)
+                    )
                 schemas = add_feed_schema(self.get_metadata(FEED_SCHEMAS), position, self.list_tables())
                 connection.execute(_SET_METADATA_SQL, (FEED_SCHEMAS, schemas))
                 connection.execute(_SET_METADATA_SQL, (MIGRATION_RECORDS, commit.configuration))
