@@ -56,7 +56,16 @@ CASES = [
     for name, (_, _, *texts) in COLUMNS.items()
     for sql, indexes, result_index in STATEMENTS
 ]
-CASE_LINES = "\n".join("\t".join([name, sql, *texts]) for name, sql, texts, _ in CASES)
+ARRAY_CONDITION = "<> ALL ($1)"
+"""The values of a statement with this condition are one array parameter."""
+ARRAY_CASES = [
+    (name, f"SELECT a_{name} FROM sample WHERE a_{name} {ARRAY_CONDITION}", [first, first], second)
+    for name, (_, _, first, second) in COLUMNS.items()
+]
+
+
+def format_lines(cases):
+    return "\n".join("\t".join([name, sql, *texts]) for name, sql, texts, _ in cases)
 
 
 def format_literal(name, text, is_sqlite):
@@ -94,15 +103,20 @@ def parse_values(name, texts):
     return [COLUMNS[name][1](text) for text in texts]
 
 
+def list_parameters(name, sql, texts):
+    values = parse_values(name, texts)
+    return [values] if ARRAY_CONDITION in sql else values
+
+
 def format_result(name, value):
     if isinstance(value, bytes | dict):
         return value.hex() if name == "bytes" else json.dumps(value)
     return str(value).lower() if name == "boolean" else str(value)
 
 
-def run_python_client(node):
+def run_python_client(node, cases):
     with Client(node.http_url, node.token) as client:
-        for name, sql, texts, _ in CASES:
+        for name, sql, texts, _ in cases:
             values = parse_values(name, texts)
             sql, parameters = sql.replace("$1, $2", "$1").replace("$1", ":p"), {"p": values[0]}
             if len(values) > 1:
@@ -115,24 +129,25 @@ def run_python_client(node):
                 yield [format_result(name, value) for (value,) in rows]
 
 
-def run_psycopg(node, placeholder, is_binary=False, **options):
+def run_psycopg(node, cases, placeholder, is_binary=False, **options):
     with psycopg.connect(node.sql_url, autocommit=True, **options) as connection:
-        for name, sql, texts, _ in CASES:
+        for name, sql, texts, _ in cases:
+            parameters = list_parameters(name, sql, texts)
             sql = re.sub(r"\$\d", "%s" if name == "json" else placeholder, sql)
             for _ in range(RUN_COUNT):
-                rows = connection.execute(sql, parse_values(name, texts), binary=is_binary).fetchall()
+                rows = connection.execute(sql, parameters, binary=is_binary).fetchall()
                 yield [format_result(name, value) for (value,) in rows]
 
 
-def run_asyncpg(node):
+def run_asyncpg(node, cases):
     async def run_cases():
         connection = await asyncpg.connect(node.sql_url)
         results = [
             [
                 format_result(name, value)
-                for (value,) in await connection.fetch(sql, *parse_values(name, texts))
+                for (value,) in await connection.fetch(sql, *list_parameters(name, sql, texts))
             ]
-            for name, sql, texts, _ in CASES
+            for name, sql, texts, _ in cases
             for _ in range(RUN_COUNT)
         ]
         await connection.close()
@@ -141,43 +156,55 @@ def run_asyncpg(node):
     return asyncio.run(run_cases())
 
 
-def run_program(*command, lines=CASE_LINES):
+def run_program(*command, lines):
     environment = os.environ | {"TZ": "UTC", "CLASSPATH": "/usr/share/java/postgresql.jar"}
     process = subprocess.run(command, input=lines, env=environment, text=True, capture_output=True)
     assert process.returncode == 0, process.stderr
     return [line.split("\t") if line else [] for line in process.stdout.splitlines()]
 
 
-def run_jdbc(node, **options):
+def run_jdbc(node, lines):
     url = urlsplit(node.sql_url)
     arguments = f"jdbc:postgresql://{url.hostname}:{url.port}{url.path}", url.username, url.password
-    return run_program("java", DIRECTORY / "jdbc/RunTypedCases.java", *arguments, **options)
+    return run_program("java", DIRECTORY / "jdbc/RunTypedCases.java", *arguments, lines=lines)
 
 
 DRIVERS = {
     "client": run_python_client,
-    "psycopg_text": lambda node: run_psycopg(node, "%t"),
-    "psycopg_binary": lambda node: run_psycopg(node, "%b", is_binary=True),
-    "psycopg_literals": lambda node: run_psycopg(node, "%s", cursor_factory=psycopg.ClientCursor),
+    "psycopg_text": lambda node, cases: run_psycopg(node, cases, "%t"),
+    "psycopg_binary": lambda node, cases: run_psycopg(node, cases, "%b", is_binary=True),
+    "psycopg_literals": lambda node, cases: run_psycopg(
+        node, cases, "%s", cursor_factory=psycopg.ClientCursor
+    ),
     "asyncpg": run_asyncpg,
-    "node": lambda node: run_program("node", DIRECTORY / "node/run-typed-cases.js", node.sql_url),
-    "jdbc": run_jdbc,
+    "node": lambda node, cases: run_program(
+        "node", DIRECTORY / "node/run-typed-cases.js", node.sql_url, lines=format_lines(cases)
+    ),
+    "jdbc": lambda node, cases: run_jdbc(node, format_lines(cases)),
 }
+
+
+def find_differences(results, cases):
+    runs = [case for case in cases for _ in range(RUN_COUNT)]
+    return {
+        (sql, *texts)
+        for (name, sql, _, expected), texts in zip(runs, results, strict=True)
+        if parse_values(name, texts) != parse_values(name, [expected])
+    }
 
 
 @pytest.mark.parametrize("driver", DRIVERS)
 @pytest.mark.parametrize("peer", "ab", ids=["sqlite", "postgresql"])
 def test_each_type_keeps_its_meaning(cluster, peer, driver):
     stored_rows = cluster.query_rows(peer, "SELECT * FROM sample ORDER BY id")
-    runs = [case for case in CASES for _ in range(RUN_COUNT)]
-    results = DRIVERS[driver](cluster.manifest.peers[peer])
-    differences = {
-        (sql, *texts)
-        for (name, sql, _, expected), texts in zip(runs, results, strict=True)
-        if parse_values(name, texts) != parse_values(name, [expected])
-    }
-    assert differences == set()
+    assert find_differences(DRIVERS[driver](cluster.manifest.peers[peer], CASES), CASES) == set()
     assert cluster.query_rows(peer, "SELECT * FROM sample ORDER BY id") == stored_rows
+
+
+@pytest.mark.parametrize("driver", DRIVERS)
+def test_each_type_keeps_its_meaning_in_an_array(cluster, driver):
+    """A SQLite member has no arrays."""
+    assert find_differences(DRIVERS[driver](cluster.manifest.peers["b"], ARRAY_CASES), ARRAY_CASES) == set()
 
 
 @pytest.fixture

@@ -294,7 +294,9 @@ class RecoveryRun:
             else:
                 self.parts["database"].restore_copy(self.snapshots[-1]["database"])
             has_database, state = True, self.start_peer()
-        if self.repeat_offline_migrations(state) == "ready":
+        if "current" in (ages["log"], ages.get("mirror")):  # An old log may precede the database's columns.
+            state = self.repeat_offline_migrations(state)
+        if state == "ready":
             return
         assert not (has_database and self.can_replay_log(ages)), f"{ages}: {self.read_last_error()}"
         self.cluster.stop_node("a")

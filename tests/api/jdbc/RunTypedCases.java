@@ -6,6 +6,7 @@ import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** Runs each line "TYPE, SQL, VALUE..." of stdin ten times, and prints the result values of each run. */
 public class RunTypedCases {
@@ -23,6 +24,17 @@ public class RunTypedCases {
             case "json" -> statement.setObject(index, text, Types.OTHER);
             default -> statement.setString(index, text);
         }
+    }
+
+    static Array createArray(Connection connection, String[] fields) throws SQLException {
+        var texts = Stream.of(fields).skip(2);
+        return switch (fields[0]) {
+            case "integer", "bigint" -> connection.createArrayOf("int8", texts.map(Long::valueOf).toArray(Long[]::new));
+            case "float" -> connection.createArrayOf("float8", texts.map(Double::valueOf).toArray(Double[]::new));
+            case "bytes" -> connection.createArrayOf("bytea", texts.map(HexFormat.of()::parseHex).toArray(byte[][]::new));
+            case "json" -> connection.createArrayOf("jsonb", texts.toArray());
+            default -> connection.createArrayOf(fields[0], texts.toArray());
+        };
     }
 
     static Object readValue(ResultSet rows, String type) throws SQLException {
@@ -45,7 +57,9 @@ public class RunTypedCases {
                 String[] fields = line.split("\t");
                 var statement = connection.prepareStatement(fields[1].replaceAll("\\$\\d", "?"));
                 for (int run = 0; run < 10; run++) {
-                    for (int index = 2; index < fields.length; index++) {
+                    boolean isArray = fields[1].contains("ALL ($1)");
+                    if (isArray) statement.setArray(1, createArray(connection, fields));
+                    for (int index = 2; index < fields.length && !isArray; index++) {
                         bindValue(statement, index - 1, fields[0], fields[index]);
                     }
                     var texts = new ArrayList<String>();

@@ -20,7 +20,8 @@ async function main() {
   await client.connect();
   for (const [index, line] of readFileSync(0, "utf8").split("\n").entries()) {
     const [type, text, ...texts] = line.split("\t");
-    const query = { name: `case_${index}`, text, values: texts.map((each) => (PARSERS[type] ?? String)(each)), rowMode: "array" };
+    const values = texts.map((each) => (PARSERS[type] ?? String)(each));
+    const query = { name: `case_${index}`, text, values: text.includes("ALL ($1)") ? [values] : values, rowMode: "array" };
     for (let run = 0; run < 10; run++) {
       const { rows } = await client.query(query);
       console.log(rows.map(([value]) => formatValue(type, value)).join("\t"));

@@ -1,0 +1,47 @@
+# Review of the restored checks
+
+**Reviewer.** An independent reviewer (a model), who wrote none of the reviewed changes
+
+**Method.** The diff from 683fc72 to 89f20dc of the tests, the simulator and the history checker, and a filtered list of the lines that
+each of those 130 commits removed from a test, against the audit of 683fc72. Later commits are not covered.
+
+## The audit's weakened checks
+
+| Check | Result |
+|---|---|
+| Exemption of delegated writes in the reference model | Was removed. Seed 337 is now among the once-failed seeds. |
+| Stall bound and `overloaded` in the claim runs | Was restored. Seed 238 was an expected failure at the review. |
+| 45 jobs for 90 claims | Was restored, as an expected failure (49) |
+| Seed counts, the timeouts of 300 s and 20 s, four once-failed seeds | Were restored |
+| `KeyError` in simulated scans, local availability with standbys | Were restored. The simulator still excuses a local `timeout` or `pending` in runs with faults. |
+| Exemptions of the history checker | Each needs a recorded fault. Failed reads still count for nothing. |
+| `InvalidStateError` as the detection of a mutation | **Restored now.** The scripted schedules run without the peer's own invariants. |
+| Third release in `test_hints.py` | **Restored now**, as b, c, b: the peer that was released early repeats. |
+| Hint tests only without withholding | **Added now:** both schedules also run with it. |
+| One lost write excuses all modelled rejections of a run | **Narrowed now** to the outcomes whose origin or refusing peer lost a write |
+| Local write of a restarted, isolated peer | Not restored: a known issue with an expected failure |
+| `TRUNCATE` refused, the admission workload, 0.3 s before a health check, a rejection that blocks the amender | Unchanged: documented or justified |
+| Three-attempt models without leads or pipelines, long timeouts in tests of real processes | Not changed |
+
+## Changes since 683fc72
+
+| Change | Verdict |
+|---|---|
+| `test_upgrade.py` ignored a cursor's suffix | Weaker. Each release's form is now matched whole. |
+| `test_pending_keys.py` dropped the case of one restart | Weaker. Restored, and it passes. |
+| `test_migration_identity.py` dropped an exempt source table and `DROP TABLE IF EXISTS` | Weaker. Both are back. |
+| The mutation of `is_valid_on_base` ignored every other assertion error | Weaker. Only a false rejection may precede the wrong state. |
+| No stale trial among overlapping claims became an expected failure | Accepted: it measures speed. Of seeds 0 to 7, four had stale trials at 683fc72, and one at the review. |
+| `test_migration_replay.py` no longer deletes the copied rows of `staging` | Accepted: that script is refused now, which `test_migration_identity.py` asserts |
+| One more round trip in two PostgreSQL tests | Accepted: exact counts, with the schema check of a fix |
+| `send_partial_inputs` also disables deferral | As strict: it must produce the partial inputs that its three tests handle |
+| `ROLLBACK TO` in an aborted session, `test_mutations.py`, `test_key_history.py`, `test_stragglers.py`, `deliver_lost_vote` | As strict |
+
+## Two wrong expectations of the generators
+
+These corrections are the reviewer's own, and nobody else has reviewed them.
+
+- The differential generator expected an incoming timestamp in ISO format, although a SQLite member uses its column's format (seed 19).
+  The plain database now gets the stored spelling, and the instant must equal the requested one.
+- The recovery generator expected `resynchronize` to refuse whenever the peer named other columns (seed 8). A peer also says that for a
+  log that precedes the database's offline column change, where the command loses nothing. That message is misleading.
