@@ -7,6 +7,7 @@ import ssl
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
 import httpx
@@ -132,6 +133,14 @@ def start_replicas(tmp_path, request):
     return start
 
 
+def hold_at_start(cluster, replica):
+    """Restart `replica`, and return while it waits for its mirror process."""
+    replica.kill()
+    cluster.stop_node("a.mirror")
+    replica.start()
+    replica.wait_for_event("mirror_unavailable")
+
+
 def replace_primary(primary, standby):
     """Kill `primary`, and return while the promoted `standby` waits for its second log copy."""
     primary.kill()
@@ -145,10 +154,7 @@ def test_removal_holds_after_a_restart_and_a_failover(start_replicas, state, met
     target, other = replicas if state == "ready" else (replicas[-1], replicas[0])
     remaining_credentials = set() if method == "reload" else {"token"}
     if state == "starting":
-        target.kill()
-        cluster.stop_node("a.mirror")
-        target.start()
-        target.wait_for_event("mirror_unavailable")
+        hold_at_start(cluster, target)
     elif state == "promoted":
         replace_primary(other, target)
 
@@ -182,6 +188,46 @@ def test_removal_holds_after_a_restart_and_a_failover(start_replicas, state, met
     target.start()
     other.wait_until_ready()
     assert other.list_accepted_credentials() == remaining_credentials
+
+    if other is not target:  # The restarted target serves again.
+        other.wait_until_ready("in_sync")
+        replace_primary(other, target)
+        other.start()
+        target.wait_until_ready()
+        assert target.list_accepted_credentials() == remaining_credentials
+
+
+@pytest.mark.parametrize("state", ["ready", "starting", "standby", "promoted"])
+def test_reconfigure_succeeds_only_if_the_removal_has_taken_effect(start_replicas, state):
+    cluster, replicas = start_replicas(1 if state in ("ready", "starting") else 2)
+    target, other = replicas[-1], replicas[0]
+    if state == "starting":
+        hold_at_start(cluster, target)
+    elif state == "promoted":
+        replace_primary(other, target)
+    del cluster.alliance.document["peers"]["m"]
+    cluster.alliance.document["peers"]["k"]["generation"] = 2
+    for replica in replicas:
+        replica.write_files()
+
+    with ThreadPoolExecutor() as pool:
+        result = pool.submit(run_command, "reconfigure", target.directory)
+        wait([result], timeout=3)  # The command may wait until the peer serves.
+        if state == "starting":
+            cluster.start_node("a.mirror", wait=False)
+        elif state == "promoted":
+            other.start()
+    process = result.result()
+
+    if process.returncode:
+        assert state in ("starting", "promoted") and process.stderr, process
+    if state == "standby":
+        replace_primary(other, target)
+        other.start()
+    target.wait_until_ready()
+    if process.returncode:
+        invoke_command("reconfigure", target.directory)
+    assert target.list_accepted_credentials() == set()
 
 
 @pytest.mark.parametrize("credential", ["token", "key", "member"])
