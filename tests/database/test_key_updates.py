@@ -99,6 +99,25 @@ def test_key_update_moves_the_rows_of_a_key_join(open_member, open_origin, join,
     assert receiver.select_rows("SELECT * FROM radio") == [(2, 17, "S-1")]
 
 
+def test_chain_of_key_joins_keeps_the_row_that_leads_to_a_value(open_member, open_origin):
+    origin = open_origin("CREATE TABLE item (id int PRIMARY KEY, channel int, gain int)", "id, channel, gain")
+    schema = """CREATE TABLE cab (id int PRIMARY KEY);
+        CREATE TABLE radio (cab_id int PRIMARY KEY, channel int);
+        CREATE TABLE antenna (radio_id int PRIMARY KEY, gain int)"""
+    view = """SELECT id, channel, gain
+        FROM cab LEFT JOIN radio ON cab_id = id LEFT JOIN antenna ON radio_id = cab_id"""
+    receiver = open_member(schema, define_share("g.t", "id, channel, gain", view))
+    for sql, expected_radios in [
+        ("INSERT INTO item VALUES (1, NULL, 3)", [(1, None)]),
+        ("UPDATE item SET channel = 9", [(1, 9)]),
+        ("UPDATE item SET channel = NULL", [(1, None)]),
+        ("UPDATE item SET gain = NULL", []),
+        ("UPDATE item SET gain = 4", [(1, None)]),
+    ]:
+        assert submit_statements(origin, receiver, sql) is None
+        assert receiver.select_rows("SELECT * FROM radio") == expected_radios
+
+
 @pytest.mark.parametrize(
     "options", [{"on_delete": "DELETE FROM cab WHERE id = old.id"}, {"policy": {"parent": "insert"}}]
 )

@@ -6,6 +6,7 @@ from dejima.rules.putbacks.policy import NotDerivableError
 from dejima.rules.putbacks.tables import PartialUpdate, format_equalities
 from dejima.rules.views.query import Source
 from dejima.sql.text import quote_name
+from dejima.sql.tree import exp
 
 _CHOICES = {
     "read_only": "reject a row that differs from its parent row",
@@ -68,7 +69,8 @@ class ParentWriter:
             return []
         key, is_shared_key = self._get_key_values()
         location = format_equalities(key)
-        is_empty = " AND ".join(f"new.{name} IS NULL" for name in self._shared_columns) or "FALSE"
+        names = self._shared_columns and self._shared_columns + self._list_dependent_columns()
+        is_empty = " AND ".join(f"new.{name} IS NULL" for name in names) or "FALSE"
         statements = []
         if mode == "update" and not is_insert and self._is_removable():
             statements.append(self._table.build_delete([*location, *guards, is_empty]))
@@ -81,6 +83,22 @@ class ParentWriter:
             )
             statements += self._derive_insert([*guards, *is_needed, self._table.build_absence_test(location)])
         return statements
+
+    def _list_dependent_columns(self) -> list[str]:
+        """Return the shared columns of the tables joined through this one. They are NULL without it."""
+        branch, aliases = self._mapping.branch, {self._source.alias}
+        for source in branch.sources:
+            equalities = (each for each in source.join_conditions if isinstance(each, exp.EQ))
+            operands = (operand for each in equalities for operand in (each.this, each.expression))
+            if source.is_optional and any(
+                isinstance(each, exp.Column) and each.table in aliases for each in operands
+            ):
+                aliases.add(source.alias)
+        aliases.remove(self._source.alias)
+        outputs = ((name, output.unnest()) for name, output in branch.outputs.items())
+        return [
+            name for name, output in outputs if isinstance(output, exp.Column) and output.table in aliases
+        ]
 
     def is_joined_on_key(self) -> bool:
         """Return whether the parent is written, and its row belongs to one key of the shared table."""
