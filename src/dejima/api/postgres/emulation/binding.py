@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, cast
 from msgspec import Struct
 
 from dejima.api.postgres.emulation.inference import Description, describe_statement
-from dejima.api.postgres.emulation.type_resolver import DATETIME_RESULT, StoredColumn
+from dejima.api.postgres.emulation.type_resolver import DATETIME_RESULT, ParameterTypes, StoredColumn
 from dejima.config.model import ColumnType
 from dejima.database.interface import Reader
 from dejima.database.timestamp_comparisons import rewrite_timestamp_comparisons
@@ -101,7 +101,9 @@ def _get_use_name(name: str, index: int) -> str:
     return f"{name}_use_{index}" if index else name
 
 
-def create_binder(reader: Reader, sql: str, temporal_names: Collection[str]) -> ParameterBinder:
+def create_binder(
+    reader: Reader, sql: str, temporal_names: Collection[str], parameter_types: ParameterTypes = ()
+) -> ParameterBinder:
     """Describe `sql`, whose parameters `temporal_names` are dates or timestamps whatever their context."""
     use_names: dict[str, list[str]] = {}
 
@@ -110,7 +112,8 @@ def create_binder(reader: Reader, sql: str, temporal_names: Collection[str]) -> 
         names.append(_get_use_name(name, len(names)))
         return f":{names[-1]}"
 
-    description, split_sql = describe_statement(reader, sql), replace_parameters(sql, "sqlite", rename_use)
+    description = describe_statement(reader, sql, parameter_types)
+    split_sql = replace_parameters(sql, "sqlite", rename_use)
     split = description if split_sql == sql else describe_statement(reader, split_sql)
     sqlite_reader = cast("SqliteReader", reader)
 

@@ -5,7 +5,13 @@ from functools import lru_cache
 
 from msgspec import Struct
 
-from dejima.api.postgres.emulation.type_resolver import Columns, StoredColumn, TypeResolver, find_predicate
+from dejima.api.postgres.emulation.type_resolver import (
+    Columns,
+    ParameterTypes,
+    StoredColumn,
+    TypeResolver,
+    find_predicate,
+)
 from dejima.database.interface import Reader
 from dejima.sql.catalog import Catalog
 from dejima.sql.errors import StatementError
@@ -34,14 +40,16 @@ class Description(Struct, frozen=True):
     """Those in a column of a derived table, whose uses are not followed."""
 
 
-def describe_statement(reader: Reader, sql: str) -> Description:
+def describe_statement(reader: Reader, sql: str, parameter_types: ParameterTypes = ()) -> Description:
     """The inference is cached by all that it uses of the schema, so no change of that outdates it."""
     is_cached = len(sql) <= MAX_CACHED_SQL_LENGTH
     columns, tables = _read_columns(reader, sql), []
     for name, query in (_list_table_queries if is_cached else _list_table_queries.__wrapped__)(sql):
         with suppress(RefusalError):  # A common table expression or a table-valued function.
             tables.append((name, _read_columns(reader, query)))
-    return (_infer_types if is_cached else _infer_types.__wrapped__)(sql, columns, tuple(tables))
+    return (_infer_types if is_cached else _infer_types.__wrapped__)(
+        sql, columns, tuple(tables), parameter_types
+    )
 
 
 def _read_columns(reader: Reader, sql: str) -> Columns:
@@ -65,7 +73,9 @@ def _list_table_queries(sql: str) -> list[tuple[str, str]]:
 
 
 @lru_cache(CACHED_STATEMENT_COUNT)
-def _infer_types(sql: str, columns: Columns, tables: tuple[tuple[str, Columns], ...]) -> Description:
+def _infer_types(
+    sql: str, columns: Columns, tables: tuple[tuple[str, Columns], ...], parameter_types: ParameterTypes
+) -> Description:
     column_types = [declared_type for _, declared_type in columns]
     description = Description({}, [name for name, _ in columns], [])
     with suppress(StatementError, RecursionError):  # A driver can exchange any value as text.
@@ -74,7 +84,7 @@ def _infer_types(sql: str, columns: Columns, tables: tuple[tuple[str, Columns], 
         resolver = TypeResolver(tables)
         for placeholder in statement.find_all(exp.Placeholder):
             _describe_parameter(placeholder, resolver, description)
-        outputs = _get_outputs(statement)
+        outputs, resolver = _get_outputs(statement), TypeResolver(tables, parameter_types)
         if len(outputs) == len(column_types):
             column_types = [
                 declared_type or resolver.get_type(output)

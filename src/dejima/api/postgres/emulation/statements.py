@@ -68,7 +68,18 @@ class PreparedStatement:
         if self.command or self.tag == "COPY" or not self.source:
             columns = self.command.columns if self.command else []
             return ParameterBinder(Description({}, columns, ["text"] * len(columns)))
-        read = partial(create_binder, sql=self.translation.sql, temporal_names=self._find_temporal_names())
+        fractional_types = tuple(
+            (syntax.get_parameter_name(index), name)
+            for index, cast in self.translation.casts.items()
+            for name in ("float", "decimal")
+            if cast.oid == values.get_type_oid(name)
+        )
+        read = partial(
+            create_binder,
+            sql=self.translation.sql,
+            temporal_names=self._find_temporal_names(),
+            parameter_types=fractional_types,
+        )
         submit_read = transactions.context.queries.submit_read
         binder: ParameterBinder = await transactions.wait_for_reply(lambda reply: submit_read(read, reply))
         return binder

@@ -35,6 +35,8 @@ FUNCTION_TYPES = {"julianday": "float", "total": "float", "unixepoch": "decimal"
 
 Columns = tuple[tuple[str, str | None], ...]
 """The name and the declared type of each."""
+ParameterTypes = tuple[tuple[str, str], ...]
+"""The name and the type of each parameter whose type can widen that of an expression."""
 
 
 class StoredColumn(NamedTuple):
@@ -50,7 +52,8 @@ _Counterpart = exp.Expr | StoredColumn | str
 
 
 class TypeResolver:
-    def __init__(self, tables: Iterable[tuple[str, Columns]]) -> None:
+    def __init__(self, tables: Iterable[tuple[str, Columns]], parameter_types: ParameterTypes = ()) -> None:
+        self._parameter_types = dict(parameter_types)
         catalog = Catalog("sqlite", {})
         for table, columns in tables:
             definitions = (Column(fold_name(name), declared_type or "") for name, declared_type in columns)
@@ -77,7 +80,11 @@ class TypeResolver:
             return FUNCTION_TYPES[node.name.lower()]
         copy = exp.paren(node)
         for original, operand in list(zip(_find_operands(node), _find_operands(copy), strict=True)):
-            operand_type = None if isinstance(original, exp.Placeholder) else self.get_type(original)
+            operand_type = (
+                self._parameter_types.get(original.name)
+                if isinstance(original, exp.Placeholder)
+                else self.get_type(original)
+            )
             operand.replace(
                 exp.cast(exp.null(), DATA_TYPE_NAMES.get(operand_type, [operand_type.upper()])[0])
                 if operand_type
