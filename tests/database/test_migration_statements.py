@@ -1,8 +1,10 @@
 """The check and the replay of a migration do not change what its statements mean."""
 
 import pytest
+from msgspec.structs import replace
 
 from dejima.database import migration_steps
+from dejima.storage.unmanaged_tables import OUTDATED_SUFFIX, mark_outdated_tables
 from tests.database.test_migration_replay import (
     DRIVERS,
     SCHEMA,
@@ -13,8 +15,6 @@ from tests.database.test_migration_replay import (
 )
 
 __all__ = ["create_members"]
-
-pytestmark = pytest.mark.xfail(strict=True, reason="The recording changes the statement's meaning.")
 
 ROLES_SQL = """CREATE TABLE role (id serial, name text); CREATE TABLE login (role_id int);
 INSERT INTO role (name) VALUES ('admin'), ('auditor'); INSERT INTO role (name) SELECT 'rider';"""
@@ -75,10 +75,28 @@ def test_sqlite_view_is_stored_as_written(create_members):
 def test_copy_alters_a_table_although_a_view_names_a_table_that_it_lacks(tmp_path):
     member, copy = (Member(f"sqlite:///{tmp_path}/{name}.db", SCHEMA + DRIVERS) for name in "ab")
     copy.execute_directly("DROP TABLE staging")
-    script = """CREATE VIEW staged AS SELECT name FROM staging; CREATE VIEW first AS SELECT min(name) FROM staged;
+    script = """CREATE VIEW staged AS SELECT name FROM staging;
+    CREATE VIEW first AS SELECT min(name) FROM staged;
     CREATE TRIGGER stage INSTEAD OF INSERT ON staged BEGIN INSERT INTO staging (name) VALUES (new.name); END;
     CREATE VIEW ranks AS SELECT rank FROM driver; ALTER TABLE driver RENAME rank TO score"""
     migrate_members(member, copy, script)
     query = "SELECT type, name, sql FROM sqlite_schema WHERE name IN ('first', 'ranks', 'stage', 'staged')"
     assert sorted(copy.query_rows(query)) == sorted(member.query_rows(query))
     assert copy.query_rows("SELECT max(score) FROM driver") == [(3,)]
+
+    copy.execute_directly("CREATE TABLE cache (id)")
+    mark_outdated_tables(copy.config, tmp_path / "b.db", ["driver"])
+    assert copy.query_rows(f"SELECT count(*) FROM cache{OUTDATED_SUFFIX}") == [(0,)]
+
+
+def test_copy_adds_a_foreign_key_although_it_lacks_the_unmanaged_parent_rows(create_postgresql_database):
+    schema = f"{SCHEMA}{DRIVERS} ALTER TABLE staging ADD UNIQUE (rank);"
+    member, copy = (Member(create_postgresql_database(), schema) for _ in range(2))
+    member.config = replace(member.config, exempt_tables=())
+    script = "ALTER TABLE driver ADD FOREIGN KEY (rank) REFERENCES staging (rank), ADD note text DEFAULT 'x'"
+    assert "violates foreign key" in member.check_script(script).refusal
+
+    member.execute_directly("INSERT INTO staging (rank) VALUES (1), (2), (3)")
+    migrate_members(member, copy, script)
+    for query in ("TABLE driver ORDER BY name", "SELECT convalidated FROM pg_constraint WHERE contype = 'f'"):
+        assert copy.query_rows(query) == member.query_rows(query) != []

@@ -107,3 +107,19 @@ def test_scripts_are_equal_if_they_differ_only_in_blanks_outside_strings(start_a
     for values in ("('a b')", "\n  ('a b')", "('a  b')"):
         assert run_migration(cluster, f"INSERT INTO note (body) VALUES {values}").returncode == 0
     assert cluster.query_rows("a", "SELECT body FROM note") == [("a b",), ("a  b",)]
+
+
+@pytest.mark.parametrize("postgresql_peers", [("a",)], indirect=True)
+def test_migration_is_refused_with_files_that_manage_a_locked_table(start_alliance, postgresql_peers):
+    alliance = create_note_alliance("ab", exempt_tables=["login"])
+    alliance.schemas["a"] += "CREATE TABLE login (name TEXT); INSERT INTO note VALUES (1, 'private');"
+    cluster = start_alliance(alliance)
+    del alliance.peers["a"]["exempt_tables"]
+    alliance.write_directory(cluster.directory)
+    with cluster.connect_database("a") as connection:
+        connection.execute("BEGIN; INSERT INTO login VALUES ('ann')")
+        assert run_migration(cluster, "DELETE FROM note").returncode == 1
+        assert cluster.query_rows("a", "SELECT body FROM note") == [("private",)]
+        connection.execute("COMMIT")
+    assert run_migration(cluster, "DELETE FROM note").returncode == 0
+    assert cluster.query_rows("a", "SELECT name, body FROM login LEFT JOIN note ON true") == [("ann", None)]

@@ -21,6 +21,7 @@ MAX_ROWS_LENGTH = 32 << 20
 """Of the SQL for all logged rows of a migration."""
 MAX_REPEATABLE_ROWS_LENGTH = 256 << 10
 """A repeatable statement with more SQL for its rows is logged as text."""
+_LAST_VALUE_PATTERN = re.compile(r"\blastval\s*\(", re.IGNORECASE)
 _COLUMN_DROP_PATTERN = re.compile(r"\balter\b.*\bdrop\b", re.DOTALL | re.IGNORECASE)
 
 
@@ -68,6 +69,7 @@ class RecordedStep:
     """By written table, the statements that repeat the change, or None if they were not recorded."""
     state_statements: Sequence[str] = ()
     """They repeat its changes of sequences and settings."""
+    uses_sequence: bool = False
 
 
 @dataclass
@@ -145,10 +147,15 @@ class Recording:
 
     def _convert_steps(self, logged_ids: set[int]) -> Iterator[tuple[str, Requirement]]:
         """Every copy has the rows of the tables with `logged_ids`."""
-        varying_ids, total_length = set[int](), 0
+        varying_ids, total_length, has_last_value = set[int](), 0, True
         for step in self.steps:
             changed_ids = step.altered_ids | step.rows.keys()
+            is_text = True
             if changed_ids.isdisjoint(logged_ids):
+                if not has_last_value and _LAST_VALUE_PATTERN.search(step.sql) and step.rows:
+                    raise DejimaError(
+                        "lastval() cannot pass a key of a managed table to an unmanaged one; use currval()"
+                    )
                 if not step.is_repeatable or not varying_ids.isdisjoint(step.read_ids):
                     varying_ids |= step.rows.keys()
                 yield step.sql, Requirement.UNMANAGED if changed_ids else Requirement.OPTIONAL
@@ -163,9 +170,12 @@ class Recording:
                         f"a statement computes too many rows of table {self.names[min(step.rows)]} for the "
                         "log, and a replay could compute others; fill the table with ordinary writes"
                     )
-                statements = [step.sql] if rows is None or step.changes_schema else []
+                is_text = rows is None or step.changes_schema
+                statements = [step.sql] if is_text else []
                 yield from ((sql, Requirement.REQUIRED) for sql in statements + (rows or []))
                 total_length += sum(map(len, rows or ()))
+            if step.uses_sequence:
+                has_last_value = is_text and bool(step.sql)
             yield from ((sql, Requirement.OPTIONAL) for sql in step.state_statements)
 
     def _check_other_tables(self, step: RecordedStep, other_ids: set[int], varying_ids: set[int]) -> None:

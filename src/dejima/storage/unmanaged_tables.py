@@ -10,6 +10,7 @@ from dejima.config.model import PeerConfig
 from dejima.database.sqlite.connection import open_connection
 from dejima.database.sqlite.direct_changes import list_unmanaged_tables
 from dejima.database.sqlite.guards import drop_guards, list_guarded_tables
+from dejima.database.sqlite.indexes import run_migration
 from dejima.database.sqlite.schema import list_table_names
 from dejima.errors import DejimaError
 from dejima.sql.text import quote_name
@@ -32,9 +33,8 @@ def mark_outdated_tables(
         managed = set(logged_tables).difference(map(fold_name, config.exempt_tables))
         for name in list_unmanaged_tables(connection, managed):
             drop_guards(connection, fold_name(name))
-            connection.execute(
-                f"ALTER TABLE {quote_name(name)} RENAME TO {quote_name(name + OUTDATED_SUFFIX)}"
-            )
+            sql = f"ALTER TABLE {quote_name(name)} RENAME TO {quote_name(name + OUTDATED_SUFFIX)}"
+            run_migration(connection, sql, is_first_apply=False)
 
 
 def has_unmanaged_tables(database_path: Path) -> bool:

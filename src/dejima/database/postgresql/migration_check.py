@@ -4,10 +4,12 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from typing import Any, cast
 
+import psycopg
+
 from dejima.changes import Row
 from dejima.config.model import Alliance, PeerConfig
 from dejima.database.backend import Backend
-from dejima.database.migration_steps import RecordedMigration
+from dejima.database.migration_steps import RecordedMigration, Recording
 from dejima.database.postgresql.connection import Connection, Session, build_call
 from dejima.database.postgresql.errors import ServerError, translate_error
 from dejima.database.postgresql.migration_recording import Recorder
@@ -18,6 +20,7 @@ from dejima.database.postgresql.values import check_shared_type
 from dejima.database.shares import compile_shares
 from dejima.errors import DejimaError
 
+_GUARD_LOCK_TIMEOUT = "2s"
 _CHANGED_TABLES_SQL = """
 SELECT oid::regclass::text, pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) > 0
 FROM pg_class WHERE relkind = 'r' AND oid >= 16384 AND (
@@ -48,6 +51,7 @@ WHERE contype IN ('p', 'u', 'x') AND condeferrable AND conrelid = ANY (%(oids)s:
 """A rebuilt index tests its deferrable constraint."""
 _ROOTS_SQL = """SELECT oid, coalesce(pg_partition_root(oid)::oid, oid) FROM pg_class
 WHERE oid >= 16384 AND relkind IN ('p', 'r')"""
+_TABLE_NAMES_SQL = "SELECT oid, oid::regclass::text AS name FROM pg_class WHERE oid = ANY (%s::oid[])"
 _COLUMNS_SQL = """SELECT attrelid, attname::text, attnum FROM pg_attribute
 WHERE attrelid >= 16384 AND attnum > 0 AND NOT attisdropped"""
 _LABELS_SQL = "SELECT enumtypid, oid, enumlabel::text FROM pg_enum"
@@ -99,6 +103,7 @@ def record_migration(url: str, alliance: Alliance, config: PeerConfig) -> Record
             redefined_oids = old_layout.list_changed_oids(session)
             _check_constraints(session, list(recorder.written_oids))
             schema = MemberSchema(session, config)
+            _check_guard_locks(session, recorder.recording, {each.oid for each in schema.guarded_relations})
         compile_shares(cast(Backend, _CompilingBackend(connection, schema)), alliance, config)
     roots = {relation.oid: relation.root for relation in schema.guarded_relations}
     logged_sql = recorder.build_script(roots.keys())
@@ -133,6 +138,22 @@ class _RowLayout:
         if type_oids := [oid for oid, *_ in self._labels - current._labels]:
             oids.update(oid for (oid,) in session.execute(_TYPE_USERS_SQL, (type_oids,)))
         return oids
+
+
+def _check_guard_locks(session: Session, recording: Recording, managed_oids: set[int]) -> None:
+    """Guards are added and removed after the migration, when a refusal would come too late."""
+    changed_oids = list((managed_oids ^ recording.old_managed_ids) & recording.old_ids)
+    session.execute(f"SET LOCAL lock_timeout = '{_GUARD_LOCK_TIMEOUT}'")
+    for oid, name in session.execute(_TABLE_NAMES_SQL, (changed_oids,)):
+        mode = "SHARE ROW EXCLUSIVE" if oid in managed_oids else "ACCESS EXCLUSIVE"
+        try:
+            session.execute(f"LOCK TABLE ONLY {name} IN {mode} MODE")
+        except psycopg.errors.LockNotAvailable:
+            raise DejimaError(
+                f"the managed tables change, and an open transaction locks table {name}; "
+                "end that transaction, and repeat the command"
+            ) from None
+    session.execute("SET LOCAL lock_timeout = 0")
 
 
 def _check_constraints(session: Session, written_oids: list[int]) -> None:

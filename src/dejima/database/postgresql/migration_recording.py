@@ -16,17 +16,14 @@ from dejima.database.migration_steps import (
 )
 from dejima.database.postgresql.connection import Session
 from dejima.database.postgresql.migration_effects import SessionEffects
+from dejima.database.postgresql.migration_replay import wrap_foreign_key, wrap_statement
 from dejima.database.postgresql.queries import OWN_SCHEMA
 from dejima.database.postgresql.scans import (
-    FIRST_APPLY_FLAG,
     build_execution,
     may_set_sequences,
-    quote_executable_text,
 )
 from dejima.database.postgresql.sessions import recording
-from dejima.database.postgresql.triggers import REPLAY_FLAG
 from dejima.sql.repeatability import has_constant_result, is_repeatable, list_called_names
-from dejima.sql.text import quote_text
 from dejima.sql.tokens import Tokens, split_statements, split_words
 
 _PLANNER_SETTINGS = tuple(f"enable_{name}" for name in ("bitmapscan", "hashjoin", "material", "seqscan"))
@@ -34,16 +31,10 @@ _PLANNER_SETTINGS = tuple(f"enable_{name}" for name in ("bitmapscan", "hashjoin"
 _SETTINGS_SQL = """SELECT 'SELECT pg_catalog.set_config(' || quote_literal(name) || ', '
     || quote_literal(current_setting(name)) || ', true)' FROM unnest(%s::text[]) AS name"""
 _MAX_REPEATABLE_ROW_COUNT = 10_000
-_COUNTER = "pg_temp.dejima_row_count"
-_PREPARATION_SQL = ";".join(
-    (
-        *recording.PREPARATION_STATEMENTS,
-        f"CREATE TEMP SEQUENCE {_COUNTER}",
-        f"GRANT USAGE ON {_COUNTER} TO PUBLIC",
-    )
-)
+_COUNTER = "dejima.row_count"
 _TRIGGER_SQL = f"""CREATE OR REPLACE TRIGGER {OWN_SCHEMA} AFTER INSERT OR UPDATE OR DELETE ON {{0}}
-FOR EACH ROW WHEN (nextval('{_COUNTER}') <= {MAX_ROW_COUNT}) EXECUTE FUNCTION {recording.NAME}();
+FOR EACH ROW WHEN ({recording.INCREMENT.format(_COUNTER)} <= {MAX_ROW_COUNT})
+EXECUTE FUNCTION {recording.NAME}();
 ALTER TABLE {{0}} ENABLE ALWAYS TRIGGER {OWN_SCHEMA}"""
 _RELATIONS_SQL = f"""WITH locks AS MATERIALIZED (
     SELECT relation, mode FROM pg_locks WHERE pid = pg_backend_pid())
@@ -74,16 +65,6 @@ _COMMAND_KEYWORDS = ("alter", "comment", "create", "drop", "grant", "reset", "re
 _TEXT_KEYWORDS = (*_COMMAND_KEYWORDS, "analyze", "select")
 """Such a statement is logged even if it has had no effect on a table."""
 _TARGET_KEYWORDS = ("delete", "lock", "update")
-_SKIP_FLAG = "dejima.has_skipped"
-_OPTIONAL_BLOCK = f"""BEGIN IF {{condition}} THEN
-    SET LOCAL {REPLAY_FLAG} = off; EXECUTE {{sql}}; SET LOCAL {REPLAY_FLAG} = on;
-END IF;
-EXCEPTION WHEN cardinality_violation OR data_exception OR dependent_privilege_descriptors_still_exist
-    OR feature_not_supported OR integrity_constraint_violation OR invalid_schema_name
-    OR object_not_in_prerequisite_state OR plpgsql_error OR syntax_error_or_access_rule_violation THEN
-IF current_setting('{FIRST_APPLY_FLAG}', true) = 'on' THEN RAISE; END IF;
-RAISE WARNING 'the replay of a migration skips a statement: SQLSTATE %', SQLSTATE; {{on_skip}} END"""
-"""Without the replay flag, the guards refuse any write to a managed table."""
 
 
 class _Relation(NamedTuple):
@@ -111,10 +92,11 @@ class Recorder:
         self._settings = [sql for (sql,) in session.execute(_SETTINGS_SQL, (names,))]
         self.recording = Recording()
         self._sequence_states: set[str] = set()
+        self._foreign_key_statements: set[str] = set()
         self.written_oids: set[int] = set()
         with self._use_own_settings() as suspended_values:
             self._effects = SessionEffects(session, script)
-            session.execute(_PREPARATION_SQL)
+            session.execute(";".join(recording.PREPARATION_STATEMENTS))
             self._effects.take_setting_changes(suspended_values)
             relations = self._read_relations()
             self._take_statements(sets_sequences=False)
@@ -138,7 +120,10 @@ class Recorder:
         settings = [(sql, Requirement.OPTIONAL) for sql in self._settings]
         statements = [
             *settings,
-            *self.recording.list_statements(),
+            *(
+                (wrap_foreign_key(sql) if sql in self._foreign_key_statements else sql, requirement)
+                for sql, requirement in self.recording.list_statements()
+            ),
             ("SET LOCAL ROLE NONE", Requirement.REQUIRED),
             *((sql, Requirement.OPTIONAL) for sql in self._effects.list_restoring_statements()),
         ]
@@ -191,9 +176,12 @@ class Recorder:
                 before = self._read_relations()
             repeats = self._has_repeatable_text(statements[0])  # Only repeatable ones share a step.
             max_row_count = self._get_max_row_count(keyword, words, before) if repeats else MAX_ROW_COUNT
-            session.execute(f"SELECT setval('{_COUNTER}', {MAX_ROW_COUNT - max_row_count + 1}, false)")
+            session.execute(f"SET LOCAL {_COUNTER} = {MAX_ROW_COUNT - max_row_count}")
             old_storage, catalog_write_count = self._read_storage(), self._count_catalog_writes()
-        has_notified = self._effects.execute_statement(build_execution(sql))
+        # In the subtransaction that created a table's file, TRUNCATE would leave no trace in the catalogs.
+        has_notified = self._effects.execute_statement(
+            f"SAVEPOINT step; {build_execution(sql)}; RELEASE step"
+        )
         with self._use_own_settings() as suspended_values:
             setting_statements = self._effects.take_setting_changes(suspended_values)
             changes_schema = has_notified or self._count_catalog_writes() != catalog_write_count
@@ -230,15 +218,18 @@ class Recorder:
             unnamed_ids = {oid for oid, each in before.items() if each.name not in words}
             unnamed_ids -= {oid for oid in unnamed_ids if self._may_be_logged(oid)}
             altered_ids, read_ids = altered_ids - unnamed_ids, read_ids - unnamed_ids
+        logged_flags = {self._may_be_logged(oid) for oid in altered_ids | read_ids}
+        if keyword == "alter" and "references" in words and logged_flags == {False, True} and not rows:
+            self._foreign_key_statements.add(statements[0].sql)
         has_source = words.count("from") > (keyword == "delete") or "using" in words or "table" in words[2:]
         if keyword == "analyze" or (not (sql or has_source) and keyword in _TARGET_KEYWORDS):
             read_ids = set()  # It uses only its target, so no row can have been copied.
         if keyword not in ("alter", "do") or "add" in words:  # Widening an identity alters its sequence.
             repeats &= not sequence_statements
         state_statements = sequence_statements + ([] if is_plain_text else setting_statements)
-        self.recording.steps.append(
-            RecordedStep(sql, repeats, changes_schema, altered_ids, read_ids, rows, state_statements)
-        )
+        step = RecordedStep(sql, repeats, changes_schema, altered_ids, read_ids, rows, state_statements)
+        step.uses_sequence = bool(sequence_statements)
+        self.recording.steps.append(step)
 
     def _get_max_row_count(self, keyword: str, words: list[str], relations: dict[int, _Relation]) -> int:
         """Record only a few rows of a repeatable statement whose text can be logged in their place."""
@@ -272,7 +263,7 @@ class Recorder:
         repeats: bool,
     ) -> dict[int, list[str] | None]:
         """Copy the tables whose changes the triggers miss. Return an empty list for each recorded table."""
-        [(row_count,)] = self._session.execute(f"SELECT last_value FROM {_COUNTER}")
+        [(row_count,)] = self._session.execute(f"SELECT current_setting('{_COUNTER}')::bigint")
         is_complete = not needs_copy and row_count <= MAX_ROW_COUNT
         if not is_complete:
             self._session.execute(f"TRUNCATE {recording.NAME}")
@@ -339,15 +330,3 @@ def _compare_relations(
         ):
             read_ids.add(oid)
     return altered_ids, read_ids
-
-
-def wrap_statement(sql: str, requirement: Requirement) -> str:
-    if requirement is Requirement.REQUIRED:
-        return sql
-    is_unmanaged = requirement is Requirement.UNMANAGED
-    block = _OPTIONAL_BLOCK.format(
-        sql=quote_executable_text(sql),
-        condition=f"current_setting('{_SKIP_FLAG}', true) IS DISTINCT FROM 'on'" if is_unmanaged else "true",
-        on_skip=f"SET LOCAL {_SKIP_FLAG} = on;" if is_unmanaged else "",
-    )
-    return f"DO {quote_text(block)}"

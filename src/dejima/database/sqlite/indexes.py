@@ -2,7 +2,9 @@
 
 import logging
 import re
+from contextlib import suppress
 from itertools import pairwise
+from typing import Any
 
 import apsw
 
@@ -17,6 +19,9 @@ _MISSING_INDEX_ERRORS = ("no such index", "unable to identify the object to be r
 _CONFLICT_PATTERN = re.compile(
     r"index (.+) already exists|there is already an index named (.+)|error in index (.+?)(?: after |: )"
 )
+_DEPENDENT_PATTERN = re.compile(r"error in (trigger|view) (.+?): no such ")
+_DEPENDENTS_SQL = """SELECT sql FROM main.sqlite_schema
+WHERE (type, name) = (?1, ?2) OR (?1 = 'view' AND tbl_name = ?2 COLLATE NOCASE) ORDER BY type DESC"""
 
 logger = logging.getLogger(__name__)
 
@@ -39,13 +44,34 @@ def run_migration(connection: apsw.Connection, script: str, *, is_first_apply: b
         if has_skipped and requirement is Requirement.UNMANAGED:
             continue
         try:
-            while name := _try_statement(connection, sql):
-                connection.execute(f"DROP INDEX main.{quote_name(name)}", can_cache=False)
+            _run_statement(connection, sql, is_first_apply=is_first_apply)
         except (apsw.ConstraintError, apsw.MismatchError, apsw.SQLError) as error:
             if is_first_apply or requirement is Requirement.REQUIRED or not connection.in_transaction:
                 raise
             has_skipped |= requirement is Requirement.UNMANAGED
             logger.warning("migration_statement_skipped", extra={"cause": type(error).__name__})
+
+
+def _run_statement(connection: apsw.Connection, sql: str, *, is_first_apply: bool) -> None:
+    """ALTER TABLE checks every view and trigger, so a replay hides those whose tables its copy lacks."""
+    try:
+        while name := _try_statement(connection, sql):
+            connection.execute(f"DROP INDEX main.{quote_name(name)}", can_cache=False)
+    except apsw.SQLError as error:
+        match = None if is_first_apply else _DEPENDENT_PATTERN.match(str(error))
+        objects: list[Any] = connection.execute(_DEPENDENTS_SQL, match.groups()).fetchall() if match else []
+        if not (match and objects):
+            raise
+        connection.execute(f"DROP {match[1]} main.{quote_name(match[2])}", can_cache=False)
+        try:
+            _run_statement(connection, sql, is_first_apply=False)
+        finally:
+            logger.warning(
+                "migration_statement_skipped", extra={"cause": f"{match[1]} {match[2]} is not migrated"}
+            )
+            for (definition,) in objects if connection.in_transaction else ():
+                with suppress(apsw.SQLError):  # The table of a trigger has another name now.
+                    run_script(connection, definition)
 
 
 def _try_statement(connection: apsw.Connection, sql: str) -> str | None:

@@ -69,7 +69,8 @@ def record_migration(path: Path, alliance: Alliance, config: PeerConfig) -> Reco
     with closing(open_database(alliance, migrated_config, MEMORY_URL, durable=False)) as database:
         catalog = database.get_catalog()
     recording = recorder.finish_recording(managed_names.union(catalog.management_reasons))
-    names = {recording.names[table_id] for table_id in recording.list_changed_ids() & recording.final_ids}
+    changed_ids = recording.list_changed_ids() | (recorder.redefined_ids & recording.old_managed_ids)
+    names = {recording.names[table_id] for table_id in changed_ids & recording.final_ids}
     return RecordedMigration(
         "".join(f"{mark_statement(*each)}\n;" for each in recording.list_statements()) or ";",
         catalog,
@@ -88,6 +89,10 @@ class _Recorder:
         self._savepoint_ids: dict[str, dict[_TableName, int]] = {}
         self._hidden_changes: dict[_TableName, HiddenRowidChanges | None] = {}
         """Of the current statement."""
+        self._column_names: dict[int, set[str]] = {}
+        self._removed_columns: dict[int, set[str]] = defaultdict(set)
+        self.redefined_ids: set[int] = set()
+        """The tables in which a column has got the name of an earlier one."""
         self._update_tables()
         self._recording.old_names = dict(self._recording.names)
         self._recording.old_managed_ids = self._find_main_ids(managed_names)
@@ -154,8 +159,14 @@ class _Recorder:
             name in words for (name,) in self._connection.execute(_INDIRECT_SOURCES_SQL, ("main", "temp"))
         ):
             return None
+        if not words.isdisjoint(ROWID_NAMES) and any(
+            table[1] in words and not self._list_key_indexes(table) and self._create_hidden_changes(table)
+            for table in self._ids
+        ):
+            return None  # A dump renumbers hidden rowids.
         index = tokens.find_token(0, "from")
-        if tokens[0] not in ("create", "insert") or tokens[index] != "from":
+        creates_table = tokens[0] == "create" and "table" in (tokens[1], tokens[2])
+        if not (creates_table or tokens[0] == "insert") or tokens[index] != "from":
             return tokens.sql
         # New rowids follow the order of the scan, which an index of only this copy would change.
         index += 3 if tokens[index + 2] == "." else 1
@@ -233,7 +244,14 @@ class _Recorder:
             names[table_id] = table[1]
             if definition != old_definitions.get(table):
                 altered_ids.add(table_id)
+                self._follow_columns(table, table_id)
         return altered_ids
+
+    def _follow_columns(self, table: _TableName, table_id: int) -> None:
+        names = {name for name, *_ in self._list_columns(table)}
+        if not names.isdisjoint(self._removed_columns[table_id]):
+            self.redefined_ids.add(table_id)
+        self._removed_columns[table_id] |= self._column_names.setdefault(table_id, names) - names
 
     def _list_columns(self, table: _TableName) -> list[Any]:
         """Return the name of each column, its kind of generation and whether it is in the primary key."""

@@ -89,6 +89,8 @@ class InstallationRequest:
     """Only check the witness sets and the migration of `files`, and install nothing."""
     is_activated: bool = False
     is_started: bool = False
+    is_migrated: bool = False
+    """Its migration has committed, so the earlier files may no longer fit the schema."""
 
 
 @dataclass(eq=False)
@@ -246,9 +248,12 @@ class Installer:
         request.is_started = True
         if not (error or request.is_dry_run):
             try:
-                yield from self.install_files(request.files)
+                yield from self._install_request(request)
             except ConfigurationError as configuration_error:
                 error = str(configuration_error).replace(plan.PROPOSED_SUFFIX, "")
+                if request.is_migrated:
+                    error = f"migration.sql was applied, but the other files were not: {error}"
+                    self.files = plan.describe_records(self._groups.records, self.files)
                 yield from self.reinstall_files()
         if not error:
             self.activate_request(request)
@@ -265,6 +270,15 @@ class Installer:
             self._outbox.call_when_durable(request.on_finished, error)
         else:
             request.on_finished(error)
+
+    def _install_request(self, request: InstallationRequest) -> Procedure[None]:
+        """A committed migration cannot be refused, so wait for a lock that was taken since its check."""
+        while True:
+            try:
+                return (yield from self.install_files(request.files))
+            except TablesLockedError:
+                if not request.is_migrated:
+                    raise
 
     def _needs_migration(self, files: Files) -> bool:
         return not _is_applied(files, self.record.migration_digests)
@@ -311,6 +325,7 @@ class Installer:
         configuration = msgpack.encode([replace(self.record, migration_digests=digests), *records.values()])
         commit = NewMigration("migration", list(verdict.events), [], configuration, verdict.logged_sql)
         self.record = replace(self.record, migration_digests=digests)
+        request.is_migrated = True
         on_applied = partial(self._jobs.run_procedure, self._finish_installation(request))
         self._apply_queue.enqueue_local(QueuedCommit(commit, {}, on_applied))
 

@@ -3,7 +3,7 @@
 from dejima.api.postgres.relay.channel import Channel
 from dejima.database.migration_steps import Requirement
 from dejima.database.postgresql.indexes import INDEX_TABLE, build_restoration, list_definition_queries
-from dejima.database.postgresql.migration_recording import wrap_statement
+from dejima.database.postgresql.migration_replay import wrap_statement
 from dejima.database.postgresql.sessions.recording import ENCODED_TEXT, decode_text
 from dejima.protocol.interface import Captured
 

@@ -25,8 +25,11 @@ SCRIPT_SETTINGS = (
 
 NAME = f"pg_temp.{OWN_SCHEMA}"
 IS_GUARD = f"tgname ~ '^dejima_' AND tgname <> '{OWN_SCHEMA}'"
+INCREMENT = """pg_catalog.set_config('{0}',
+    (pg_catalog.concat(0, pg_catalog.current_setting('{0}', true))::bigint + 1)::text, true)::bigint"""
+"""The next value of a counter in a setting. A sequence would change the result of the client's lastval()."""
 _TABLE_SQL = f"""CREATE TEMP TABLE IF NOT EXISTS {OWN_SCHEMA}
-(relation regclass, text text, delta int, id bigint GENERATED ALWAYS AS IDENTITY,
+(relation regclass, text text, delta int, id bigint DEFAULT {INCREMENT.format("dejima.record_id")},
     target oid, sequence_state text)"""
 _VALUE_SETTINGS = {
     "array_nulls": "on",
