@@ -100,3 +100,10 @@ def test_copy_adds_a_foreign_key_although_it_lacks_the_unmanaged_parent_rows(cre
     migrate_members(member, copy, script)
     for query in ("TABLE driver ORDER BY name", "SELECT convalidated FROM pg_constraint WHERE contype = 'f'"):
         assert copy.query_rows(query) == member.query_rows(query) != []
+
+
+def test_copy_drops_a_column_although_it_has_a_view_that_was_dropped_directly(create_members):
+    member, copy = create_members("sqlite")
+    copy.execute_directly("CREATE VIEW rates AS SELECT rate FROM driver")
+    migrate_members(member, copy, "ALTER TABLE driver DROP rate")
+    assert copy.query_rows("SELECT * FROM driver ORDER BY 1") == [("a", 2), ("b", 1), ("c", 3)]

@@ -19,7 +19,9 @@ _MISSING_INDEX_ERRORS = ("no such index", "unable to identify the object to be r
 _CONFLICT_PATTERN = re.compile(
     r"index (.+) already exists|there is already an index named (.+)|error in index (.+?)(?: after |: )"
 )
-_DEPENDENT_PATTERN = re.compile(r"error in (trigger|view) (.+?): no such ")
+_DEPENDENT_PATTERN = re.compile(
+    r"error in (trigger|view) (.+?)(?: after drop column| after rename)?: no such "
+)
 _DEPENDENTS_SQL = """SELECT sql FROM main.sqlite_schema
 WHERE (type, name) = (?1, ?2) OR (?1 = 'view' AND tbl_name = ?2 COLLATE NOCASE) ORDER BY type DESC"""
 
@@ -53,7 +55,7 @@ def run_migration(connection: apsw.Connection, script: str, *, is_first_apply: b
 
 
 def _run_statement(connection: apsw.Connection, sql: str, *, is_first_apply: bool) -> None:
-    """ALTER TABLE checks every view and trigger, so a replay hides those whose tables its copy lacks."""
+    """ALTER TABLE checks every view and trigger, so a replay hides those that do not fit its copy."""
     try:
         while name := _try_statement(connection, sql):
             connection.execute(f"DROP INDEX main.{quote_name(name)}", can_cache=False)
