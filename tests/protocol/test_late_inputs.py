@@ -37,7 +37,7 @@ def create_scenario(relay_schema, relay_share, **other_peers):
     )
 
 
-def check_secret_is_withheld(scenario):
+def check_secret_is_withheld(scenario, row_ids=(1,)):
     held = scenario.hold_messages(Delta, sender="d")
     transaction = scenario.submit_transaction(
         "a", SqlAction(f"UPDATE item SET secret = {SECRET}, is_public = 0")
@@ -46,7 +46,9 @@ def check_secret_is_withheld(scenario):
     scenario.release_messages(held)
     assert scenario.wait_for_status(transaction) is Status.COMMITTED
     deltas = scenario.list_messages(Delta, receiver="c")
-    assert [delta.steps for delta in deltas] == [{0: [("entry", (1,), (1, 0, 0), None)]}]
+    changes = [change for delta in deltas for change in delta.steps[0]]
+    changes.sort(key=lambda change: change[1])
+    assert changes == [("entry", (row_id,), (row_id, 0, 0), None) for row_id in row_ids]
 
 
 @pytest.mark.parametrize(
@@ -110,3 +112,44 @@ def test_peers_that_await_each_other():
         d=(schema, share_columns("ad", "is_public"), flags, states),
     )
     check_secret_is_withheld(scenario)
+
+
+@pytest.mark.xfail(strict=True, reason="the coordinator considers only direct senders")
+@pytest.mark.parametrize(("is_filter_at_b", "is_filter_at_d"), [(True, True), (False, True), (False, False)])
+def test_waiting_peer_behind_a_relay_is_released_first(is_filter_at_b, is_filter_at_d):
+    """The flag takes the path a, d, e, b. Peer d waits for a column of a that does not change."""
+    schema = SCHEMA + HIDDEN_COLUMN
+    notes, states = share_columns("ab", "secret"), share_columns("da", "is_hidden")
+    flags = {group: share_columns(group, "is_public") for group in ("ad", "be")}
+    output = share_columns("out", "secret", condition="is_public = 1")
+    wide_share = share_columns("bf", "secret", "is_public")
+    relay = share_columns("de", "is_public", "0" if is_filter_at_d else "is_hidden")
+    first_relay = share_columns("de", "is_public", condition="is_hidden = 0") if is_filter_at_d else relay
+    scenario = create_rule_scenario(
+        columns=("id", "value", "flag"),
+        a=(schema, notes, flags["ad"], states, share_columns("ae", "secret")),
+        b=(schema, notes, flags["be"], output if is_filter_at_b else wide_share),
+        c=(schema, share_columns("out", "secret")),
+        d=(schema, flags["ad"], states, first_relay),
+        e=(schema, relay, flags["be"], share_columns("ae", "secret")),
+        **({} if is_filter_at_b else {"f": (schema, wide_share, output)}),
+    )
+    check_secret_is_withheld(scenario)
+
+
+@pytest.mark.xfail(strict=True, reason="any input of a view counts as complete")
+def test_input_for_another_row_does_not_end_the_wait():
+    """The flag of row 2 reaches the relay e directly, and that of row 1 through d."""
+    schema = SCHEMA + "INSERT INTO item VALUES (2, 0, 1);"
+    notes, flags = share_columns("ab", "secret"), share_columns("be", "is_public")
+    direct = share_columns("ae", "is_public", condition="id = 2")
+    first, second = (share_columns(group, "is_public", condition="id = 1") for group in ("ad", "de"))
+    scenario = create_rule_scenario(
+        columns=("id", "value", "flag"),
+        a=(schema, notes, direct, first),
+        b=(schema, notes, flags, share_columns("out", "secret", condition="is_public = 1")),
+        c=(schema, share_columns("out", "secret")),
+        d=(schema, first, second),
+        e=(schema, direct, second, flags),
+    )
+    check_secret_is_withheld(scenario, row_ids=(1, 2))
