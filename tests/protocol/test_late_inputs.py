@@ -114,7 +114,6 @@ def test_peers_that_await_each_other():
     check_secret_is_withheld(scenario)
 
 
-@pytest.mark.xfail(strict=True, reason="the coordinator considers only direct senders")
 @pytest.mark.parametrize(("is_filter_at_b", "is_filter_at_d"), [(True, True), (False, True), (False, False)])
 def test_waiting_peer_behind_a_relay_is_released_first(is_filter_at_b, is_filter_at_d):
     """The flag takes the path a, d, e, b. Peer d waits for a column of a that does not change."""
@@ -137,7 +136,6 @@ def test_waiting_peer_behind_a_relay_is_released_first(is_filter_at_b, is_filter
     check_secret_is_withheld(scenario)
 
 
-@pytest.mark.xfail(strict=True, reason="any input of a view counts as complete")
 def test_input_for_another_row_does_not_end_the_wait():
     """The flag of row 2 reaches the relay e directly, and that of row 1 through d."""
     schema = SCHEMA + "INSERT INTO item VALUES (2, 0, 1);"

@@ -95,7 +95,7 @@ class PartialInputAnalysis:
     def _iterate_missing_inputs(
         self, sources: Sequence[SharedView], changes: ViewChanges, updated_cells: frozenset[Cell] | None
     ) -> Iterator[tuple[SharedView, SharedView]]:
-        """Yield each view of `changes` with each of its `_find_writers` that is not among `sources`."""
+        """Yield each view of `changes` with each of its `_find_writers` that may have more input for it."""
         for target in changes if self._writers else ():
             for source in sources:
                 writers, siblings = self._get_writers(source, target, updated_cells)
@@ -103,7 +103,11 @@ class PartialInputAnalysis:
                     if view in siblings and self._shows_unsettled_row(view, sources, changes):
                         writers |= {view}
                 if writers and any(change[3] for change in changes[target]):
-                    yield from ((target, writer) for writer in writers.difference(sources))
+                    yield from (
+                        (target, writer)
+                        for writer in writers
+                        if not (writer in sources and _has_all_rows(writer, target, changes))
+                    )
 
     def find_all_hiding_groups(self, changes: ViewChanges) -> dict[str, tuple[str, ...]]:
         """Like `find_awaited_groups`, if the groups that have sent input may send more."""
@@ -122,6 +126,14 @@ class PartialInputAnalysis:
         inputs = (changes.get(each, ()) for each in sources if self._are_siblings(each, view))
         settled_keys = {change[1] for each in inputs for change in each}
         return any(before and key not in settled_keys for _, key, before, _ in changes[view])
+
+
+def _has_all_rows(source: SharedView, target: SharedView, changes: ViewChanges) -> bool:
+    """Return whether the input of `source` has each row that `changes` insert or update in `target`."""
+    if source.plan.identifying_columns != target.plan.identifying_columns:
+        return False
+    keys = {change[1] for change in changes.get(source, ())}
+    return all(key in keys for _, key, _, after in changes[target] if after)
 
 
 def _find_updated_cells(operations: Sequence[Operation], catalog: Catalog) -> frozenset[Cell]:

@@ -24,6 +24,7 @@ from dejima.protocol.attempts.executor import Executor
 from dejima.protocol.attempts.leads import Leads
 from dejima.protocol.attempts.participant import Participant
 from dejima.protocol.attempts.participant_state import ParticipantState
+from dejima.protocol.attempts.release_order import ReleaseOrder
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import TICK_SECONDS, Clock, get_size_allowance
 from dejima.protocol.decision.consensus import Consensus
@@ -374,18 +375,27 @@ class Coordinator:
             self.abort_attempt(attempt, StepsRefused(attempt.collect_refusals()))
 
     def _release_deferring_peers(self, attempt: CoordinatorState, deferring: list[str]) -> None:
-        """This precedes every other reaction to the votes, so a deferral acts only as a delay of deltas."""
-        if set(deferring).isdisjoint(attempt.undeferred):
-            for peer in attempt.select_deferring_peers(deferring):
-                attempt.undeferred += (peer,)
-                self._outbox.send(peer, Proceed(attempt.participation.header.number, only_deferred=True))
+        """This precedes every abort and amendment round, so a deferral acts only as a delay of deltas."""
+        if not set(deferring).isdisjoint(attempt.undeferred):
+            return
+        header, votes = attempt.participation.header, attempt.votes
+        order, peers = ReleaseOrder(self._roster.alliance, header, votes), sorted(attempt.non_yes_votes)
+        only_waits = not header.hints and all(
+            votes[peer].vote_type is VoteType.WAITING and not (votes[peer].hints or votes[peer].refusals)
+            for peer in peers
+        )
+        if only_waits and (upstream_peers := order.list_upstream_peers(peers, deferring)):
+            return self._release_waiting_peer(attempt, upstream_peers)
+        for peer in order.select_deferring_peers(deferring):
+            attempt.undeferred += (peer,)
+            self._outbox.send(peer, Proceed(header.number, only_deferred=True))
 
     def _release_waiting_peer(self, attempt: CoordinatorState, waiting: list[str]) -> None:
         """Send one of `waiting` a `Proceed`, unless an earlier one is unanswered."""
         header, votes = attempt.participation.header, attempt.votes
         unanswered = (peer for peer in attempt.proceeded_with_hints if votes[peer].awaited_peers)
         if set(waiting).isdisjoint((*attempt.proceeded, *unanswered)):
-            peer = attempt.select_waiting_peer(waiting)
+            peer = ReleaseOrder(self._roster.alliance, header, votes).select_waiting_peer(waiting)
             keeps_hints = bool(votes[peer].awaited_peers) and any(hint[0] == peer for hint in header.hints)
             if keeps_hints:
                 attempt.proceeded_with_hints += (peer,)

@@ -186,27 +186,6 @@ class CoordinatorState:
                     refusals[index] = refusal
         return refusals
 
-    def select_deferring_peers(self, deferring: list[str]) -> list[str]:
-        """Return those of `deferring` whose known senders have all finished, or else the likeliest one."""
-        senders = {peer: set(self.votes[peer].completing_peers or ()) for peer in deferring}
-        finished = self.votes.keys() - set(deferring)
-        return [peer for peer in deferring if senders[peer] <= finished] or [
-            min(deferring, key=lambda peer: not senders[peer].isdisjoint(deferring))
-        ]
-
-    def select_waiting_peer(self, waiting: list[str]) -> str:
-        """Return the one of `waiting` that should stop withholding changes first."""
-        hints = self.participation.header.hints
-
-        def rank_peer(peer: str) -> tuple[int, bool]:
-            # A repeated hint shows that an earlier attempt released its peer too soon.
-            repetition_count = max((hints.count(hint) for hint in hints if hint[0] == peer), default=0)
-            if repetition_count > 1 and self.votes[peer].awaited_peers:
-                return 0, False  # It keeps its hints, and an earlier attempt has released the rest.
-            return repetition_count, not set(waiting).isdisjoint(self.votes[peer].awaited_peers)
-
-        return min(waiting, key=rank_peer)
-
     def validate_state(self) -> None:
         participation, is_private = self.participation, self.phase is CoordinatorPhase.PRIVATE
         vote_types = {peer: vote.vote_type for peer, vote in self.votes.items() if vote.vote_type}
