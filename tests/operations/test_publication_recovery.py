@@ -1,0 +1,70 @@
+"""A node that gets a publication late does not undo what its own alliance.toml has changed since."""
+
+import shutil
+
+import pytest
+
+from tests.operations.test_reconfigure import INCREMENT, install_files
+from tests.operations.test_revocations import accepts_key, publish
+from tests.support.alliances import create_item_alliance
+from tests.support.clusters import wait_until
+from tests.support.deployments import allocate_address
+
+
+def start_with_empty_disk(cluster, name):
+    data_directory = cluster.get_private_directory(name) / "data"
+    shutil.rmtree(data_directory)
+    cluster.start_node(name)
+    wait_until((data_directory / "published-alliance.toml").exists)
+
+
+@pytest.mark.xfail(strict=True, reason="only the data directory records an eviction")
+def test_witness_that_loses_its_disk_keeps_its_evictions(start_alliance):
+    cluster = start_alliance(create_item_alliance("abcd"), deployed=True)
+    document, witnesses = cluster.alliance.document, list(cluster.manifest.witnesses)
+    publish(cluster)
+    for name in "cd":
+        cluster.stop_node(name)
+        del document["peers"][name]
+        document["groups"]["abcd"]["members"].remove(name)
+    install_files(cluster, "a", "b", *witnesses)
+    cluster.stop_node(witnesses[0])
+
+    start_with_empty_disk(cluster, witnesses[0])
+
+    address = document["witnesses"][witnesses[0]]["address"]
+    key_files = {name: cluster.get_private_directory(name) / "node.pem" for name in "acd"}
+    wait_until(
+        lambda: [name for name in "acd" if accepts_key(cluster, address, key_files[name])] == ["a"], 20
+    )
+
+
+@pytest.mark.xfail(strict=True, reason="only the data directory records that an edit is newer")
+@pytest.mark.parametrize("loses_disk", [True, False], ids=["disk_loss", "down_at_publication"])
+def test_publication_does_not_replace_a_newer_address(start_alliance, loses_disk):
+    cluster = start_alliance(create_item_alliance("ab"), deployed=True)
+    moved_witness, *other_witnesses = cluster.manifest.witnesses
+    if not loses_disk:
+        cluster.stop_node("a")
+    publish(cluster)
+    for name in (moved_witness, *(["a"] if loses_disk else [])):
+        cluster.stop_node(name)
+    cluster.alliance.document["witnesses"][moved_witness]["address"] = allocate_address()
+    install_files(cluster, "b", *other_witnesses)
+    for name in (moved_witness, "a"):
+        cluster.write_configuration(name)
+    cluster.start_node(moved_witness)
+
+    if loses_disk:
+        start_with_empty_disk(cluster, "a")
+    else:
+        cluster.start_node("a")
+    cluster.commit_when_available("a", INCREMENT)
+    cluster.stop_node("a")  # This closes the connections from before the publication.
+    cluster.start_node("a")
+    cluster.commit_when_available("a", INCREMENT)
+    cluster.stop_node(other_witnesses[0])
+
+    wait_until(
+        lambda: cluster.submit_transaction("a", INCREMENT, timeout_ms=2000)["status"] == "committed", 20
+    )
