@@ -18,7 +18,6 @@ def start_with_empty_disk(cluster, name):
     wait_until((data_directory / "published-alliance.toml").exists)
 
 
-@pytest.mark.xfail(strict=True, reason="only the data directory records an eviction")
 def test_witness_that_loses_its_disk_keeps_its_evictions(start_alliance):
     cluster = start_alliance(create_item_alliance("abcd"), deployed=True)
     document, witnesses = cluster.alliance.document, list(cluster.manifest.witnesses)
@@ -39,7 +38,6 @@ def test_witness_that_loses_its_disk_keeps_its_evictions(start_alliance):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="only the data directory records that an edit is newer")
 @pytest.mark.parametrize("loses_disk", [True, False], ids=["disk_loss", "down_at_publication"])
 def test_publication_does_not_replace_a_newer_address(start_alliance, loses_disk):
     cluster = start_alliance(create_item_alliance("ab"), deployed=True)

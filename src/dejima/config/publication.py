@@ -27,6 +27,15 @@ class Publication(Struct, frozen=True):
     """For each peer, the other members of its groups."""
 
 
+class EditReport(Struct, frozen=True):
+    """What a node has changed in its own alliance.toml. A node that gets a publication late needs this."""
+
+    evicted_nodes: frozenset[str]
+    version: int
+    edited_nodes: dict[str, Node]
+    """The entries that are newer than the publication with `version`."""
+
+
 def describe_nodes(alliance: Alliance) -> dict[str, Node]:
     return {
         name: Node(
@@ -47,22 +56,19 @@ def list_partners(alliance: Alliance) -> dict[str, tuple[str, ...]]:
     return {peer: tuple(sorted(members - {peer})) for peer, members in partners.items()}
 
 
-def merge_nodes(
-    alliance: Alliance, own_name: str, published: dict[str, Node], base: dict[str, Node]
-) -> Alliance:
+def merge_nodes(alliance: Alliance, own_name: str, published: dict[str, Node]) -> Alliance:
     """Return the local `alliance` with the new peers and the addresses of `published`.
 
-    `base` has the local nodes at the time of the publication. A later local edit of a node prevails.
     Node `own_name` chooses its standbys itself.
     """
-    local = describe_nodes(alliance)
+    local = alliance.addresses
     peers, addresses = alliance.peers.copy(), alliance.addresses.copy()
     standbys = alliance.standby_addresses.copy()
     for name, node in published.items():
         is_new = name not in local and node.witness_set in alliance.witness_sets
         if is_new:
             peers[name] = node.witness_set or ""
-        if is_new or (name in local and local[name] == base.get(name)):
+        if is_new or name in local:
             addresses[name] = node.address
             if name != own_name:
                 standbys[name] = node.standby_addresses

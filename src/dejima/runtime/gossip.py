@@ -6,6 +6,7 @@ from typing import Protocol
 
 from msgspec import Struct, msgpack
 
+from dejima.config.publication import EditReport
 from dejima.errors import DejimaError
 from dejima.runtime.connection import Connection
 from dejima.runtime.framing import decode_payload
@@ -23,8 +24,8 @@ class Announcement(Struct):
     """Only for a receiver that has announced a lower version."""
     error: str = ""
     """Why the sender did not adopt the receiver's publication."""
-    evicted_nodes: frozenset[str] | None = None
-    """The nodes that the sender has deleted from its own alliance.toml. Only a peer's primary has any."""
+    report: EditReport | None = None
+    """Only a witness or a peer's primary has one."""
 
 
 class PublicationSource(Protocol):
@@ -48,13 +49,13 @@ class Gossip:
         self,
         source: PublicationSource,
         adopt_publication: Callable[[bytes], None],
-        adopt_evictions: Callable[[str, frozenset[str]], None],
+        adopt_report: Callable[[str, EditReport], None],
     ) -> None:
         """`adopt_publication` updates `source`, or raises `DejimaError`."""
         self._source = source
         self._adopt_publication = adopt_publication
-        self._adopt_evictions = adopt_evictions
-        self._evicted_nodes: frozenset[str] | None = None
+        self._adopt_report = adopt_report
+        self._report: EditReport | None = None
         self.connections: set[Connection] = set()
 
     def add_connection(self, connection: Connection) -> None:
@@ -62,17 +63,17 @@ class Gossip:
         if self._source.version:
             self._announce(connection)
 
-    def announce_evictions(self, evicted_nodes: frozenset[str]) -> None:
-        previous, self._evicted_nodes = self._evicted_nodes, evicted_nodes
-        if evicted_nodes != previous and self._source.version:
+    def announce_report(self, report: EditReport) -> None:
+        previous, self._report = self._report, report
+        if report != previous and self._source.version:
             for connection in list(self.connections):
                 self._announce(connection)
 
     def handle_frame(self, connection: Connection, payload: bytes) -> None:
         announcement, source = decode_announcement(payload), self._source
         try:
-            if announcement.evicted_nodes is not None:
-                self._adopt_evictions(connection.node, announcement.evicted_nodes)
+            if announcement.report is not None:
+                self._adopt_report(connection.node, announcement.report)
             if announcement.error or announcement.version == source.version:
                 return
             if announcement.version < source.version:
@@ -88,5 +89,5 @@ class Gossip:
             self._announce(other)
 
     def _announce(self, connection: Connection, signed_publication: bytes = b"") -> None:
-        announcement = Announcement(self._source.version, signed_publication, "", self._evicted_nodes)
+        announcement = Announcement(self._source.version, signed_publication, "", self._report)
         send_announcement(connection, announcement)

@@ -158,6 +158,6 @@ async def start_peer(
     process.reloader.loaders.append(load_credentials)
     process.reloader.install_launch = service.install_launch
     process.reloader.check_launch = service.check_launch
-    process.reloader.announce_evictions = process.gossip.announce_evictions
+    process.reloader.announce_report = process.gossip.announce_report
     process.reloader.load_initial_files(launch)
     process.reloader.record_nodes()

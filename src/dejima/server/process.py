@@ -11,7 +11,14 @@ from contextlib import AsyncExitStack, suppress
 from functools import partial
 from pathlib import Path
 
-from dejima.config.launch import RELOAD_MODE_FILE_NAME, Launch, NodeLaunch, PeerLaunch, ReloadMode
+from dejima.config.launch import (
+    RELOAD_MODE_FILE_NAME,
+    Launch,
+    NodeLaunch,
+    PeerLaunch,
+    ReloadMode,
+    WitnessLaunch,
+)
 from dejima.errors import DejimaError
 from dejima.runtime.gossip import Gossip
 from dejima.runtime.tls import EXPIRY_NOTICE_SECONDS, TlsIdentity
@@ -45,7 +52,9 @@ class NodeProcess:
         self.reloader = Reloader(launch, publications)
         self.reloader.loaders.append(self.identity.prepare_reload)
         self.reloader.hooks.append(self._use_launch)
-        self.gossip = Gossip(publications, self.reloader.adopt_publication, self.reloader.adopt_evictions)
+        self.gossip = Gossip(publications, self.reloader.adopt_publication, self.reloader.adopt_report)
+        if isinstance(launch, WitnessLaunch):
+            self.reloader.announce_report = self.gossip.announce_report
         self.owner = get_directory_owner(launch)
         self.failure: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
         """Setting a result stops the process."""

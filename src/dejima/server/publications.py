@@ -8,7 +8,14 @@ from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import replace
 
 from dejima.config.launch import Launch
-from dejima.config.publication import Node, Publication, describe_nodes, merge_generations, merge_nodes
+from dejima.config.publication import (
+    EditReport,
+    Node,
+    Publication,
+    describe_nodes,
+    merge_generations,
+    merge_nodes,
+)
 from dejima.errors import DejimaError
 from dejima.storage.files import replace_file
 
@@ -20,14 +27,17 @@ class _Adoption(Struct):
     signed_publication: bytes = b""
     nodes: dict[str, Node] = {}
     base: dict[str, Node] = {}
-    """See `merge_nodes`."""
+    """The entries of this node's own file at the time of the adoption. A later edit prevails."""
     generations: dict[str, int] = {}
     """The highest of all earlier publications."""
     partners: dict[str, tuple[str, ...]] = {}
     known_nodes: frozenset[str] = frozenset()
     """Every node that this node's own file has listed. No publication adds one of them again."""
-    eviction_reports: dict[str, frozenset[str]] = {}
-    """For each other peer, the nodes that it has evicted."""
+    reports: dict[str, EditReport] = {}
+    """The latest of each other node."""
+
+    def list_evicting_nodes(self, peer: str) -> set[str]:
+        return {sender for sender, report in self.reports.items() if peer in report.evicted_nodes}
 
     def collect_generations(self) -> dict[str, int]:
         return merge_generations(
@@ -57,35 +67,53 @@ class PublicationStore:
 
     def merge_into(self, launch: Launch) -> Launch:
         """Return `launch`, which comes from the node's own files, with the published nodes."""
-        adoption, evicted_nodes = self._adoption, self.list_evicted_nodes(launch)
+        report = self.build_report(launch)
         nodes = {
             name: node
-            for name, node in adoption.nodes.items()
-            if name in launch.alliance.addresses or not (name in evicted_nodes or self._has_no_partner(name))
+            for name, node in self._adoption.nodes.items()
+            if not (name in report.evicted_nodes or name in report.edited_nodes)
+            and (name in launch.alliance.addresses or not self._is_evicted_elsewhere(name, launch))
         }
-        alliance = merge_nodes(launch.alliance, launch.name, nodes, adoption.base)
+        alliance = merge_nodes(launch.alliance, launch.name, nodes)
         return self.raise_generations(replace(launch, alliance=alliance))
 
     def raise_generations(self, launch: Launch) -> Launch:
         generations = merge_generations(launch.alliance.generations, self._adoption.collect_generations())
         return replace(launch, alliance=replace(launch.alliance, generations=generations))
 
-    def list_evicted_nodes(self, launch: Launch) -> frozenset[str]:
-        """Return the nodes that this node's own file has listed, and that the unmerged `launch` lacks."""
-        return self._adoption.known_nodes.union(self._adoption.base).difference(launch.alliance.addresses)
+    def build_report(self, launch: Launch) -> EditReport:
+        """Return what the unmerged `launch` has changed.
 
-    def _has_no_partner(self, peer: str) -> bool:
-        """Return whether all other members of the published groups of `peer` have evicted it."""
-        partners, reports = self._adoption.partners.get(peer), self._adoption.eviction_reports
-        return bool(partners) and all(peer in reports.get(partner, ()) for partner in partners or ())
+        A file can be newer than a publication that arrives later, as at an empty disk. An entry is then
+        recognized by another node's report of the same edit.
+        """
+        adoption = self._adoption
+        edits = [each.edited_nodes for each in adoption.reports.values() if each.version == adoption.version]
+        edited_nodes = {
+            name: node
+            for name, node in describe_nodes(launch.alliance).items()
+            if name in adoption.nodes
+            and (node != adoption.base.get(name) or any(node == each.get(name) for each in edits))
+        }
+        evicted_nodes = adoption.known_nodes.union(adoption.base).difference(launch.alliance.addresses)
+        return EditReport(evicted_nodes, adoption.version, edited_nodes)
+
+    def _is_evicted_elsewhere(self, peer: str, launch: Launch) -> bool:
+        """Return whether all published partners of `peer`, or most of its witnesses, have evicted it."""
+        adoption = self._adoption
+        senders, partners = adoption.list_evicting_nodes(peer), adoption.partners.get(peer)
+        if partners and senders.issuperset(partners):
+            return True
+        witnesses = launch.alliance.witness_sets.get(adoption.nodes[peer].witness_set or "", ())
+        return 2 * len(senders.intersection(witnesses)) > len(witnesses)
 
     def store_known_nodes(self, names: Iterable[str]) -> None:
         self._store_adoption(replace(self._adoption, known_nodes=self._adoption.known_nodes.union(names)))
 
-    def store_eviction_report(self, peer: str, evicted_nodes: frozenset[str]) -> None:
-        reports = self._adoption.eviction_reports
-        if evicted_nodes != reports.get(peer, frozenset()):
-            self._store_adoption(replace(self._adoption, eviction_reports=reports | {peer: evicted_nodes}))
+    def store_report(self, sender: str, report: EditReport) -> None:
+        reports = self._adoption.reports
+        if report.evicted_nodes or report.edited_nodes or sender in reports:
+            self._store_adoption(replace(self._adoption, reports=reports | {sender: report}))
 
     def store_publication(self, signed_publication: bytes, launch: Launch) -> None:
         """Raise `DejimaError` unless the authority of the unmerged `launch` signed a newer version."""

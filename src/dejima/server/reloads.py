@@ -6,6 +6,7 @@ from functools import partial
 from typing import NamedTuple
 
 from dejima.config.launch import Launch, PeerLaunch
+from dejima.config.publication import EditReport
 from dejima.errors import DejimaError
 from dejima.server.publications import PublicationStore
 
@@ -33,7 +34,7 @@ class Reloader:
         """Each may raise `DejimaError`, and changes nothing."""
         self.hooks: list[Callable[[Launch], None]] = []
         """Each is part of every activation, and also follows each change of the published nodes."""
-        self.announce_evictions: Callable[[frozenset[str]], None] = lambda _: None
+        self.announce_report: Callable[[EditReport], None] = lambda _: None
         self.install_launch: Callable[[Launch, Activation, Callable[[str], None]], None] = _install_at_once
         """A peer first checks the launch's rules. See `InstallationRequest` for the two callbacks."""
         self.check_launch: Callable[[Launch, Callable[[str], None]], None] = lambda _, report: report("")
@@ -58,7 +59,7 @@ class Reloader:
     def record_nodes(self, names: Collection[str] = ()) -> None:
         """Remember that this node's own file has listed `names` and its current nodes."""
         self._publications.store_known_nodes([*names, *self._accepted_launch.alliance.addresses])
-        self.announce_evictions(self._publications.list_evicted_nodes(self._accepted_launch))
+        self.announce_report(self._publications.build_report(self._accepted_launch))
         if names:
             self._run_hooks()
 
@@ -86,9 +87,9 @@ class Reloader:
         self._publications.store_publication(signed_publication, self._launch)
         self._reload_published_nodes()
 
-    def adopt_evictions(self, peer: str, evicted_nodes: frozenset[str]) -> None:
+    def adopt_report(self, sender: str, report: EditReport) -> None:
         previous = self._publications.merge_into(self._launch)
-        self._publications.store_eviction_report(peer, evicted_nodes)
+        self._publications.store_report(sender, report)
         if self._publications.merge_into(self._launch) != previous:
             self._reload_published_nodes()
 
