@@ -10,4 +10,4 @@
 
 **Cost.** Such a statement is now refused. A parameter can still hold the value.
 
-**Test.** `test_statement_over_the_size_limit_is_54000` in `tests/api/test_known_sql_port.py`
+**Test.** `test_statement_over_the_size_limit_is_54000` in `tests/api/test_statement_length.py`

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/history/test_known_templates.py`
+**Test.** `tests/history/test_template_workers.py`

@@ -72,3 +72,10 @@ def test_insert_under_a_table_lock_commits(connection):
     with connection.transaction():
         connection.execute("LOCK item")
         assert get_result(connection, INSERT.format(100)) == "INSERT 0 100"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an interactive transaction cannot run again")
+def test_large_interactive_transaction_passes_a_distant_key(cluster, connection):
+    insert_distant_keys(cluster, [300])
+    connection.execute("BEGIN")
+    assert get_result(connection, INSERT.format(700)) == "INSERT 0 700"
