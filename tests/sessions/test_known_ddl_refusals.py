@@ -27,3 +27,18 @@ def test_ddl_follows_a_write_in_a_savepoint(connect):
             connection.execute("INSERT INTO job VALUES (1, 1)")
         connection.execute("CREATE TABLE later (id int)")
     assert connection.execute("TABLE job").fetchall() == [(1, 1)]
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.Error, reason="The capture trigger depends on the sequence.")
+def test_serial_column_is_dropped(connect):
+    connection = connect()
+    connection.execute("CREATE TABLE label (id int PRIMARY KEY, number serial)")
+    assert connection.execute("ALTER TABLE label DROP number").statusmessage == "ALTER TABLE"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=psycopg.Error, reason="The clock is replaced only right after DEFAULT."
+)
+def test_added_column_defaults_to_an_expression_of_the_time(connect):
+    cursor = connect().execute("ALTER TABLE shift ADD created_at timestamp DEFAULT timezone('utc', now())")
+    assert cursor.statusmessage == "ALTER TABLE"
