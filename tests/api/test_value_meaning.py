@@ -1,0 +1,176 @@
+"""Values and portals behave at a SQLite member as at a PostgreSQL member, which runs the same tests."""
+
+import math
+from datetime import UTC, datetime, time
+from decimal import Decimal
+from urllib.parse import urlsplit
+from uuid import UUID
+
+import psycopg
+import pytest
+
+from tests.api.test_typed_values import DIRECTORY, run_program
+from tests.support.alliances import create_item_alliance
+
+KEY = UUID("e621e1f8-c36c-495a-93fc-0c247a3e6e5f")
+OTHER_KEY = UUID("f621e1f8-c36c-495a-93fc-0c247a3e6e5f")
+SCHEMA = """CREATE TABLE entry (id INTEGER PRIMARY KEY, quantity INTEGER, price DECIMAL(10, 2),
+    weight DOUBLE PRECISION, created_at TIMESTAMPTZ, local_at TIMESTAMP, starts_at TIME, device UUID UNIQUE);
+CREATE VIEW doubled AS SELECT id, 2 * quantity + 1 AS total FROM entry;
+CREATE TABLE receipt (id {} PRIMARY KEY, amount INTEGER);"""
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_alliance, create_postgresql_database):
+    alliance = create_item_alliance("ab")
+    alliance.peers["b"]["database"] = create_postgresql_database()
+    for peer, key_type in (("a", "INTEGER"), ("b", "SERIAL")):
+        alliance.schemas[peer] += SCHEMA.format(key_type)
+        alliance.peers[peer]["managed_tables"] = "all"
+    return start_module_alliance(alliance)
+
+
+@pytest.fixture(params=["a", "b"], ids=["sqlite", "postgresql"])
+def url(request, cluster):
+    if request.param == "a" and request.node.originalname in EXPECTED_FAILURES:
+        request.applymarker(pytest.mark.xfail(reason="differs from PostgreSQL", strict=False))
+    return cluster.manifest.peers[request.param].sql_url
+
+
+@pytest.fixture
+def connection(url):
+    with psycopg.connect(url, autocommit=True) as connection:
+        connection.execute("DELETE FROM entry")
+        yield connection
+
+
+def run_jdbc_scenario(url, name):
+    parts = urlsplit(url)
+    arguments = f"jdbc:postgresql://{parts.hostname}:{parts.port}{parts.path}", parts.username, parts.password
+    return run_program("java", DIRECTORY / "jdbc/RunScenario.java", *arguments, name, lines="")
+
+
+def select_ids(connection, condition, *parameters):
+    sql = f"SELECT id FROM entry WHERE {condition} ORDER BY id"
+    return [row[0] for row in connection.execute(sql, parameters)]
+
+
+def test_jdbc_date_is_midnight_in_its_zone(url, connection):
+    connection.execute(
+        "INSERT INTO entry (id, created_at) "
+        "VALUES (1, '2027-01-08T14:59:59+00:00'), (2, '2027-01-08T15:00:00+00:00')"
+    )
+    run_jdbc_scenario(url, "date")
+    assert select_ids(connection, "true") == [2]
+
+
+@pytest.mark.parametrize(
+    ("text", "day", "hour"),
+    [
+        ("2027-01-09 +09", 8, 15),
+        ("2027-01-09+09:00", 8, 15),
+        ("2027-01-09 -05", 9, 5),
+        ("2027-01-09 Z", 9, 0),
+    ],
+)
+def test_offset_of_a_date_is_not_a_time(connection, text, day, hour):
+    sql = "INSERT INTO entry (id, created_at, local_at) VALUES (1, %s, %s) RETURNING created_at, local_at"
+    expected_row = datetime(2027, 1, day, hour, tzinfo=UTC), datetime(2027, 1, 9)
+    assert connection.execute(sql, [text, text]).fetchone() == expected_row
+
+
+@pytest.mark.parametrize(
+    ("expression", "parameters", "expected_value"),
+    [
+        ("quantity / %s", ["2"], 2),
+        ("%s / quantity", ["12"], 2),
+        ("quantity / (%s + 1)", ["1"], 2),
+        ("quantity / %s + %s", ["2", "1"], 3),
+        ("(SELECT total / %s FROM doubled)", ["2"], 5),
+        ("weight / %s", ["2"], 2.5),
+        ("price / %s", ["2"], 2.5),
+        ("quantity / %s", [Decimal(2)], 2.5),
+        ("quantity / %s + %s", [2.0, "0.25"], 2.75),
+        ("quantity / %s::float8 + %s", ["2", "0.25"], 2.75),
+    ],
+)
+def test_division_has_the_type_of_its_operands(connection, expression, parameters, expected_value):
+    connection.execute("INSERT INTO entry (id, quantity, price, weight) VALUES (1, 5, 5, 5)")
+    assert select_ids(connection, f"{expression} = {expected_value}", *parameters) == [1]
+    sql = f"UPDATE entry SET weight = {expression} RETURNING weight"
+    assert connection.execute(sql, parameters).fetchone() == (expected_value,)
+
+
+@pytest.mark.parametrize("value", [time(9, 30), "09:30", "09:30:00.000"])
+def test_time_compares_by_value(connection, value):
+    for row in enumerate(["09:29:59.5", "09:30", "09:30:00", "09:30:00.000000", "09:30:00.5"]):
+        connection.execute("INSERT INTO entry (id, starts_at) VALUES (%s, %s)", row)
+    assert select_ids(connection, "starts_at = %s", value) == [1, 2, 3]
+    assert select_ids(connection, "starts_at NOT IN (%s, %s)", value, value) == [0, 4]
+    assert select_ids(connection, "starts_at BETWEEN %s AND '24:00'::time", value) == [1, 2, 3, 4]
+    assert connection.execute("DELETE FROM entry WHERE starts_at < %s", [value]).rowcount == 1
+
+
+@pytest.mark.parametrize("other_text", [str(OTHER_KEY), str(OTHER_KEY).upper()])
+@pytest.mark.parametrize("text", [str(KEY), str(KEY).upper(), KEY.hex, f"{{{KEY}}}"])
+def test_uuid_compares_by_value(connection, text, other_text):
+    connection.execute(f"INSERT INTO entry (id, device) VALUES (1, '{text}'), (2, '{other_text}')")
+    for value in (text, KEY):
+        assert select_ids(connection, "device = %s", value) == [1]
+        assert select_ids(connection, "device IN (%s, %s)", value, OTHER_KEY) == [1, 2]
+        assert select_ids(connection, "device > %s", value) == [2]
+    assert connection.execute("DELETE FROM entry WHERE device <> %s RETURNING id", [text]).fetchall() == [
+        (2,)
+    ]
+    with pytest.raises(psycopg.errors.UniqueViolation):
+        connection.execute("INSERT INTO entry (id, device) VALUES (3, %s)", [KEY])
+
+
+def test_keyed_jdbc_batch_with_generated_keys_applies_once(url, connection):
+    run_jdbc_scenario(url, "batch")
+    assert connection.execute("SELECT amount FROM receipt ORDER BY id").fetchall() == [(1,), (2,), (3,)]
+
+
+def test_portal_survives_rollback_to_a_later_savepoint(url, connection):
+    connection.execute("INSERT INTO entry (id) VALUES (1), (2), (3)")
+    assert run_jdbc_scenario(url, "cursor") == [[key, "23505"] for key in "123"]
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected_row"),
+    [
+        ("SELECT EXISTS (SELECT 1 FROM entry WHERE id = 2)", (False,)),
+        ("SELECT count(*) > 0 AS found, count(*) FROM entry", (True, 1)),
+        (
+            "WITH one AS (SELECT 1 AS id) SELECT (id IS NULL), NOT id IN (2), true FROM one",
+            (False, True, True),
+        ),
+        ("SELECT CASE WHEN id = 1 THEN 1 ELSE 0 END FROM entry", (1,)),
+        ("UPDATE entry SET quantity = 0 RETURNING id, quantity > 0 OR id = 2", (1, False)),
+    ],
+)
+def test_condition_is_a_boolean_column(connection, sql, expected_row):
+    connection.execute("INSERT INTO entry (id) VALUES (1)")
+    assert repr(connection.execute(sql).fetchone()) == repr(expected_row)
+
+
+@pytest.mark.parametrize("value", ["NaN", math.nan])
+def test_nan_is_not_stored_as_null(connection, value):
+    try:
+        connection.execute("INSERT INTO entry (id, weight) VALUES (1, %s)", [value])
+    except psycopg.errors.FeatureNotSupported as error:
+        assert "NaN" in str(error)
+    assert select_ids(connection, "weight IS NULL") == []
+
+
+EXPECTED_FAILURES = {
+    "test_jdbc_date_is_midnight_in_its_zone",
+    "test_offset_of_a_date_is_not_a_time",
+    "test_division_has_the_type_of_its_operands",
+    "test_time_compares_by_value",
+    "test_uuid_compares_by_value",
+    "test_keyed_jdbc_batch_with_generated_keys_applies_once",
+    "test_portal_survives_rollback_to_a_later_savepoint",
+    "test_condition_is_a_boolean_column",
+    "test_nan_is_not_stored_as_null",
+}
