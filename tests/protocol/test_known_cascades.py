@@ -5,7 +5,6 @@ import pytest
 from dejima.protocol.messages import Delta, Stage
 from dejima.transactions import Status
 from tests.protocol import test_joins as joins
-from tests.protocol import test_split_rows as split_rows
 from tests.protocol.test_amendments import AUDIT_TRIGGER, CAP, create_scenario, define_peer, run_write
 from tests.protocol.test_side_effects import OTHER_UPDATE, define_trigger
 
@@ -78,20 +77,3 @@ def test_canceled_join_leaves_no_rows_at_the_joiner():
     scenario.run_for(30.0)
 
     assert len(joins.list_trip_ids(scenario, "b")) == 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bounded search ends with non_convergent")
-def test_invalid_write_of_a_split_row_gets_the_code_of_its_constraint():
-    cases = [
-        ("ab:uv bc:x bc:u ab:v bc:z bc:vz ac:uvxyz", "abc", "xyzuv", "a", 37),
-        ("ab:z ac:z bd:xyz de:xyz abd:z ace:y ade:xz bde:y", "abcde", "xyz", "a", 35),
-        ("ab:xyz bc:z cd:z de:xz af:z ac:xyz acd:z ae:z bef:xz", "abcdef", "xyz", "d", 25),
-    ]
-    codes = set()
-    for topology, peers, columns, checking_peer, seed in cases:
-        groups = [(tuple(word.split(":")[0]), word.split(":")[1]) for word in topology.split()]
-        scenario = split_rows.create_scenario(peers, columns, groups, checking_peer, seed, {})
-        assignments = ", ".join(f"{column} = -1" for column in columns)
-        codes.add(run_write(scenario, f"UPDATE cell SET {assignments}", "b").error.code)
-
-    assert codes == {"check_violation"}

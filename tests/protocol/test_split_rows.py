@@ -11,6 +11,7 @@ from dejima.simulation.database import ReusableDatabase
 from dejima.simulation.network import Conditions
 from dejima.transactions import Status
 from tests.protocol.scenarios import Scenario, SqlAction
+from tests.protocol.test_amendments import run_write
 
 
 def generate_groups(random, peers, columns):
@@ -102,3 +103,19 @@ def test_subset_of_contradicting_inputs_sends_no_row_that_another_input_hides(se
     assert scenario.wait_for_status(transaction) is Status.COMMITTED
     deltas = scenario.list_messages(Delta, receiver="e")
     assert {change for delta in deltas for change in delta.steps[0]} == {("entry", (1,), (1, 0), None)}
+
+
+def test_invalid_write_of_a_split_row_gets_the_code_of_its_constraint():
+    cases = [
+        ("ab:uv bc:x bc:u ab:v bc:z bc:vz ac:uvxyz", "abc", "xyzuv", "a", 37),
+        ("ab:z ac:z bd:xyz de:xyz abd:z ace:y ade:xz bde:y", "abcde", "xyz", "a", 35),
+        ("ab:xyz bc:z cd:z de:xz af:z ac:xyz acd:z ae:z bef:xz", "abcdef", "xyz", "d", 25),
+    ]
+    codes = set()
+    for topology, peers, columns, checking_peer, seed in cases:
+        groups = [(tuple(word.split(":")[0]), word.split(":")[1]) for word in topology.split()]
+        scenario = create_scenario(peers, columns, groups, checking_peer, seed, {})
+        assignments = ", ".join(f"{column} = -1" for column in columns)
+        codes.add(run_write(scenario, f"UPDATE cell SET {assignments}", "b").error.code)
+
+    assert codes == {"check_violation"}

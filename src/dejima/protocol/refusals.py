@@ -7,6 +7,8 @@ from msgspec import structs
 from dejima.transactions import Refusal, Status
 
 NON_CONVERGENT = "non_convergent"
+ROW_CONSTRAINT_CODES = ("check_violation", "not_null_violation")
+"""Contradicting deltas do not cause these by themselves, so they take precedence over `NON_CONVERGENT`."""
 
 
 def create_non_convergence_refusal(peer: str, groups: Iterable[str]) -> Refusal:

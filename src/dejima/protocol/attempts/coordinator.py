@@ -59,6 +59,8 @@ from dejima.protocol.messages import (
 )
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.refusals import (
+    NON_CONVERGENT,
+    ROW_CONSTRAINT_CODES,
     create_non_convergence_refusal,
     create_unreachable_refusal,
     create_witness_refusal,
@@ -370,9 +372,14 @@ class Coordinator:
                 groups = {
                     get_group_name(group) for peer in retracting for group in attempt.votes[peer].checksums
                 }
-                self.abort_attempt(attempt, Failed(create_non_convergence_refusal(retracting[0], groups)))
+                refusal = create_non_convergence_refusal(retracting[0], groups)
+                self.abort_attempt(attempt, Failed(_explain_non_convergence(attempt, refusal)))
         elif self._recheck_votes(attempt):
-            self.abort_attempt(attempt, StepsRefused(attempt.collect_refusals()))
+            refusals = {
+                index: _explain_non_convergence(attempt, refusal)
+                for index, refusal in attempt.collect_refusals().items()
+            }
+            self.abort_attempt(attempt, StepsRefused(refusals))
 
     def _release_deferring_peers(self, attempt: CoordinatorState, deferring: list[str]) -> None:
         """This precedes every abort and amendment round, so a deferral acts only as a delay of deltas."""
@@ -493,3 +500,13 @@ class Coordinator:
                 self.abort_attempt(attempt, Failed(create_unreachable_refusal(peer)))
                 return True
         return False
+
+
+def _explain_non_convergence(attempt: CoordinatorState, refusal: Refusal) -> Refusal:
+    """A member that refuses a row forwards none of it, which leaves the others with contradicting parts."""
+    if refusal.code != NON_CONVERGENT or attempt.participation.header.batch is not None:
+        return refusal
+    others = (
+        each for peer in sorted(attempt.votes) for each in (attempt.votes[peer].refusals or {}).values()
+    )
+    return next((each for each in others if each.code in ROW_CONSTRAINT_CODES), refusal)

@@ -19,7 +19,7 @@ from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Delta, VoteType
 from dejima.protocol.outbox import Outbox
-from dejima.protocol.refusals import create_non_convergence_refusal
+from dejima.protocol.refusals import ROW_CONSTRAINT_CODES, create_non_convergence_refusal
 from dejima.protocol.trial_runner import Evaluation
 
 MAX_OUTPUT_COUNT = 32
@@ -67,7 +67,7 @@ class Propagator:
                 execution.vote_type = VoteType.RETRACTED
             if (is_contradicted or is_mismatch) and has_alternatives:
                 yield from self._forward_alternatives(participation, execution, {})
-            if is_contradicted:
+            if is_contradicted and execution.refusals[first_index].code not in ROW_CONSTRAINT_CODES:
                 refusal = create_non_convergence_refusal(self._roster.name, cascade.checksums)
                 execution.refusals[first_index] = refusal
         self.propagate_changes(participation, execution, results)
