@@ -26,6 +26,8 @@ _CLOSE_PORTAL = build_message(b"C", b"P" + _CALL_NAME)
 _START_CALL = _CLOSE_STATEMENT + _CLOSE_PORTAL
 """A call that failed may have left either."""
 _END_CALL = _CLOSE_STATEMENT + build_message(b"E", _CALL_NAME + bytes(4)) + _CLOSE_PORTAL
+_NESTED_NAME = b"dejima_nested\0"
+_CLOSE_NESTED = build_message(b"C", b"S" + _NESTED_NAME) + build_message(b"C", b"P" + _NESTED_NAME)
 CALL_START_RESPONSE = b"".join(map(build_message, (b"3", b"3", b"1", b"2", b"3")))
 """The server's answer to the messages of a call that precede its Execute."""
 
@@ -48,6 +50,19 @@ def build_call(
     parse = _CALL_NAME + sql + b"\0" + types
     describe = build_message(b"D", b"P" + _CALL_NAME) if describes else b""
     return _START_CALL + build_message(b"P", parse) + build_message(b"B", bind) + describe + _END_CALL
+
+
+def nest_statement(call: bytes, sql: bytes) -> bytes:
+    """Return the messages of `call`, with a run of `sql` between its Bind and its Execute."""
+    parse = build_message(b"P", _NESTED_NAME + sql + b"\0" + COUNT.pack(0))
+    bind = build_message(b"B", 2 * _NESTED_NAME + 3 * COUNT.pack(0))
+    execute = build_message(b"E", _NESTED_NAME + bytes(4))
+    return call.removesuffix(_END_CALL) + _CLOSE_NESTED + parse + bind + execute + _CLOSE_NESTED + _END_CALL
+
+
+def count_close_messages(calls: bytes) -> int:
+    """Return the number of Close messages in joined `calls`, whose arguments are text."""
+    return CLOSE_COUNT_PER_CALL * calls.count(_START_CALL) + 2 * calls.count(_CLOSE_NESTED)
 
 
 def build_description_call(sql: bytes, parameter_types: bytes) -> bytes:

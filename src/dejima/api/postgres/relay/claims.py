@@ -4,9 +4,10 @@ from dataclasses import dataclass
 
 from dejima.api.postgres.relay.channel import Channel
 from dejima.api.postgres.relay.commands import Command, get_result_formats
-from dejima.api.postgres.relay.values import ValueDecoder
+from dejima.api.postgres.relay.values import OPAQUE_VALUE, ValueDecoder
 from dejima.changes import LockSet
 from dejima.database.postgresql.sessions.calls import BATCHES_SQL
+from dejima.database.postgresql.sessions.encodings import is_ambiguous
 from dejima.database.postgresql.sessions.planning import SessionPlanner
 from dejima.rules.locks.claims import Claim
 from dejima.sql import wire
@@ -49,12 +50,11 @@ async def add_claim_locks(
             await channel.run_calls(wire.build_message(b"D", b"P%b\0" % (command.portal_name or b"")))
             descriptions = channel.backend.descriptions
         columns = wire.parse_description(descriptions[0]) if rows else []
-        decoder, formats = (
-            ValueDecoder(planner.enum_oids, channel.backend.codec),
-            get_result_formats(command),
-        )
+        codec = channel.backend.codec
+        decoder, formats = ValueDecoder(planner.enum_oids, codec), get_result_formats(command)
         values = (decoder.decode_values(row, [column[2] for column in columns], formats) for row in rows)
         for row in values:
-            planner.add_row_lock(claim, columns, row, locks)
+            exact_row = [OPAQUE_VALUE if is_ambiguous(str(value), codec) else value for value in row]
+            planner.add_row_lock(claim, columns, exact_row, locks)
     else:
         planner.add_table_locks([claim.table.name], locks)

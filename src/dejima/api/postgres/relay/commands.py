@@ -10,6 +10,8 @@ from dejima.api.postgres import errors
 from dejima.api.postgres.connection import SqlConnection
 from dejima.api.postgres.errors import FatalError
 from dejima.api.postgres.relay.values import UNKNOWN_FORMAT
+from dejima.database.postgresql.sessions.encodings import encode_losslessly
+from dejima.database.postgresql.sessions.guard import build_unsupported_error
 from dejima.sql import wire
 from dejima.sql.tokens import fold_name, is_blank, split_tokens
 
@@ -54,6 +56,8 @@ class Command(Struct, eq=False, gc=False):
     is_simple: bool = False
     script_offset: int = 0
     """The number of characters that precede the statement in its Query."""
+    script_codec: str = ""
+    """The codec of `sql`, if the statement was split from a Query."""
     has_parsed: bool = False
     has_completed: bool = False
 
@@ -201,10 +205,26 @@ def split_query(command: Command, codec: str) -> list[Command]:
         if not is_empty and ((token == ";" and depth <= 0 and not is_in_body) or end == len(script)):
             sql = script[start:end].encode(codec, "surrogateescape")
             query = wire.build_message(b"Q", sql + b"\0")
-            commands.append(Command(execution=query, sql=sql, is_simple=True, script_offset=start))
+            commands.append(
+                Command(execution=query, sql=sql, is_simple=True, script_offset=start, script_codec=codec)
+            )
             start, depth, is_empty = end, 0, True
             errors.check_limit("statement_count", len(commands), _MAX_SCRIPT_STATEMENT_COUNT)
     return commands or [command]
+
+
+def transcode_statement(command: Command, codec: str) -> None:
+    """Encode a statement of a script in `codec`, which an earlier statement of that script may have set."""
+    if command.sql is None or command.script_codec in ("", codec):
+        return
+    with suppress(UnicodeDecodeError):
+        if (sql := encode_losslessly(command.sql.decode(command.script_codec), codec)) is not None:
+            command.sql, command.script_codec = sql, codec
+            return replace_sql(command, sql)
+    raise build_unsupported_error(
+        "the statement cannot be converted to the client_encoding that its query string has set; "
+        "send SET client_encoding separately"
+    )
 
 
 def replace_sql(command: Command, sql: bytes) -> None:

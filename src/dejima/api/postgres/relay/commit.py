@@ -85,8 +85,9 @@ class Committer:
             and not transaction.exempt_table
             and (await transaction.get_modes()).is_serializable
         ):
-            for (name,) in await self._channel.run_calls(calls.FIND_UNMANAGED_READ):
-                transaction.exempt_table = (name or b"").decode(self._backend.codec, "replace")
+            call = self._backend.wrap_in_utf8(calls.FIND_UNMANAGED_READ)
+            for (name,) in await self._channel.run_calls(call):
+                transaction.exempt_table = (name or b"").decode(errors="replace")
         if self._state.database.deferred_sql or transaction.has_unmanaged_writes():
             await transaction.run_deferred_work()
         await self._commit_operations(transaction)

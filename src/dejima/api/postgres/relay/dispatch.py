@@ -29,6 +29,7 @@ from dejima.api.postgres.relay.transaction import Transaction
 from dejima.api.tokens import WRITE_ACCESS
 from dejima.database.postgresql.sessions import calls, guard
 from dejima.database.postgresql.sessions.database import SessionDatabase
+from dejima.database.postgresql.sessions.encodings import encode_losslessly
 from dejima.database.postgresql.sessions.held_cursors import build_stored_cursor
 from dejima.database.postgresql.sessions.statements import Kind, SessionStatement
 from dejima.errors import DatabaseUnavailableError
@@ -319,7 +320,12 @@ class Dispatcher:
                 if execution.command.sql is not None and statement.query:
                     query = shared_tables.add_definitions(statement.query, statement.shared_tables)
                     sql = execution.prepared.sql.replace(statement.query, query)
-                    replace_sql(execution.command, sql.encode(self._backend.codec, "surrogateescape"))
+                    if (data := encode_losslessly(sql, self._backend.codec)) is None:
+                        raise guard.build_unsupported_error(
+                            "client_encoding lacks characters of the shared table's view; "
+                            "first read that table outside a transaction block"
+                        )
+                    replace_sql(execution.command, data)
                     execution.prepared.has_view_text = True
                 return
         await self._state.views.define_names(statement.shared_tables)

@@ -274,10 +274,10 @@ class TransactionLocks:
         backend = self._channel.backend
         rows = await self._channel.run_calls(
             *backend.wrap_in_peer_role(
-                backend.build_call(sql, *map(str, key)), search_path=self._database.search_path
+                backend.build_query_call(sql, *map(str, key)), search_path=self._database.search_path
             )
         )
-        decoder = ValueDecoder(frozenset(), backend.codec)
+        decoder = ValueDecoder(frozenset(), "utf-8")
         return [decoder.decode_values(row, (), []) for row in rows]
 
     def _handle_reply(self, outcome: Outcome) -> None:

@@ -242,12 +242,8 @@ class Migration:
     async def _clear_capture_events(self) -> None:
         """The server refuses to alter a table that has pending trigger events."""
         if self._has_writes:
-            [[names]] = await self._channel.run_calls(recording.CAPTURE_TRIGGERS_CALL)
-            await self._channel.run_calls(
-                *self._backend.wrap_in_peer_role(
-                    wire.build_call(
-                        CONFIRMATION_SQL.encode(), [self._backend.capture.confirmation_secret, names]
-                    )
-                )
-            )
+            backend = self._backend
+            [[names]] = await self._channel.run_calls(backend.wrap_in_utf8(recording.CAPTURE_TRIGGERS_CALL))
+            call = wire.build_call(CONFIRMATION_SQL.encode(), [backend.capture.confirmation_secret, names])
+            await self._channel.run_calls(*backend.wrap_in_peer_role(backend.wrap_in_utf8(call)))
             self._backend.capture.reset()

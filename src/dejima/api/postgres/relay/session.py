@@ -19,6 +19,7 @@ from dejima.api.postgres.relay.commands import (
     Request,
     read_request,
     split_query,
+    transcode_statement,
 )
 from dejima.api.postgres.relay.dispatch import Dispatcher, wait_for_database
 from dejima.api.postgres.relay.idempotency import RepeatedKeyError, get_responses, is_transcript
@@ -220,6 +221,7 @@ class RelaySession:
                         point = _RestartPoint(
                             index, len(backend.output), self._channel.flush_count, 0.0, has_tried_trial
                         )
+                    transcode_statement(commands[index], backend.codec)
                     await dispatcher.run_command(
                         commands[index], is_alone=index >= last_index and request.is_complete
                     )

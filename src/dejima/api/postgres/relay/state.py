@@ -90,10 +90,10 @@ class SessionState:
     async def fetch_modes(self, options: str) -> Modes:
         """Ask the backend. This takes a snapshot."""
         rows = await self._channel.run_calls(
-            _SHOW_MODES, self._backend.build_call(*self.database.planner.foreign_names_query)
+            _SHOW_MODES, self._backend.build_query_call(*self.database.planner.foreign_names_query)
         )
         (isolation, read_only, timeout_ms), *relations = (
-            [(value or b"").decode(self._backend.codec, "replace") for value in row] for row in rows
+            [(value or b"").decode(errors="replace") for value in row] for row in rows
         )
         is_temporary = {
             name: flag == "t" for name, flag in relations if name not in self.views.requested_names

@@ -5,12 +5,16 @@ from typing import Any, NamedTuple
 
 from dejima.database.backend import Operation
 from dejima.database.postgresql.audit import ACTIVITY_SQL, Auditor, AuditScope
+from dejima.database.postgresql.sessions.recording import ENCODED_TEXT, decode_text
 from dejima.sql import wire
 
 ACTIVITY_CALL = wire.build_call(
     f"""SELECT CASE WHEN relpersistence = 't' THEN 'temporary' WHEN relname ~ '^pg_largeobject' THEN ''
-    WHEN root < 16384 THEN 'catalog' ELSE 'table' END, activity.*
-FROM ({ACTIVITY_SQL}) AS activity (root, label) JOIN pg_catalog.pg_class ON oid = root""".encode()
+    WHEN root < 16384 THEN 'catalog' ELSE 'table' END, root, {ENCODED_TEXT.format("label")},
+    scan_count, block_count, write_count, has_read_lock, lock_count
+FROM ({ACTIVITY_SQL})
+    AS activity (root, label, scan_count, block_count, write_count, has_read_lock, lock_count)
+    JOIN pg_catalog.pg_class ON oid = root""".encode()
 )
 
 
@@ -61,4 +65,4 @@ def _decode_row(row: wire.RawRow) -> tuple[Any, ...]:
     kind, oid, label, *counts, has_read_lock, lock_count = (
         (value or b"0").decode(errors="replace") for value in row
     )
-    return kind, int(oid), label, *map(int, counts), has_read_lock == "t", int(lock_count)
+    return kind, int(oid), decode_text(label), *map(int, counts), has_read_lock == "t", int(lock_count)

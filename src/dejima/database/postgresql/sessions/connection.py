@@ -36,6 +36,14 @@ _SAVE_PATH, _RESTORE_PATH = (
     )
     for names in ((b"'dejima.client_path'", b"'search_path'"), (b"'search_path'", b"'dejima.client_path'"))
 )
+_USE_UTF8 = wire.build_call(
+    b"SELECT WHERE pg_catalog.set_config("
+    b"'dejima.client_encoding', pg_catalog.current_setting('client_encoding'), true) IS NULL"
+) + wire.build_call(b"SELECT WHERE pg_catalog.set_config('client_encoding', 'UTF8', true) IS NULL")
+_RESTORE_ENCODING_SQL = (
+    b"SELECT WHERE pg_catalog.set_config("
+    b"'client_encoding', pg_catalog.current_setting('dejima.client_encoding'), true) IS NULL"
+)
 
 
 class SessionConnection(asyncio.Protocol):
@@ -114,10 +122,10 @@ class SessionConnection(asyncio.Protocol):
         if self.has_deferred_begin:
             self.has_deferred_begin, calls = False, [_BEGIN, *calls]
         if calls:
-            self.rows = []
-            self._hidden_close_count = wire.CLOSE_COUNT_PER_CALL * len(calls)
+            self.rows, call_messages = [], b"".join(calls)
+            self._hidden_close_count = wire.count_close_messages(call_messages)
             self._is_simple_query = messages.startswith(b"Q")
-            messages = b"".join([*calls, messages])
+            messages = call_messages + messages
         self._write(messages)
 
     def send_calls(self, calls: Sequence[bytes]) -> None:
@@ -133,11 +141,22 @@ class SessionConnection(asyncio.Protocol):
         self.has_deferred_begin, self.status = True, wire.IN_TRANSACTION
 
     def build_call(self, sql: str, *arguments: str) -> bytes:
-        """Like `wire.build_call`, in the client's encoding."""
-        return wire.build_call(
-            sql.encode(self.codec, "replace"),
-            [argument.encode(self.codec, "replace") for argument in arguments],
-        )
+        """Like `wire.build_call`. Only its rows, notices and errors use the client's encoding.
+
+        That may lack or merge characters, so the server reads `sql` and `arguments` as UTF-8.
+        """
+        call = _build_utf8_call(sql, arguments)
+        if self.codec == "utf-8" or all(map(str.isascii, (sql, *arguments))):
+            return call
+        return _USE_UTF8 + wire.nest_statement(call, _RESTORE_ENCODING_SQL)
+
+    def build_query_call(self, sql: str, *arguments: str) -> bytes:
+        """Like `build_call`, but its rows are UTF-8 too."""
+        return self.wrap_in_utf8(_build_utf8_call(sql, arguments))
+
+    def wrap_in_utf8(self, call: bytes) -> bytes:
+        """Return messages that run a `call` of `wire.build_call` with client_encoding=UTF8."""
+        return call if self.codec == "utf-8" else _USE_UTF8 + call + wire.build_call(_RESTORE_ENCODING_SQL)
 
     def wrap_in_peer_role(self, *calls: bytes, search_path: str = CATALOG_PATH) -> list[bytes]:
         """Return calls that run `calls` with the peer's privileges, inside a transaction block.
@@ -348,3 +367,10 @@ class SessionConnection(asyncio.Protocol):
     def resume_writing(self) -> None:
         self.is_writable = True
         self.on_event()
+
+
+def _build_utf8_call(sql: str, arguments: Sequence[str]) -> bytes:
+    """A surrogate stands for an invalid byte of the client's own statement, which the server refuses."""
+    return wire.build_call(
+        sql.encode(errors="replace"), [argument.encode(errors="replace") for argument in arguments]
+    )

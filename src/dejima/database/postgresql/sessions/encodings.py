@@ -1,4 +1,4 @@
-"""Finds the Python codec that decodes a `client_encoding` as the server does."""
+"""Converts text to and from a `client_encoding` as the server does."""
 
 import codecs
 from typing import Any
@@ -11,6 +11,12 @@ _CORRECTIONS = {
     "shift_jis_2004": ("\xa5\u203e\u2015\u2985\u2986", "\\~\u2014\uff5f\uff60"),
 }
 """By Python codec, the characters that it decodes, and those that the server decodes from the same bytes."""
+_MERGED_CHARACTERS = {
+    "cp932": "\\~\u2225\uff0d\uff5e\uffe0\uffe1\uffe2",
+    _PREFIX + "euc_jp": "\uffe4",
+    _PREFIX + "shift_jis_2004": "\\~",
+}
+"""By codec, the characters whose bytes the server also sends for another character."""
 
 
 def find_codec(encoding: str) -> str:
@@ -20,6 +26,20 @@ def find_codec(encoding: str) -> str:
     except LookupError:
         return "ascii"
     return _PREFIX + name if name in _CORRECTIONS else name
+
+
+def encode_losslessly(text: str, codec: str) -> bytes | None:
+    """Return the bytes that the server decodes as `text`, or None if there are none."""
+    try:
+        data = text.encode(codec, "surrogateescape")
+    except UnicodeEncodeError:
+        return None
+    return data if data.decode(codec, "surrogateescape") == text else None
+
+
+def is_ambiguous(text: str, codec: str) -> bool:
+    """Return whether the stored value can differ from `text`, which was decoded from a result in `codec`."""
+    return any(character in text for character in _MERGED_CHARACTERS.get(codec, ""))
 
 
 def _build_corrected_codec(name: str) -> codecs.CodecInfo | None:

@@ -18,7 +18,8 @@ from dejima.sql.text import quote_name
 _ROLE_CALL = wire.build_call(b"SELECT current_user, pg_catalog.current_setting('search_path')")
 _MEMBERSHIP_SQL = b"SELECT pg_has_role($1::name, current_user, 'USAGE')"
 _SETTINGS_SQL = b"""SELECT DISTINCT ON (item.name) item.name, is_own, CASE
-        WHEN context IS NULL AND is_own THEN substr(text, length(item.name) + 2)
+        WHEN (context IS NULL OR item.name = 'client_encoding') AND is_own
+            THEN substr(text, length(item.name) + 2)
         WHEN context IS NOT NULL OR is_custom THEN current_setting(item.name, true) END,
     coalesce(context = 'user', is_custom) OR has_parameter_privilege($1::name, item.name, 'SET')
 FROM pg_db_role_setting JOIN pg_roles ON pg_roles.oid = setrole, unnest(setconfig) AS text,
@@ -27,7 +28,7 @@ FROM pg_db_role_setting JOIN pg_roles ON pg_roles.oid = setrole, unnest(setconfi
     LATERAL (SELECT rolname = session_user AS is_own, item.name LIKE '%.%' AS is_custom) AS flags
 WHERE rolname IN (session_user, $1::name) AND (is_own OR context IS NOT NULL OR is_custom)
     AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-    AND item.name NOT IN ('role', 'client_encoding')
+    AND item.name <> 'role' AND (is_own OR item.name <> 'client_encoding')
 ORDER BY item.name, is_own DESC, setdatabase DESC"""
 """Lists the defaults of this role and of the peer's role $1, which a backend would otherwise keep.
 
