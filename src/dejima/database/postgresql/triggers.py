@@ -42,10 +42,13 @@ _IS_CAPTURING = "current_setting('dejima.is_trial', true) = 'on'"
 _IS_NOT_REPLAY = f"current_setting('{REPLAY_FLAG}', true) IS DISTINCT FROM 'on'"
 _REFUSE_FUNCTION, _GUARD_FUNCTION = f"{OWN_SCHEMA}.dejima_refuse_write()", f"{OWN_SCHEMA}.dejima_guard_row()"
 _LAST_VALUE_SQL = (
-    "CASE WHEN current_user = session_user THEN pg_sequence_last_value({0}) "
-    f"ELSE {OWN_SCHEMA}.dejima_get_last_value({{0}}) END"
+    "CASE WHEN current_user = session_user THEN pg_sequence_last_value(to_regclass({0})) "
+    f"ELSE {OWN_SCHEMA}.dejima_get_last_value({{0}}::text) END"
 )
-"""A client's own role needs no privilege on the sequence of an identity column."""
+"""A client's own role needs no privilege on the sequence of an identity column.
+
+A regclass constant would make the trigger depend on the sequence, and so prevent DDL that drops it.
+"""
 _REFUSAL = f"WHEN ({_IS_NOT_REPLAY}) EXECUTE FUNCTION {_REFUSE_FUNCTION}"
 DEFERRALS_TABLE = f"{OWN_SCHEMA}.deferrals"
 _DEFERRALS_SQL = f"""DROP TABLE IF EXISTS {DEFERRALS_TABLE};
@@ -192,9 +195,11 @@ def install_triggers(session: Session, schema: MemberSchema, peer: str) -> None:
     )
     if not installed or not installed <= expected.keys():
         # Unlike DROP TRIGGER, this does not require ownership of the tables.
-        version_1_function = f"{OWN_SCHEMA}.dejima_capture_row(text, text)"
+        old_functions = (
+            f"{OWN_SCHEMA}.dejima_capture_row(text, text), {OWN_SCHEMA}.dejima_get_last_value(regclass)"
+        )
         session.execute(
-            f"DROP FUNCTION IF EXISTS {_REFUSE_FUNCTION}, {_GUARD_FUNCTION}, {version_1_function} CASCADE"
+            f"DROP FUNCTION IF EXISTS {_REFUSE_FUNCTION}, {_GUARD_FUNCTION}, {old_functions} CASCADE"
         )
         _create_functions(session, peer)
         session.execute(_DEFERRALS_SQL)
@@ -276,10 +281,10 @@ def _create_functions(session: Session, peer: str) -> None:
             EXECUTE format('SET CONSTRAINTS %s IMMEDIATE; SET CONSTRAINTS %1$s DEFERRED', names);
             secret := set_config('dejima.secret', '', true);
         END""",
-        f"{OWN_SCHEMA}.dejima_get_last_value(name regclass) RETURNS bigint "
+        f"{OWN_SCHEMA}.dejima_get_last_value(name text) RETURNS bigint "
         "SECURITY DEFINER SET search_path = pg_catalog, pg_temp": """BEGIN
             RETURN CASE WHEN pg_has_role(session_user, current_user, 'MEMBER')
-                THEN pg_sequence_last_value(name) END;
+                THEN pg_sequence_last_value(to_regclass(name)) END;
         END""",
         f"{OWN_SCHEMA}.dejima_report_planning() RETURNS boolean IMMUTABLE": f"""BEGIN
             IF {_IS_NOT_REPLAY} THEN

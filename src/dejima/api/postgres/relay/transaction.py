@@ -346,9 +346,9 @@ class Transaction:
         return False
 
     async def _start_migration(self) -> Migration:
-        if self._operations and self.has_savepoints:
+        if self._operations and self._savepoints:  # ROLLBACK TO could not remove them from the script.
             raise build_unsupported_error(
-                "the first DDL statement cannot follow both a write and a savepoint"
+                "after a write, the first DDL statement cannot run inside a savepoint; release it first"
             )
         self._needs_confirmation = self.may_write = True
         operations = await self.finish_capture(rolls_back=False)

@@ -12,6 +12,14 @@ DDL_KEYWORDS = split_names(
 _RELATION_KINDS = split_names("index sequence table view")
 _OBJECT_KINDS = _RELATION_KINDS | split_names("domain extension function procedure schema trigger type")
 _MODIFIERS = split_names("constraint global local on or recursive replace unique")
+_CLOCK_TYPES = {
+    "current_date": "date",
+    "current_time": "timetz",
+    "current_timestamp": "timestamptz",
+    "localtime": "time",
+    "localtimestamp": "timestamp",
+    "now": "timestamptz",
+}
 _REFUSED_PAIRS = {
     *(("disable", "trigger"), ("enable", "always"), ("enable", "replica"), ("enable", "trigger")),
     *(("index", "concurrently"), ("owner", "to"), ("security", "definer")),
@@ -93,13 +101,23 @@ def list_targets(tokens: Tokens, start: int) -> list[str]:
 
 
 def replace_clock_defaults(sql: str, literal: str) -> str:
-    """Return `sql` with `literal` in place of each now() and CURRENT_TIMESTAMP that follows DEFAULT."""
+    """Return `sql` with the timestamptz `literal` as the transaction's time in defaults of added columns."""
     tokens = Tokens(sql, "postgres")
-    for index in reversed(range(1, len(tokens.items))):
-        if tokens[index - 1] == "default" and tokens[index] in ("now", "current_timestamp"):
-            end = tokens.find_token(index + 2) if tokens[index + 1] == "(" else index
-            precision = tokens.get_text(index + 1, end + 1) if end > index + 2 else ""
-            sql = sql[: tokens.items[index].start] + literal + precision + sql[tokens.items[end].end :]
+    indexes = {
+        index
+        for start in range(1, len(tokens.items))
+        if tokens[start] == "default" and tokens[start - 1] != "set"
+        for index in range(start + 1, tokens.find_token(start, ",", "check"))
+        if tokens[index] in _CLOCK_TYPES
+    }
+    for index in sorted(indexes, reverse=True):
+        start = index - 2 if (tokens[index - 2], tokens[index - 1]) == ("pg_catalog", ".") else index
+        end = tokens.find_token(index + 2) if tokens[index + 1] == "(" else index
+        if tokens[start - 1] == "." or (tokens[index] == "now" and end != index + 2):
+            continue
+        precision = tokens.get_text(index + 1, end + 1) if end > index + 2 else ""
+        value = f"({literal}::{_CLOCK_TYPES[tokens[index]]}{precision})"
+        sql = sql[: tokens.items[start].start] + value + sql[tokens.items[end].end :]
     return sql
 
 

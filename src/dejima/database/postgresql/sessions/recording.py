@@ -205,7 +205,8 @@ CLOCK_DEFAULTS_SQL = f"""SELECT format('%L::timestamptz', to_json(now()) #>> '{{
     {ENCODED_TEXT.format(_RESTORED_DEFAULTS)}
 FROM pg_catalog.pg_attrdef JOIN pg_catalog.pg_attribute ON (attrelid, attnum) = (adrelid, adnum),
     pg_get_expr(adbin, adrelid) AS expression
-WHERE adrelid = to_regclass($1) AND expression ~* 'now|current_timestamp' AND attgenerated = ''"""
+WHERE adrelid = to_regclass($1) AND expression ~* 'now|current_(date|time)|localtime'
+    AND attgenerated = ''"""
 """Returns the transaction's time as a literal, and encoded DDL that restores the clock defaults."""
 PREPARATION_STATEMENTS = (
     _TABLE_SQL,

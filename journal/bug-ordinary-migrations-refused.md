@@ -1,0 +1,18 @@
+# The SQL port refused ordinary migrations
+
+**Found by.** An independent tester (a model), clients and connectors.
+
+**Symptom.** DDL after Django's `get_or_create` got 0A000. `ADD COLUMN` with the default `CURRENT_DATE` or
+`timezone('utc', now())` got 42000.
+
+**Cause.** The writes before the first DDL statement are a fixed prefix of the script, so any earlier savepoint was
+refused, even a released one. The transaction's time replaced only a `now()` or `CURRENT_TIMESTAMP` right after `DEFAULT`.
+
+**Fix.** Only an open savepoint is refused, because only that can undo the prefix. The time replaces `now()` and the
+five SQL keywords for the date and time anywhere in the default of an added column.
+
+**Open.** After a write, the first DDL statement still cannot run in an open savepoint.
+
+**Cost.** None.
+
+**Test.** `tests/sessions/test_ordinary_ddl.py`, and `tests/sessions/test_known_ddl_refusals.py` for the open case.
