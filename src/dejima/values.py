@@ -27,6 +27,7 @@ _TEXT_CACHE_SIZE = 1024
 _MAX_CACHED_TEXT_LENGTH = 1024
 _DECIMAL_PATTERN = re.compile(r"[+-]?(\d+(\.\d*)?|\.\d+)([eE][+-]?\d+)?", re.ASCII)
 _SUBMICROSECOND_PATTERN = re.compile(r"[.,]\d{6}0*[1-9]")
+_DATE_BEFORE_OFFSET_PATTERN = re.compile(r"\d{4}-\d\d-\d\d(?= *[+Z]| +-)")
 _OFFSET_SPACE_PATTERN = re.compile(r" +(?=[-+Z]|$)")
 
 
@@ -102,6 +103,8 @@ def _convert_timestamp(value: Any) -> str:
     if type(value) is str:
         if _SUBMICROSECOND_PATTERN.search(value):
             raise InvalidValueError("the precision exceeds one microsecond")
+        if day := _DATE_BEFORE_OFFSET_PATTERN.match(value):  # `fromisoformat` would read it as a time.
+            value = f"{day[0]}T00:00{value[day.end() :]}"
         value = datetime.fromisoformat(_OFFSET_SPACE_PATTERN.sub("", value) if " " in value else value)
     if not isinstance(value, datetime):
         _reject_type(value)

@@ -32,8 +32,6 @@ def cluster(start_module_alliance, create_postgresql_database):
 
 @pytest.fixture(params=["a", "b"], ids=["sqlite", "postgresql"])
 def url(request, cluster):
-    if request.param == "a" and request.node.originalname in EXPECTED_FAILURES:
-        request.applymarker(pytest.mark.xfail(reason="differs from PostgreSQL", strict=False))
     return cluster.manifest.peers[request.param].sql_url
 
 
@@ -145,6 +143,8 @@ def test_portal_survives_rollback_to_a_later_savepoint(url, connection):
             "WITH one AS (SELECT 1 AS id) SELECT (id IS NULL), NOT id IN (2), true FROM one",
             (False, True, True),
         ),
+        ("SELECT (SELECT id > 1 FROM entry), (SELECT id FROM entry WHERE id > 0)", (False, 1)),
+        ("SELECT id = 1, *, id = 2 FROM (SELECT id, id + 1 AS next FROM entry) AS pair", (True, 1, 2, False)),
         ("SELECT CASE WHEN id = 1 THEN 1 ELSE 0 END FROM entry", (1,)),
         ("UPDATE entry SET quantity = 0 RETURNING id, quantity > 0 OR id = 2", (1, False)),
     ],
@@ -152,6 +152,12 @@ def test_portal_survives_rollback_to_a_later_savepoint(url, connection):
 def test_condition_is_a_boolean_column(connection, sql, expected_row):
     connection.execute("INSERT INTO entry (id) VALUES (1)")
     assert repr(connection.execute(sql).fetchone()) == repr(expected_row)
+
+
+@pytest.mark.xfail(strict=True, reason="the column of a derived table has the type of its values")
+@pytest.mark.parametrize("url", ["a"], indirect=True)
+def test_nested_condition_is_a_boolean_column(connection):
+    assert connection.execute("SELECT found FROM (SELECT 1 > 2 AS found) AS result").fetchone()[0] is False
 
 
 @pytest.mark.parametrize("value", ["NaN", math.nan])
@@ -163,14 +169,44 @@ def test_nan_is_not_stored_as_null(connection, value):
     assert select_ids(connection, "weight IS NULL") == []
 
 
-EXPECTED_FAILURES = {
-    "test_jdbc_date_is_midnight_in_its_zone",
-    "test_offset_of_a_date_is_not_a_time",
-    "test_division_has_the_type_of_its_operands",
-    "test_time_compares_by_value",
-    "test_uuid_compares_by_value",
-    "test_keyed_jdbc_batch_with_generated_keys_applies_once",
-    "test_portal_survives_rollback_to_a_later_savepoint",
-    "test_condition_is_a_boolean_column",
-    "test_nan_is_not_stored_as_null",
-}
+def test_copy_stores_a_uuid_in_the_format_of_its_column(connection):
+    connection.execute(f"INSERT INTO entry (id, device) VALUES (1, '{KEY.hex.upper()}')")
+    with connection.cursor().copy("COPY entry (id, device) FROM STDIN") as copy:
+        copy.write_row((2, OTHER_KEY))
+        copy.write_row((3, UUID(int=1)))
+    assert select_ids(connection, "device IN (%s, %s)", OTHER_KEY, UUID(int=1)) == [2, 3]
+
+
+def insert_late_upper_case_key(connection):
+    rows = ", ".join(f"({index}, '{UUID(int=index + 10)}')" for index in range(100))
+    connection.execute(f"INSERT INTO entry (id, device) VALUES {rows}, (100, '{str(KEY).upper()}')")
+
+
+def test_negated_comparison_excludes_a_uuid_beyond_the_sample(connection):
+    insert_late_upper_case_key(connection)
+    for condition in (
+        "device <> %s",
+        "device NOT IN (%s)",
+        "NOT (device = %s)",
+        "device IS DISTINCT FROM %s",
+    ):
+        assert select_ids(connection, condition, KEY) == list(range(100))
+
+
+@pytest.mark.xfail(strict=True, reason="only the first 32 values determine the format of a UUID column")
+@pytest.mark.parametrize("url", ["a"], indirect=True)
+def test_equality_finds_a_uuid_beyond_the_sample(connection):
+    insert_late_upper_case_key(connection)
+    assert select_ids(connection, "device = %s", KEY) == [100]
+
+
+@pytest.mark.parametrize(("column", "value"), [("device", KEY), ("starts_at", time(9, 30))])
+def test_comparison_by_value_locks_the_rows_that_it_reads(url, connection, column, value):
+    connection.execute(
+        "INSERT INTO entry (id, device, starts_at) "
+        f"VALUES (1, '{str(KEY).upper()}', '09:30'), (2, '{OTHER_KEY}', NULL)"
+    )
+    with psycopg.connect(url) as holder:
+        assert holder.execute(f"SELECT id FROM entry WHERE {column} = %s FOR UPDATE", [value]).rowcount == 1
+        with pytest.raises(psycopg.errors.LockNotAvailable):
+            connection.execute("SELECT id FROM entry WHERE id = 1 FOR UPDATE NOWAIT")

@@ -14,28 +14,28 @@ from dejima.values import get_collation_name
 _COLLATION = get_collation_name(ColumnType.TIMESTAMP)
 
 
-def rewrite_timestamp_comparisons(sql: str) -> str:
-    """Return the bound rule `sql` with the collation on the left operand of each such comparison."""
-    if _COLLATION not in sql:
+def rewrite_timestamp_comparisons(sql: str, collation: str = _COLLATION) -> str:
+    """Return the bound rule `sql` with `collation` on the left operand of each such comparison."""
+    if collation not in sql:
         return sql
     try:
         tree = parse_sql(sql, "sqlite", keeps_text=True)
     except StatementError:  # Compiling the rule reports it.
         return sql
-    spans, names = get_source_spans(tree), _find_timestamp_columns(tree)
+    spans, names = get_source_spans(tree), _find_timestamp_columns(tree, collation)
     offsets = []
     for node in tree.walk():
         operands = [each for each in list_operands(node) if not isinstance(each, exp.Tuple)]
         effective = operands[:1] if isinstance(node, exp.In) else operands
         if (
             any(each is node.this for each in operands)
-            and any(_is_timestamp(each, names) for each in operands)
+            and any(_is_timestamp(each, names, collation) for each in operands)
             and not any(map(_has_collation, effective))
         ):
             offsets.append(spans[id(node.this if id(node.this) in spans else node.this.unnest())][1])
     sql = spans.text
     for offset in sorted(offsets, reverse=True):
-        sql = f"{sql[:offset]} COLLATE {_COLLATION} {sql[offset:]}"
+        sql = f"{sql[:offset]} COLLATE {collation} {sql[offset:]}"
     return sql
 
 
@@ -57,18 +57,20 @@ def _list_outputs(query: exp.Expr) -> list[list[exp.Expr]]:
             return [other.expressions]
 
 
-def _is_timestamp(node: exp.Expr, column_names: set[str]) -> bool:
+def _is_timestamp(node: exp.Expr, column_names: set[str], collation: str) -> bool:
     """Return whether the value of `node` derives from a timestamp parameter or one of `column_names`."""
     if isinstance(node, exp.Query | exp.Values):
-        return any(_is_timestamp(each, column_names) for row in _list_outputs(node) for each in row)
+        return any(
+            _is_timestamp(each, column_names, collation) for row in _list_outputs(node) for each in row
+        )
     if isinstance(node, exp.Collate):
-        return bool(node.expression.name == _COLLATION)
+        return bool(node.expression.name == collation)
     if isinstance(node, exp.Column):
         return node.name.lower() in column_names
-    return any(_is_timestamp(each, column_names) for each in node.iter_expressions())
+    return any(_is_timestamp(each, column_names, collation) for each in node.iter_expressions())
 
 
-def _find_timestamp_columns(tree: exp.Expr) -> set[str]:
+def _find_timestamp_columns(tree: exp.Expr, collation: str) -> set[str]:
     """Return the names of the columns of derived tables that have such values."""
     columns = []
     for table in tree.find_all(exp.CTE, exp.Subquery):
@@ -78,5 +80,5 @@ def _find_timestamp_columns(tree: exp.Expr) -> set[str]:
             columns += [pair for row in rows for pair in zip(names, row, strict=False)]
     found: set[str] = set()
     for _ in columns:
-        found |= {name.lower() for name, output in columns if _is_timestamp(output, found)}
+        found |= {name.lower() for name, output in columns if _is_timestamp(output, found, collation)}
     return found

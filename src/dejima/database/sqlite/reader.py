@@ -23,6 +23,7 @@ from dejima.database.sqlite.triggers import (
     list_named_views,
 )
 from dejima.database.timestamp_formats import TimestampFormat, sample_format
+from dejima.database.uuid_formats import UuidFormat, sample_uuid_formats
 from dejima.sql.catalog import Catalog
 from dejima.sql.literals import LiteralLifter
 from dejima.sql.locking import remove_locking_clauses
@@ -166,6 +167,12 @@ class SqliteReader:
         if found and time.thread_time() - start_time > _MAX_REPEATED_SAMPLE_SECONDS:
             self._timestamp_formats[table, column] = found
         return found
+
+    def find_uuid_formats(self, table: str, column: str) -> set[UuidFormat]:
+        try:
+            return sample_uuid_formats(self._fetch_rows, table, column)
+        except (StepError, *STATEMENT_ERRORS) as error:
+            raise self._build_error(error) from None
 
     def is_view(self, name: str) -> bool:
         return name in self._catalog.views

@@ -84,10 +84,15 @@ class Backend:
                 error if error.sqlstate == errors.TRANSACTION_RESOLUTION_UNKNOWN else encoding_error
             )
             await self._output.send_messages()
-        self._portals.clear()
+        self._close_aborted_portals()
         while not isinstance(message, messages.Sync | messages.Query):
             message = await self._read_message()
         await self._send_ready()
+
+    def _close_aborted_portals(self) -> None:
+        """Keep only the portals from before the innermost savepoint."""
+        number = self._transactions.get_savepoint_number()
+        self._portals = {name: each for name, each in self._portals.items() if each.savepoint_number < number}
 
     async def _send_ready(self) -> None:
         status = self._transactions.status
@@ -135,7 +140,8 @@ class Backend:
         statement = await prepared.bind_parameters(
             message.param_values, message.param_formats, self._transactions
         )
-        self._portals[message.portal] = Portal(prepared, statement, message.result_formats)
+        self._portals[message.portal] = portal = Portal(prepared, statement, message.result_formats)
+        portal.savepoint_number = self._transactions.last_savepoint_number
         check_limit("portal_count", len(self._portals), limits.MAX_STATEMENT_COUNT)
         self._output.add_message(BIND_COMPLETE)
 
@@ -172,6 +178,8 @@ class Backend:
                 raise SqlError(errors.IN_FAILED_SQL_TRANSACTION, "the transaction has failed; send ROLLBACK")
             portal.tag = "ROLLBACK"
         execution = portal.execution
+        if not portal.is_started:
+            portal.savepoint_number = self._transactions.last_savepoint_number
         if portal.is_started:
             pass
         elif portal.prepared.command is not None:
@@ -202,6 +210,8 @@ class Backend:
             self._statements.pop(unquote_name(command.arguments[0]), None)
         elif command.tag in ("DEALLOCATE", "DISCARD ALL"):
             self._statements.clear()
+        elif command.tag == "ROLLBACK":
+            self._close_aborted_portals()
         return StatementResult(command.columns, rows, len(rows))
 
     def _get_statement(self, name: str) -> PreparedStatement:

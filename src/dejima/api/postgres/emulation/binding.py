@@ -1,12 +1,14 @@
 """Gives typed parameters the form in which SQLite compares them by value.
 
-SQLite has no decimal, date or timestamp type. It orders all text after numbers, and timestamps as text.
+SQLite has no decimal, date, time, timestamp or UUID type. It orders all text after numbers, and compares
+the other types as text.
 """
 
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 from decimal import Decimal
 from functools import cache
+from itertools import chain
 from typing import TYPE_CHECKING, Any, NamedTuple, cast
 
 from msgspec import Struct
@@ -15,8 +17,10 @@ from dejima.api.postgres.emulation.inference import Description, describe_statem
 from dejima.api.postgres.emulation.type_resolver import DATETIME_RESULT, ParameterTypes, StoredColumn
 from dejima.config.model import ColumnType
 from dejima.database.interface import Reader
+from dejima.database.sqlite.collations import TIME_COLLATION, UUID_COLLATION
 from dejima.database.timestamp_comparisons import rewrite_timestamp_comparisons
 from dejima.database.timestamp_formats import NATIVE_FORMAT, TimestampFormat
+from dejima.database.uuid_formats import UuidFormat
 from dejima.sql.tokens import replace_parameters
 from dejima.transactions import RefusalError, Statement, attach_original
 from dejima.values import InvalidValueError, canonicalize_value, get_collation_name
@@ -48,13 +52,32 @@ class Use(NamedTuple):
     is_compared: bool = False
     needs_collation: bool = False
     """No spelling of a timestamp compares by value here."""
+    is_negated: bool = False
+    is_in_division: bool = False
+    uuid_formats: frozenset[UuidFormat] | None = None
+    """Those of the UUID columns that the parameter is used with, if there is such a column."""
+
+    def get_collation(self, type_name: str) -> str | None:
+        """Return the collation that a value of `type_name` needs here. No index serves it."""
+        if type_name == "uuid":
+            has_mixed_formats = self.is_compared and len(self.uuid_formats or ()) > 1
+            return UUID_COLLATION if has_mixed_formats or self.is_negated else None
+        if not self.needs_collation or type_name == "decimal":
+            return None
+        return TIME_COLLATION if type_name == "time" else _COLLATION
 
     def convert_value(self, value: Any, type_name: str) -> Any:
         """Return what to bind for `value`, which has `type_name`."""
-        if type(value) is not str:
+        if type(value) is not str or type_name == "time":
             return value
+        if type_name == "uuid":
+            formats = list(self.uuid_formats or ())
+            return formats[0].format_value(value) if len(formats) == 1 else value
         if type_name == "decimal":
-            return value if self.type_name in ("text", "varchar") else convert_numeric(value)
+            if self.type_name in ("text", "varchar"):
+                return value
+            number = convert_numeric(value)
+            return float(number) if self.is_in_division and type(number) is int else number
         with suppress(InvalidValueError):
             instant: str = canonicalize_value(value, ColumnType.TIMESTAMP)
             if self.type_name == "date" and (instant.endswith(_MIDNIGHT_SUFFIX) or not self.is_compared):
@@ -73,19 +96,25 @@ class ParameterBinder(Struct, frozen=True):
     ambiguous_names: set[str] = set()
     """The parameters that have no type, and are compared with a value to which SQLite converts nothing."""
 
+    def lacks_uuid_formats(self) -> bool:
+        """Return whether a parameter is used with a UUID column that had no values."""
+        return any(use.uuid_formats == frozenset() for uses in self.uses.values() for use in uses)
+
     def convert_statement(self, statement: Statement, type_names: Mapping[str, str]) -> Statement:
         """Return `statement` with its parameters of `type_names` converted for each of their uses."""
         parameters, texts = statement.parameters.copy(), dict[str, list[str]]()
+        collations = set[str]()
         for name, type_name in type_names.items():
             uses = self.uses.get(name) or [Use()]
             values = [use.convert_value(statement.parameters[name], type_name) for use in uses]
             parameters[name] = values[0]
             for index, (use, value) in enumerate(zip(uses, values, strict=True)):
-                own_name = name if value == values[0] else _get_use_name(name, index)
+                own_name = name if repr(value) == repr(values[0]) else _get_use_name(name, index)
                 parameters[own_name] = value
-                is_collated = use.needs_collation and type_name != "decimal"
+                if collation := use.get_collation(type_name):
+                    collations.add(collation)
                 texts.setdefault(name, []).append(
-                    f"(:{own_name} COLLATE {_COLLATION})" if is_collated else f":{own_name}"
+                    f"(:{own_name} COLLATE {collation})" if collation else f":{own_name}"
                 )
         sql = statement.sql
         if any(text != f":{name}" for name in texts for text in texts[name]):
@@ -93,7 +122,8 @@ class ParameterBinder(Struct, frozen=True):
             sql = replace_parameters(
                 sql, "sqlite", lambda name: next(remaining.get(name, iter(())), f":{name}")
             )
-            sql = rewrite_timestamp_comparisons(sql)
+            for collation in sorted(collations):
+                sql = rewrite_timestamp_comparisons(sql, collation)
         return Statement(sql, parameters, statement.expected_row_count)
 
 
@@ -114,12 +144,17 @@ def create_binder(
 
     description = describe_statement(reader, sql, parameter_types)
     split_sql = replace_parameters(sql, "sqlite", rename_use)
-    split = description if split_sql == sql else describe_statement(reader, split_sql)
+    split_types = tuple((each, kind) for name, kind in parameter_types for each in use_names.get(name, ()))
+    split = description if split_sql == sql else describe_statement(reader, split_sql, split_types)
     sqlite_reader = cast("SqliteReader", reader)
 
     @cache
     def find_format(column: StoredColumn) -> TimestampFormat | None:
         return NATIVE_FORMAT if column == DATETIME_RESULT else sqlite_reader.find_timestamp_format(*column)
+
+    @cache
+    def find_uuid_formats(column: StoredColumn) -> set[UuidFormat]:
+        return sqlite_reader.find_uuid_formats(*column) if column != DATETIME_RESULT else set()
 
     def describe_use(name: str, is_temporal: bool) -> Use:
         type_name, is_compared = split.parameter_types.get(name), name in split.compared_parameters
@@ -127,7 +162,16 @@ def create_binder(
         found = formats.pop() if len(formats) == 1 else None
         is_ordered = found is not None and (found.suffix != "Z" or found.min_fraction_digit_count > 0)
         needs_collation = is_compared or name in split.derived_parameters
-        return Use(type_name, found, is_compared, needs_collation and not is_ordered and type_name != "date")
+        uuid_columns = split.parameter_columns[name] if type_name == "uuid" else ()
+        return Use(
+            type_name,
+            found,
+            is_compared,
+            needs_collation and not is_ordered and type_name != "date",
+            name in split.negated_parameters,
+            name in split.division_parameters,
+            frozenset(chain.from_iterable(map(find_uuid_formats, uuid_columns))) if uuid_columns else None,
+        )
 
     uses = {
         name: [
@@ -153,5 +197,6 @@ def bind_statement(reader: Reader, statement: Statement, type_names: Mapping[str
     except RefusalError:  # Its execution reports that.
         return statement
     temporal_names = [name for name in type_names if type_names[name] != "decimal"]
-    converted = create_binder(reader, statement.sql, temporal_names).convert_statement(statement, type_names)
-    return attach_original(converted, statement)
+    decimal_types = tuple((name, kind) for name, kind in type_names.items() if kind == "decimal")
+    binder = create_binder(reader, statement.sql, temporal_names, decimal_types)
+    return attach_original(binder.convert_statement(statement, type_names), statement)

@@ -109,7 +109,7 @@ def _decode_rows(statement: CopyStatement, data: bytes, oids: list[int]) -> Iter
 def _convert_times(row: list[Any], oids: Iterable[int], binder: ParameterBinder) -> list[Any]:
     return [
         uses[0].convert_value(value, type_name)
-        if (type_name := CONVERTED_TYPES.get(oid, "")) in TEMPORAL_TYPES
+        if (type_name := CONVERTED_TYPES.get(oid, "")) in (*TEMPORAL_TYPES, "uuid")
         else value
         for value, oid, uses in zip(row, oids, binder.uses.values(), strict=True)
     ]

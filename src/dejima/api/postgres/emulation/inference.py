@@ -38,6 +38,10 @@ class Description(Struct, frozen=True):
     """Those without a type that are compared with a computed value."""
     derived_parameters: set[str] = set()
     """Those in a column of a derived table, whose uses are not followed."""
+    negated_parameters: set[str] = set()
+    """Those in a comparison such as `<>` or NOT IN, which no index serves."""
+    division_parameters: set[str] = set()
+    """Those in a division of decimals."""
 
 
 def describe_statement(reader: Reader, sql: str, parameter_types: ParameterTypes = ()) -> Description:
@@ -81,10 +85,14 @@ def _infer_types(
     with suppress(StatementError, RecursionError):  # A driver can exchange any value as text.
         statement = parse_sql(sql, "sqlite")
         translate_calls(statement, "sqlite")
-        resolver = TypeResolver(tables)
+        resolver, context_resolver = TypeResolver(tables, parameter_types), TypeResolver(tables)
+        typed_names = dict(parameter_types)
         for placeholder in statement.find_all(exp.Placeholder):
-            _describe_parameter(placeholder, resolver, description)
-        outputs, resolver = _get_outputs(statement), TypeResolver(tables, parameter_types)
+            is_typed = placeholder.name in typed_names  # Its own type would hide that of its context.
+            _describe_parameter(placeholder, context_resolver if is_typed else resolver, description)
+            if resolver.is_in_decimal_division(placeholder):
+                description.division_parameters.add(placeholder.name)
+        outputs = _get_outputs(statement)
         if len(outputs) == len(column_types):
             column_types = [
                 declared_type or resolver.get_type(output)
@@ -104,10 +112,18 @@ def _describe_parameter(placeholder: exp.Expr, resolver: TypeResolver, descripti
     elif resolver.is_compared_untyped(placeholder):
         description.ambiguous_parameters.add(name)
     description.parameter_columns.setdefault(name, set()).update(resolver.find_columns(placeholder))
-    if find_predicate(placeholder):
+    if predicate := find_predicate(placeholder):
         description.compared_parameters.add(name)
+        if isinstance(predicate, exp.NEQ | exp.NullSafeNEQ) or _is_negated(predicate):
+            description.negated_parameters.add(name)
     elif not description.parameter_columns[name] and placeholder.find_ancestor(exp.CTE, exp.From, exp.Join):
         description.derived_parameters.add(name)
+
+
+def _is_negated(node: exp.Expr) -> bool:
+    while isinstance(node.parent, exp.Paren | exp.Connector):
+        node = node.parent
+    return isinstance(node.parent, exp.Not)
 
 
 def _get_outputs(statement: exp.Expr) -> list[exp.Expr]:

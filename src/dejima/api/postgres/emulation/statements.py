@@ -13,6 +13,7 @@ from dejima.api.postgres import errors
 from dejima.api.postgres.emulation import syntax, values
 from dejima.api.postgres.emulation.binding import TEMPORAL_TYPES, ParameterBinder, create_binder
 from dejima.api.postgres.emulation.commands import parse_command
+from dejima.api.postgres.emulation.conditions import find_boolean_columns
 from dejima.api.postgres.emulation.inference import (
     CACHED_STATEMENT_COUNT,
     MAX_CACHED_SQL_LENGTH,
@@ -29,6 +30,7 @@ WRITE_TAGS = {
     "DELETE": "DELETE",
     "COPY": "COPY",
 }
+FRACTIONAL_TYPES = {700: "float", 701: "float", values.NUMERIC_OID: "decimal"}
 INDETERMINATE_DATATYPE = "42P18"
 NO_DATA = messages.NoData().to_wire()
 
@@ -46,6 +48,13 @@ class PreparedStatement:
         self.parameter_oids = [*declared_oids, *padding]
         for index, cast in translation.casts.items():
             self.parameter_oids[index] = self.parameter_oids[index] or cast.oid
+        self._fractional_types = tuple(
+            (syntax.get_parameter_name(index), FRACTIONAL_TYPES[oid])
+            for index, oid in enumerate(self._list_effective_oids())
+            if oid in FRACTIONAL_TYPES
+        )
+        may_return_rows = translation.keyword == "SELECT" or "returning" in sql.lower()
+        self.boolean_columns = find_boolean_columns(translation.sql) if may_return_rows else []
         self.is_named = False
         self.sent_columns: tuple[list[str], list[str]] | None = None
         """The names and the types in the latest RowDescription. A driver may decode later results by it."""
@@ -68,29 +77,26 @@ class PreparedStatement:
         if self.command or self.tag == "COPY" or not self.source:
             columns = self.command.columns if self.command else []
             return ParameterBinder(Description({}, columns, ["text"] * len(columns)))
-        fractional_types = tuple(
-            (syntax.get_parameter_name(index), name)
-            for index, cast in self.translation.casts.items()
-            for name in ("float", "decimal")
-            if cast.oid == values.get_type_oid(name)
-        )
         read = partial(
             create_binder,
             sql=self.translation.sql,
             temporal_names=self._find_temporal_names(),
-            parameter_types=fractional_types,
+            parameter_types=self._fractional_types,
         )
         submit_read = transactions.context.queries.submit_read
         binder: ParameterBinder = await transactions.wait_for_reply(lambda reply: submit_read(read, reply))
         return binder
 
+    def _list_effective_oids(self) -> list[int]:
+        """Return the type of each parameter after its cast."""
+        casts = self.translation.casts
+        return [casts[index].oid if index in casts else oid for index, oid in enumerate(self.parameter_oids)]
+
     def _find_converted_types(self) -> dict[str, str]:
         """Return the type of each parameter and constant whose bound form depends on its context."""
-        casts = self.translation.casts
-        oids = (casts[index].oid if index in casts else oid for index, oid in enumerate(self.parameter_oids))
         return self.translation.temporal_constants | {
             syntax.get_parameter_name(index): values.CONVERTED_TYPES[oid]
-            for index, oid in enumerate(oids)
+            for index, oid in enumerate(self._list_effective_oids())
             if oid in values.CONVERTED_TYPES
         }
 
@@ -105,8 +111,8 @@ class PreparedStatement:
         if len(data) != len(self.parameter_oids):
             message = f"the statement has {len(self.parameter_oids)} parameters, but {len(data)} were given"
             raise SqlError(errors.PROTOCOL_VIOLATION, message)
-        if self._binder and self._find_temporal_names():  # A column may have got its first values since.
-            binder = await self._fetch_binder(transactions)
+        if self._binder and (self._find_temporal_names() or self._binder.lacks_uuid_formats()):
+            binder = await self._fetch_binder(transactions)  # A column may have got its first values since.
             self._binder = structs.replace(self._binder, uses=binder.uses)
         elif self._untyped_indexes or self._find_converted_types():
             await self.describe(transactions)
@@ -172,6 +178,8 @@ class Portal:
         self.execution = Execution(statement, prepared.is_write, prepared.tag, prepared.translation)
         self.tag = prepared.tag
         self.is_started = False
+        self.savepoint_number = 0
+        """That of the connection's latest savepoint when the portal was bound, or else started."""
         self.format_codes = list(format_codes)
         self._column_types: list[str] = []
         self._row_offset = 0
@@ -190,9 +198,9 @@ class Portal:
                 yield self.prepared.encode_description(result.columns, column_types, self.format_codes)
             formats = _expand_formats(self.format_codes, len(column_types))
             rows = result.rows[self._row_offset : self._row_offset + (max_row_count or len(result.rows))]
-            self._row_offset += len(rows)
             for row in rows:
                 yield messages.DataRow(list(map(values.encode_value, row, column_types, formats))).to_wire()
+                self._row_offset += 1  # After an error in a row, another Execute must not skip it.
         elif has_description and not is_simple:
             yield NO_DATA
         yield self._create_completion(result).to_wire()
@@ -214,9 +222,12 @@ class Portal:
             columns = zip_longest(
                 result.column_types, _expand_formats(self.format_codes, len(result.columns))
             )
+            boolean_indexes = {index % len(result.columns) for index in self.prepared.boolean_columns}
             return [
                 values.select_result_type(
-                    declared_type, (row[index] for row in result.rows), is_binary or self.prepared.is_named
+                    "boolean" if index in boolean_indexes else declared_type,
+                    (row[index] for row in result.rows),
+                    is_binary or self.prepared.is_named,
                 )
                 for index, (declared_type, is_binary) in enumerate(columns)
             ]
@@ -237,7 +248,7 @@ def encode_row_description(
         messages.FieldDescription(
             name,
             type_oid=values.get_type_oid(column_type),
-            type_size=-1,
+            type_size=values.TYPE_SIZES.get(values.get_type_oid(column_type), -1),
             type_modifier=-1,
             format_code=is_binary,
         )

@@ -56,7 +56,7 @@ class Translation(Struct):
     constants: dict[str, object] = {}
     """The parameters that replace literals."""
     temporal_constants: dict[str, str] = {}
-    """The type of each of `constants` that is a date or a timestamp."""
+    """The type of each of `constants` that is a date, a time, a timestamp or a UUID."""
 
 
 def split_statements(script: str) -> list[str]:

@@ -59,6 +59,7 @@ class Execution(Struct):
 
 class Savepoint(NamedTuple):
     name: str
+    number: int
     statement_count: int
     result_count: int
     setting_values: SettingValues
@@ -78,6 +79,7 @@ class TransactionManager:
         self.context = context
         self.settings = settings
         self.commit_count = 0
+        self.last_savepoint_number = 0
         self._service = context.service
         self._task = task
         self._has_write_access = has_write_access
@@ -216,9 +218,20 @@ class TransactionManager:
             raise SqlError(errors.NO_ACTIVE_SQL_TRANSACTION, "SAVEPOINT requires a transaction block")
         check_limit("savepoint_count", len(self._savepoints) + 1, limits.MAX_STATEMENT_COUNT)
         await self.run_queue()
+        self.last_savepoint_number += 1
         self._savepoints.append(
-            Savepoint(name, self._session_statement_count, len(self._write_results), self.settings.values)
+            Savepoint(
+                name,
+                self.last_savepoint_number,
+                self._session_statement_count,
+                len(self._write_results),
+                self.settings.values,
+            )
         )
+
+    def get_savepoint_number(self) -> int:
+        """Return the number of the innermost savepoint, or 0 if there is none."""
+        return self._savepoints[-1].number if self._savepoints else 0
 
     async def release_savepoint(self, name: str) -> None:
         await self.run_queue()
@@ -227,7 +240,7 @@ class TransactionManager:
     async def roll_back_to_savepoint(self, name: str) -> None:
         await self.run_queue()
         del self._savepoints[self._find_savepoint(name) + 1 :]
-        _, self._session_statement_count, result_count, self.settings.values = self._savepoints[-1]
+        _, _, self._session_statement_count, result_count, self.settings.values = self._savepoints[-1]
         del self._write_results[result_count:]
         if self._session_id is not None:
             self._service.rollback_session(self._session_id, self._session_statement_count)

@@ -90,12 +90,28 @@ class TypeResolver:
                 if operand_type
                 else exp.null()
             )
+        if not self._has_unknown_type(node):  # sqlglot makes a quotient with an untyped parameter a float.
+            for division in reversed(list(copy.find_all(exp.Div))):
+                division.replace(exp.Mul(this=division.this, expression=division.expression))
         return COLUMN_TYPES.get(infer_type_name(copy, "sqlite"))
 
     def get_expected_type(self, node: exp.Expr) -> str | None:
         """Return the type that the context of `node` implies."""
         found = next(filter(None, map(self._get_counterpart_type, self._list_counterparts(node))), None)
         return found or ("timestamptz" if DATETIME_RESULT in self.find_columns(node) else None)
+
+    def is_in_decimal_division(self, node: exp.Expr) -> bool:
+        """Return whether `node` is a decimal that SQLite, given two integers, would divide as an integer."""
+        while isinstance(node.parent, TYPE_PRESERVING_NODES):
+            node = node.parent
+            if isinstance(node, exp.Div):
+                return self.get_type(node) == "decimal"
+        return False
+
+    def _has_unknown_type(self, node: exp.Expr) -> bool:
+        return any(
+            not isinstance(each, exp.Placeholder) and not self.get_type(each) for each in _find_operands(node)
+        )
 
     def find_columns(self, node: exp.Expr) -> Iterator[StoredColumn]:
         """Yield the columns in which `node` is stored, or with whose values it is compared."""
@@ -119,6 +135,8 @@ class TypeResolver:
         elif isinstance(parent, exp.Case) and node.arg_key == "this":
             yield from (branch.this for branch in parent.args["ifs"])
         elif isinstance(parent, (*TYPE_PRESERVING_NODES, exp.If, exp.Case)):
+            if isinstance(parent, exp.Div) and self._has_unknown_type(parent):
+                yield "decimal"  # It is bound as an integer or a float, as SQLite reads the same literal.
             if not isinstance(parent, exp.Paren | exp.Alias):
                 yield case or parent
             yield from self._list_counterparts(case or parent)

@@ -25,6 +25,9 @@ BOOLEANS = dict.fromkeys(("t", "true", "y", "yes", "on", "1"), True) | dict.from
     ("f", "false", "n", "no", "off", "0"), False
 )
 NUMBER_PATTERN = re.compile(r"[-+]?[0-9]++(\.[0-9]*+)?([eE][-+]?[0-9]++)?")
+OFFSET_PATTERN = re.compile(
+    r"(:\d\d(?:\.\d++)?|\d(?= [-+Z])|-\d\d-\d\d(?=[+Z])) ?(?:Z|[+-]\d\d(?::?\d\d){0,2})\Z"
+)
 FULL_PRECISIONS = {"time": (6,), "timestamp": (6,), "timestamptz": (6,), "double precision": (53,)}
 CONVERSION_ERRORS = (ValueError, TypeError, KeyError, ArithmeticError, struct.error, InvalidValueError)
 
@@ -72,7 +75,7 @@ def _parse_instant(text: str) -> Any:
 
 def _remove_offset(text: str) -> str:
     """Ignore an offset, as PostgreSQL does. Drivers append their own to a time that they read without one."""
-    return re.sub(r"(:\d\d(?:\.\d++)?|\d(?= [-+Z])) ?(?:Z|[+-]\d\d(?::?\d\d){0,2})\Z", r"\1", text)
+    return OFFSET_PATTERN.sub(r"\1", text)
 
 
 def _parse_local_time(text: str) -> Any:
@@ -147,7 +150,14 @@ WIRE_TYPES = {
     3802: WireType(("jsonb",), str, lambda data: data.removeprefix(b"\x01").decode()),
 }
 OIDS_BY_NAME = {name: oid for oid, wire_type in WIRE_TYPES.items() for name in wire_type.names}
-CONVERTED_TYPES = {NUMERIC_OID: "decimal", 1082: "date", 1114: "timestamp", 1184: "timestamptz"}
+CONVERTED_TYPES = {
+    NUMERIC_OID: "decimal",
+    1082: "date",
+    1083: "time",
+    1114: "timestamp",
+    1184: "timestamptz",
+    2950: "uuid",
+}
 """By OID, the types whose bound form depends on the context. See `ParameterBinder`."""
 
 
@@ -161,11 +171,14 @@ def decode_value(data: bytes | None, oid: int, is_binary: bool) -> Any:
             raise SqlError(errors.FEATURE_NOT_SUPPORTED, f"type oid={oid} is supported only in text format")
         wire_type = WIRE_TYPES[OIDS_BY_NAME["text"]]
     try:
-        return wire_type.decode_binary(data) if is_binary else wire_type.parse_text(data.decode())
+        value = wire_type.decode_binary(data) if is_binary else wire_type.parse_text(data.decode())
     except CONVERSION_ERRORS:
         sqlstate = errors.INVALID_BINARY_REPRESENTATION if is_binary else errors.INVALID_TEXT_REPRESENTATION
         excerpt = data[:100].decode(errors="backslashreplace")
         raise SqlError(sqlstate, f"invalid input for type {wire_type.names[0]}: {excerpt!r}") from None
+    if type(value) is float and math.isnan(value):
+        raise SqlError(errors.FEATURE_NOT_SUPPORTED, "NaN is not supported: SQLite would convert it to NULL")
+    return value
 
 
 class Cast(NamedTuple):
@@ -260,6 +273,10 @@ NARROW_INTEGER_TYPES = ("smallint", "int", "integer")
 VERBATIM_TYPES = {ColumnType.TEXT, ColumnType.DECIMAL, ColumnType.JSON}
 """Sent as stored: the canonical form would drop a decimal's scale and reorder JSON keys."""
 VALUE_TYPES: dict[type, str] = {bool: "boolean", int: "bigint", float: "float", str: "text", bytes: "bytes"}
+
+
+TYPE_SIZES = {16: 1, 20: 8, 21: 2, 23: 4, 701: 8, 1082: 4, 1083: 8, 1114: 8, 1184: 8, 2950: 16}
+"""In bytes, by OID. JDBC sends Sync after each statement of a batch that returns a column of another type."""
 
 
 def get_type_oid(type_name: str) -> int:

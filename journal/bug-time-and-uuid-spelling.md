@@ -1,0 +1,21 @@
+# Time and UUID parameters missed other spellings
+
+**Found by.** Independent tester (a model), clients and connectors
+
+**Symptom.** At a SQLite member, 09:30:00 did not find a stored '09:30', and `<` deleted it. An upper-case UUID was not found by
+its own text, and `DELETE ... WHERE id <> $1` deleted it.
+
+**Cause.** SQLite compares both as text.
+
+**Fix.** A compared time has a collation that compares by value. A UUID is spelled like its column's first 32 values, also in
+INSERT and COPY. It has a collation where those differ, and in a negated comparison, which no index serves anyway.
+
+**Cost.** A comparison under a collation uses no index. A statement with a typed UUID or time is described first: a lookup by UUID
+took 0.55 ms and one by integer 0.34 ms, or 0.34 and 0.29 ms if prepared (medians of 500, one run on a busy machine).
+
+**Open.** `=` and ranges miss a UUID in another format beyond the sample. The port writes none, but a literal, HTTP or a direct
+connection can. A collation on every UUID would make each key lookup scan its table. Rewriting `=` into a list of all
+spellings would keep the index, and was not tried.
+
+**Test.** `tests/api/test_value_meaning.py::test_time_compares_by_value`, `test_uuid_compares_by_value`, and the expected
+failure `test_equality_finds_a_uuid_beyond_the_sample`
