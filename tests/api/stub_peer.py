@@ -1,6 +1,7 @@
 """The real client servers in front of a scripted peer, for schedules that a cluster cannot reproduce."""
 
 import asyncio
+import os
 import socket
 import threading
 from collections import deque
@@ -35,6 +36,13 @@ def echo_parameters(statement):
 class StubReader:
     def __init__(self, peer):
         self.peer = peer
+        self.wal_filename = os.devnull
+
+    def begin_snapshot(self):
+        return 0
+
+    def end_snapshot(self):
+        pass
 
     def execute_query(self, statement, timeout_seconds):
         if statement.sql == SLOW_SQL:
