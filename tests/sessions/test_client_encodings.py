@@ -6,7 +6,7 @@ import psycopg
 import pytest
 
 from dejima.database.postgresql.sessions.encodings import find_codec, is_ambiguous
-from tests.sessions.member import create_session_alliance, get_result, pause_witnesses
+from tests.sessions.member import create_session_alliance, get_result, pause_witnesses, wait_until_locked
 from tests.support.alliances import ITEM_VIEW
 from tests.support.clusters import wait_until
 
@@ -78,6 +78,7 @@ def test_claim_waits_for_an_undecided_write_of_its_row(cluster, connect, name):
     with ThreadPoolExecutor() as pool, pause_witnesses(cluster), cluster.connect_database("a") as direct:
         commit = pool.submit(writer.execute, "COMMIT")
         wait_until(lambda: get_result(direct, f"{query} FOR UPDATE SKIP LOCKED") == [(name,)])
+        wait_until_locked(connect, "city")  # The request for the write lock is concurrent with the rollback.
         assert get_result(claimer, f"BEGIN; {query} LIMIT 1 FOR UPDATE SKIP LOCKED") == "55P03"
     commit.result()
 
