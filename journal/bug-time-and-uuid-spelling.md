@@ -8,12 +8,16 @@ its own text, and `DELETE ... WHERE id <> $1` deleted it.
 **Cause.** SQLite compares both as text.
 
 **Fix.** A compared time has a collation that compares by value. A UUID is spelled like its column's first 32 values, also in
-INSERT and COPY. It has a collation where those differ, and in a negated comparison, which no index serves anyway.
+INSERT and COPY. It has a collation where those differ. A negated comparison, which no index serves anyway, ignores case.
 
 **Cost.** A comparison under a collation uses no index. A statement with a typed UUID or time is described first: a lookup by UUID
 took 0.55 ms and one by integer 0.34 ms, or 0.34 and 0.29 ms if prepared (medians of 500, one run on a busy machine).
 
-**Open.** `=` and ranges miss a UUID in another format beyond the sample. The port writes none, but a literal, HTTP or a direct
+**Failed attempt.** With the peer's own collation in every negated comparison, `NOT IN` with 2,000 UUIDs over 200,000 rows took
+14 s instead of 0.3 s.
+
+**Open.** A comparison misses a UUID in another format beyond the sample, unless it is negated and only the case differs.
+The port writes none, but a literal, HTTP or a direct
 connection can. A collation on every UUID would make each key lookup scan its table. Rewriting `=` into a list of all
 spellings would keep the index, and was not tried.
 

@@ -191,6 +191,8 @@ def test_negated_comparison_excludes_a_uuid_beyond_the_sample(connection):
         "device IS DISTINCT FROM %s",
     ):
         assert select_ids(connection, condition, KEY) == list(range(100))
+    assert select_ids(connection, "device NOT IN (%s, %s)", KEY, OTHER_KEY) == list(range(100))
+    assert select_ids(connection, "CASE WHEN device <> %s THEN 'A' END = 'a'", KEY) == []
 
 
 @pytest.mark.xfail(strict=True, reason="only the first 32 values determine the format of a UUID column")

@@ -4,7 +4,7 @@ import re
 from collections.abc import Callable
 from contextlib import suppress
 from datetime import time
-from functools import partial
+from functools import lru_cache, partial
 
 import apsw
 
@@ -17,6 +17,7 @@ TIME_COLLATION = "dejima_time"
 UUID_COLLATION = "dejima_uuid"
 
 
+@lru_cache(64)
 def _get_time_key(text: str) -> str:
     with suppress(ValueError):
         if text[2:3] == ":":
@@ -24,6 +25,7 @@ def _get_time_key(text: str) -> str:
     return "24:00:00" if text == "24:00" else text
 
 
+@lru_cache(64)
 def _get_uuid_key(text: str) -> str:
     return text.strip("{}").replace("-", "").lower() if UUID_PATTERN.fullmatch(text) else text
 

@@ -52,7 +52,8 @@ class Use(NamedTuple):
     is_compared: bool = False
     needs_collation: bool = False
     """No spelling of a timestamp compares by value here."""
-    is_negated: bool = False
+    negation_collation: str | None = None
+    """For a UUID in a negated comparison, which must not select a row that the sample has missed."""
     is_in_division: bool = False
     uuid_formats: frozenset[UuidFormat] | None = None
     """Those of the UUID columns that the parameter is used with, if there is such a column."""
@@ -60,8 +61,9 @@ class Use(NamedTuple):
     def get_collation(self, type_name: str) -> str | None:
         """Return the collation that a value of `type_name` needs here. No index serves it."""
         if type_name == "uuid":
-            has_mixed_formats = self.is_compared and len(self.uuid_formats or ()) > 1
-            return UUID_COLLATION if has_mixed_formats or self.is_negated else None
+            if self.is_compared and len(self.uuid_formats or ()) > 1:
+                return UUID_COLLATION
+            return self.negation_collation
         if not self.needs_collation or type_name == "decimal":
             return None
         return TIME_COLLATION if type_name == "time" else _COLLATION
@@ -147,6 +149,8 @@ def create_binder(
     split_types = tuple((each, kind) for name, kind in parameter_types for each in use_names.get(name, ()))
     split = description if split_sql == sql else describe_statement(reader, split_sql, split_types)
     sqlite_reader = cast("SqliteReader", reader)
+    # The built-in collation is far faster, but the rewrite would also move the statement's own NOCASE.
+    negation_collation = UUID_COLLATION if "nocase" in sql.lower() else "nocase"
 
     @cache
     def find_format(column: StoredColumn) -> TimestampFormat | None:
@@ -168,7 +172,7 @@ def create_binder(
             found,
             is_compared,
             needs_collation and not is_ordered and type_name != "date",
-            name in split.negated_parameters,
+            negation_collation if name in split.negated_parameters else None,
             name in split.division_parameters,
             frozenset(chain.from_iterable(map(find_uuid_formats, uuid_columns))) if uuid_columns else None,
         )

@@ -39,7 +39,7 @@ class Description(Struct, frozen=True):
     derived_parameters: set[str] = set()
     """Those in a column of a derived table, whose uses are not followed."""
     negated_parameters: set[str] = set()
-    """Those in a comparison such as `<>` or NOT IN, which no index serves."""
+    """Those in a comparison of a WHERE clause that no index serves, such as `<>` or NOT IN."""
     division_parameters: set[str] = set()
     """Those in a division of decimals."""
 
@@ -114,16 +114,19 @@ def _describe_parameter(placeholder: exp.Expr, resolver: TypeResolver, descripti
     description.parameter_columns.setdefault(name, set()).update(resolver.find_columns(placeholder))
     if predicate := find_predicate(placeholder):
         description.compared_parameters.add(name)
-        if isinstance(predicate, exp.NEQ | exp.NullSafeNEQ) or _is_negated(predicate):
+        if _is_negated_filter(predicate):
             description.negated_parameters.add(name)
     elif not description.parameter_columns[name] and placeholder.find_ancestor(exp.CTE, exp.From, exp.Join):
         description.derived_parameters.add(name)
 
 
-def _is_negated(node: exp.Expr) -> bool:
-    while isinstance(node.parent, exp.Paren | exp.Connector):
+def _is_negated_filter(node: exp.Expr) -> bool:
+    """Outside a WHERE clause, SQLite would also apply the collation of `node` to an enclosing expression."""
+    is_negated = isinstance(node, exp.NEQ | exp.NullSafeNEQ)
+    while isinstance(node.parent, exp.Paren | exp.Connector | exp.Not):
         node = node.parent
-    return isinstance(node.parent, exp.Not)
+        is_negated |= isinstance(node, exp.Not)
+    return is_negated and isinstance(node.parent, exp.Where)
 
 
 def _get_outputs(statement: exp.Expr) -> list[exp.Expr]:
