@@ -1,6 +1,7 @@
 import shutil
 import subprocess
 import sys
+import time
 
 import pytest
 from msgspec import msgpack
@@ -10,7 +11,7 @@ from dejima import certificates
 from dejima.config.alliance import load_alliance
 from dejima.config.launch import WitnessLaunch
 from dejima.config.model import Alliance
-from dejima.config.publication import Node, Publication
+from dejima.config.publication import EditReport, Node, Publication
 from dejima.errors import DejimaError
 from dejima.server.publications import PublicationStore
 from tests.operations.test_reconfigure import INCREMENT, wait_until_in_effect, wait_until_serving
@@ -97,16 +98,21 @@ def test_fleet_joins_under_load_with_edits_by_the_authority_the_fleet_and_its_di
         assert "g" not in load_alliance(cluster.directory / name).peers
 
 
-def test_only_a_newer_signed_publication_is_adopted_and_local_edits_prevail(tmp_path):
-    authority, addresses = certificates.create_authority("test"), {"a": "a:1", "b": "b:1"}
-    (tmp_path / "authority").write_bytes(authority.certificate)
+def create_launch(directory, authority):
+    addresses = {"a": "a:1", "b": "b:1"}
+    (directory / "authority").write_bytes(authority.certificate)
     alliance = Alliance(
         "test", dict.fromkeys("ab", "main"), {"main": ()}, {}, addresses, generations={"b": 3}
     )
     fields = dict.fromkeys(
         ("name", "listen_address", "data_directory", "certificate_file", "private_key_file"), ""
     )
-    launch = WitnessLaunch(alliance=alliance, authority_file=str(tmp_path / "authority"), **fields)
+    return WitnessLaunch(alliance=alliance, authority_file=str(directory / "authority"), **fields)
+
+
+def test_only_a_newer_signed_publication_is_adopted_and_local_edits_prevail(tmp_path):
+    authority = certificates.create_authority("test")
+    launch = create_launch(tmp_path, authority)
 
     def publish(signer, alliance_name, version):
         nodes = {name: Node(f"{name}:{version}", 2, "main") for name in "abc"}
@@ -125,8 +131,26 @@ def test_only_a_newer_signed_publication_is_adopted_and_local_edits_prevail(tmp_
     merge_into = PublicationStore(tmp_path).merge_into
     assert merge_into(launch).alliance.addresses == {"a": "a:5", "b": "b:5", "c": "c:5"}
     assert merge_into(launch).alliance.generations == {"a": 2, "b": 3, "c": 2}
-    edited = replace(launch, alliance=replace(alliance, peers={"a": "main"}, addresses={"a": "a:9"}))
+    edited = replace(launch, alliance=replace(launch.alliance, peers={"a": "main"}, addresses={"a": "a:9"}))
     assert merge_into(edited).alliance.addresses == {"a": "a:9", "c": "c:5"}
+
+
+@pytest.mark.xfail(strict=True, reason="a node repeats another's report as its own")
+@pytest.mark.parametrize(("age_seconds", "expected_address"), [(60, "b:1"), (-60, "b:2")])
+def test_edit_of_another_node_applies_only_to_a_late_publication_and_until_it_is_undone(
+    tmp_path, age_seconds, expected_address
+):
+    authority, version = certificates.create_authority("test"), int(1000 * (time.time() - age_seconds))
+    launch, store = create_launch(tmp_path, authority), PublicationStore(tmp_path)
+    content = msgpack.encode(Publication("test", version, {"b": Node("b:2", 3, "main")}, ""))
+    store.store_publication(certificates.sign_document(authority, content), launch)
+
+    store.store_report("c", EditReport(frozenset(), version, {"b": Node("b:1", 3, "main")}))
+    assert store.merge_into(launch).alliance.addresses["b"] == expected_address
+    assert store.build_report(launch).edited_nodes == {}
+
+    store.store_report("c", EditReport(frozenset(), version, {}))
+    assert store.merge_into(launch).alliance.addresses["b"] == "b:2"
 
 
 def test_published_standby_takes_over_and_accepts_the_commands(start_alliance):

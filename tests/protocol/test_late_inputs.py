@@ -46,6 +46,8 @@ def check_secret_is_withheld(scenario, row_ids=(1,)):
     scenario.release_messages(held)
     assert scenario.wait_for_status(transaction) is Status.COMMITTED
     deltas = scenario.list_messages(Delta, receiver="c")
+    assert len(deltas) <= len(row_ids)
+    assert all(list(delta.steps) == [0] for delta in deltas)
     changes = [change for delta in deltas for change in delta.steps[0]]
     changes.sort(key=lambda change: change[1])
     assert changes == [("entry", (row_id,), (row_id, 0, 0), None) for row_id in row_ids]

@@ -29,6 +29,11 @@ CREATE POLICY open_zone ON fare AS RESTRICTIVE USING (zone = 'open');
 CREATE VIEW own_ticket WITH (security_invoker) AS TABLE ticket;
 CREATE FUNCTION get_zone() RETURNS text STABLE LANGUAGE sql AS $$ SELECT 'open' $$;
 CREATE POLICY own_zone ON fare USING (zone = get_zone());
+CREATE FUNCTION is_allowed(numeric) RETURNS bool IMMUTABLE RETURN $1 >= 0;
+CREATE FUNCTION check_balance() RETURNS trigger LANGUAGE plpgsql
+    AS $$ BEGIN ASSERT is_allowed(NEW.amount); RETURN NEW; END $$;
+CREATE TABLE balance (id int PRIMARY KEY, amount bigint);
+CREATE TRIGGER check_balance BEFORE UPDATE ON balance FOR EACH ROW EXECUTE FUNCTION check_balance();
 CREATE DOMAIN member_name AS text DEFAULT dejima_origin();
 CREATE TABLE refund (id int PRIMARY KEY, author member_name);
 CREATE FUNCTION announce_job(job) RETURNS void LANGUAGE sql AS $$ SELECT pg_notify('jobs', 'attribute') $$;
@@ -179,6 +184,10 @@ def test_token_cannot_change_a_trigger_or_code_that_reads_the_origin(connect, sq
     "sql",
     [
         "ALTER FUNCTION get_author STRICT",
+        pytest.param(
+            "CREATE FUNCTION is_allowed(bigint) RETURNS bool RETURN true",
+            marks=pytest.mark.xfail(strict=True),
+        ),
         "ALTER DOMAIN member_name SET DEFAULT 'b'",
         "ALTER TABLE refund ALTER author SET DEFAULT 'b'",
         "ALTER TABLE refund ALTER author TYPE text",
