@@ -15,6 +15,10 @@ because that peer can then commit nothing.
 **Failed attempts.** Counting the receiving witness itself toward the majority was rejected: one wrong edit at one witness
 would then evict a member that the others know only from a publication.
 
+The first version applied another node's report to every node, and repeated it as that node's own. An independent tester (a
+model), recovery and protocol, showed that one member's brief reload of its old file then reverted a published address for
+good. Now only a node that started after the publication was signed follows a report, and only while the reporter keeps it.
+
 **Cost.** An announcement has the edited entries. A node follows the publication until those reports arrive, which is with
 its first connections to the other nodes.
 

@@ -135,7 +135,6 @@ def test_only_a_newer_signed_publication_is_adopted_and_local_edits_prevail(tmp_
     assert merge_into(edited).alliance.addresses == {"a": "a:9", "c": "c:5"}
 
 
-@pytest.mark.xfail(strict=True, reason="a node repeats another's report as its own")
 @pytest.mark.parametrize(("age_seconds", "expected_address"), [(60, "b:1"), (-60, "b:2")])
 def test_edit_of_another_node_applies_only_to_a_late_publication_and_until_it_is_undone(
     tmp_path, age_seconds, expected_address

@@ -33,7 +33,8 @@ CREATE FUNCTION is_allowed(numeric) RETURNS bool IMMUTABLE RETURN $1 >= 0;
 CREATE FUNCTION check_balance() RETURNS trigger LANGUAGE plpgsql
     AS $$ BEGIN ASSERT is_allowed(NEW.amount); RETURN NEW; END $$;
 CREATE TABLE balance (id int PRIMARY KEY, amount bigint);
-CREATE TRIGGER check_balance BEFORE UPDATE ON balance FOR EACH ROW EXECUTE FUNCTION check_balance();
+CREATE TRIGGER check_balance BEFORE UPDATE OF amount ON balance
+    FOR EACH ROW EXECUTE FUNCTION check_balance();
 CREATE DOMAIN member_name AS text DEFAULT dejima_origin();
 CREATE TABLE refund (id int PRIMARY KEY, author member_name);
 CREATE FUNCTION announce_job(job) RETURNS void LANGUAGE sql AS $$ SELECT pg_notify('jobs', 'attribute') $$;
@@ -184,10 +185,7 @@ def test_token_cannot_change_a_trigger_or_code_that_reads_the_origin(connect, sq
     "sql",
     [
         "ALTER FUNCTION get_author STRICT",
-        pytest.param(
-            "CREATE FUNCTION is_allowed(bigint) RETURNS bool RETURN true",
-            marks=pytest.mark.xfail(strict=True),
-        ),
+        "CREATE FUNCTION is_allowed(bigint) RETURNS bool RETURN true",
         "ALTER DOMAIN member_name SET DEFAULT 'b'",
         "ALTER TABLE refund ALTER author SET DEFAULT 'b'",
         "ALTER TABLE refund ALTER author TYPE text",
@@ -195,6 +193,12 @@ def test_token_cannot_change_a_trigger_or_code_that_reads_the_origin(connect, sq
     ],
 )
 def test_token_cannot_change_a_protected_definition_indirectly(connect, sql):
+    assert get_result(connect(), sql) == "42501"
+
+
+@pytest.mark.xfail(strict=True, reason="a trigger's columns are compared by their numbers")
+def test_token_cannot_replace_the_column_of_a_trigger(connect):
+    sql = "ALTER TABLE balance RENAME amount TO old_amount; ALTER TABLE balance ADD amount bigint"
     assert get_result(connect(), sql) == "42501"
 
 

@@ -28,6 +28,8 @@ class _Adoption(Struct):
     nodes: dict[str, Node] = {}
     base: dict[str, Node] = {}
     """The entries of this node's own file at the time of the adoption. A later edit prevails."""
+    is_late: bool = False
+    """It was signed before the adopting process started, so `base` may be newer."""
     generations: dict[str, int] = {}
     """The highest of all earlier publications."""
     partners: dict[str, tuple[str, ...]] = {}
@@ -53,6 +55,7 @@ class PublicationStore:
     def __init__(self, data_directory: Path) -> None:
         self._file = data_directory / "publication"
         self._adoption = _Adoption()
+        self._start_time_ms = 1000 * time.time()
         if self._file.exists():
             self._adoption = msgpack.decode(self._file.read_bytes(), type=_Adoption)
 
@@ -68,10 +71,11 @@ class PublicationStore:
     def merge_into(self, launch: Launch) -> Launch:
         """Return `launch`, which comes from the node's own files, with the published nodes."""
         report = self.build_report(launch)
+        overridden_names = report.evicted_nodes.union(report.edited_nodes, self._list_confirmed_edits(launch))
         nodes = {
             name: node
             for name, node in self._adoption.nodes.items()
-            if not (name in report.evicted_nodes or name in report.edited_nodes)
+            if name not in overridden_names
             and (name in launch.alliance.addresses or not self._is_evicted_elsewhere(name, launch))
         }
         alliance = merge_nodes(launch.alliance, launch.name, nodes)
@@ -82,21 +86,26 @@ class PublicationStore:
         return replace(launch, alliance=replace(launch.alliance, generations=generations))
 
     def build_report(self, launch: Launch) -> EditReport:
-        """Return what the unmerged `launch` has changed.
-
-        A file can be newer than a publication that arrives later, as at an empty disk. An entry is then
-        recognized by another node's report of the same edit.
-        """
+        """Return what the unmerged `launch` has changed."""
         adoption = self._adoption
-        edits = [each.edited_nodes for each in adoption.reports.values() if each.version == adoption.version]
         edited_nodes = {
             name: node
             for name, node in describe_nodes(launch.alliance).items()
-            if name in adoption.nodes
-            and (node != adoption.base.get(name) or any(node == each.get(name) for each in edits))
+            if name in adoption.nodes and node != adoption.base.get(name)
         }
         evicted_nodes = adoption.known_nodes.union(adoption.base).difference(launch.alliance.addresses)
         return EditReport(evicted_nodes, adoption.version, edited_nodes)
+
+    def _list_confirmed_edits(self, launch: Launch) -> set[str]:
+        """Return the entries of the unmerged `launch` that others report as newer than a late publication."""
+        adoption, nodes = self._adoption, describe_nodes(launch.alliance)
+        return {
+            name
+            for report in adoption.reports.values()
+            if adoption.is_late and report.version == adoption.version
+            for name, node in report.edited_nodes.items()
+            if nodes.get(name) == node
+        }
 
     def _is_evicted_elsewhere(self, peer: str, launch: Launch) -> bool:
         """Return whether all published partners of `peer`, or most of its witnesses, have evicted it."""
@@ -141,6 +150,7 @@ class PublicationStore:
             signed_publication=signed_publication,
             nodes=publication.nodes,
             base=self._adoption.base | describe_nodes(launch.alliance),
+            is_late=publication.version < self._start_time_ms,
             generations=self._adoption.collect_generations(),
             partners=publication.partners,
         )

@@ -119,7 +119,11 @@ def _list_protected_code(definitions: Sequence[_Definition]) -> set[_Definition]
     return {
         *readers,
         *triggers,
-        *(each for each in definitions if each.kind == "code" and each.name.lower() in guard_names),
+        *(
+            each
+            for each in definitions
+            if each.kind in ("code", "overloads") and each.name.lower() in guard_names
+        ),
         *(
             each
             for each in definitions
