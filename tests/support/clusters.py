@@ -84,11 +84,15 @@ class RunningCluster:
         return outcome
 
     def commit_when_available(self, peer, *statements, **options):
-        """Retry `unavailable`: a peer learns that a neighbor has restarted only from its next message."""
+        """Retry `unavailable`: a peer learns that a neighbor has restarted only from its next message.
+
+        With an idempotency key, a peer that is not ready reports that as `key_history_unknown`.
+        """
 
         def get_final_outcome():
             outcome = self.submit_transaction(peer, *statements, **options)
-            return outcome["status"] != "unavailable" and outcome
+            is_key_unknown = (outcome.get("error") or {}).get("code") == "key_history_unknown"
+            return not (outcome["status"] == "unavailable" or is_key_unknown) and outcome
 
         outcome = wait_until(get_final_outcome)
         assert outcome["status"] == "committed", outcome
