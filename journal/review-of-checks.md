@@ -45,3 +45,19 @@ These corrections are the reviewer's own, and nobody else has reviewed them.
   The plain database now gets the stored spelling, and the instant must equal the requested one.
 - The recovery generator expected `resynchronize` to refuse whenever the peer named other columns (seed 8). A peer also says that for a
   log that precedes the database's offline column change, where the command loses nothing. That message is misleading.
+
+## Later reviews and runs
+
+An independent tester (a model), recovery and protocol, reviewed the tests that changed from 89f20dc to b37afbe.
+
+| Change | Verdict |
+|---|---|
+| The differential generator takes a timestamp's spelling from the product, and accepts a refusal if any spelling fails | Weaker, and not yet corrected. A false refusal can pass. |
+| `test_late_inputs.py` no longer counted the deltas | Weaker. It counts them again. |
+
+`commit_when_available` now also retries `key_history_unknown`, which replaced `unavailable` for a keyed request to a peer that is
+not ready. It still requires the commit. Nobody else has reviewed that change.
+
+At b37afbe, 20 minutes of the recovery generator passed 17 of 18 seeds. Seed 9 still fails: it expects `resynchronize` to refuse after
+the error about other columns. A trace showed that the database was at the log's last position, so the command lost no commit. The
+peer's refusal to start, and the command's line about lost writes, are misleading there.

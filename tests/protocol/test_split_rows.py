@@ -13,6 +13,10 @@ from dejima.transactions import Status
 from tests.protocol.scenarios import Scenario, SqlAction
 from tests.protocol.test_amendments import run_write
 
+CHECK = ", CHECK (x >= 0));"
+TRIGGER = "); CREATE TRIGGER refuse AFTER UPDATE ON cell WHEN NEW.x < 0 BEGIN SELECT RAISE(ABORT, 'x'); END;"
+"""Each ends the definition of table cell, and refuses a negative x."""
+
 
 def generate_groups(random, peers, columns):
     """Return the (members, shared columns) of each group."""
@@ -22,7 +26,7 @@ def generate_groups(random, peers, columns):
     return [(members, sorted(random.sample(columns, random.choice(widths)))) for members in tree + others]
 
 
-def create_scenario(peers, columns, groups, checking_peer, seed, view_filters, settings=None):
+def create_scenario(peers, columns, groups, checking_peer, seed, view_filters, settings=None, rule=CHECK):
     """Every peer has one row of zeros in `columns`. Only `checking_peer` refuses a negative `x`."""
     definitions, shares = {}, {peer: [] for peer in peers}
     for index, (members, shared_columns) in enumerate(groups):
@@ -39,9 +43,9 @@ def create_scenario(peers, columns, groups, checking_peer, seed, view_filters, s
     )
     column_definitions, databases = ", ".join(f"{column} INTEGER DEFAULT 0" for column in columns), {}
     for peer in peers:
-        constraint = ", CHECK (x >= 0)" if peer == checking_peer else ""
+        constraint = rule if peer == checking_peer else ");"
         schema = f"""
-            CREATE TABLE cell (id INTEGER PRIMARY KEY, {column_definitions}{constraint});
+            CREATE TABLE cell (id INTEGER PRIMARY KEY, {column_definitions}{constraint}
             INSERT INTO cell (id) VALUES (1)"""
         config = PeerConfig(peer, "peer.toml", tuple(shares[peer]), schema)
         databases[peer] = ReusableDatabase(alliance, config)
@@ -105,7 +109,17 @@ def test_subset_of_contradicting_inputs_sends_no_row_that_another_input_hides(se
     assert {change for delta in deltas for change in delta.steps[0]} == {("entry", (1,), (1, 0), None)}
 
 
-def test_invalid_write_of_a_split_row_gets_the_code_of_its_constraint():
+@pytest.mark.parametrize(
+    "rule",
+    [
+        CHECK,
+        pytest.param(
+            TRIGGER, marks=pytest.mark.xfail(strict=True, reason="only constraints keep their code")
+        ),
+    ],
+    ids=["check", "trigger"],
+)
+def test_invalid_write_of_a_split_row_gets_the_code_of_its_constraint(rule):
     cases = [
         ("ab:uv bc:x bc:u ab:v bc:z bc:vz ac:uvxyz", "abc", "xyzuv", "a", 37),
         ("ab:z ac:z bd:xyz de:xyz abd:z ace:y ade:xz bde:y", "abcde", "xyz", "a", 35),
@@ -114,8 +128,8 @@ def test_invalid_write_of_a_split_row_gets_the_code_of_its_constraint():
     codes = set()
     for topology, peers, columns, checking_peer, seed in cases:
         groups = [(tuple(word.split(":")[0]), word.split(":")[1]) for word in topology.split()]
-        scenario = create_scenario(peers, columns, groups, checking_peer, seed, {})
+        scenario = create_scenario(peers, columns, groups, checking_peer, seed, {}, rule=rule)
         assignments = ", ".join(f"{column} = -1" for column in columns)
         codes.add(run_write(scenario, f"UPDATE cell SET {assignments}", "b").error.code)
 
-    assert codes == {"check_violation"}
+    assert codes == {"check_violation" if rule == CHECK else "constraint_violation"}
