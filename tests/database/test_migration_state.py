@@ -6,7 +6,7 @@ import pytest
 
 from dejima.database.interface import Commit
 from dejima.database.sqlite.snapshots import open_snapshot
-from tests.database.test_migration_replay import Member
+from tests.database.test_migration_replay import Member, migrate_members
 
 SCHEMA = """CREATE TABLE memo (id INTEGER PRIMARY KEY);
 CREATE TABLE card (id INTEGER PRIMARY KEY, memo_id INTEGER REFERENCES memo);"""
@@ -32,3 +32,41 @@ def test_later_commits_do_not_see_the_connection_state_of_a_script(tmp_path, scr
 
     query = """SELECT note.id, "table" FROM note, pragma_foreign_key_list('card')"""
     assert member.query_rows(query) == [(9, "note")]
+
+
+@pytest.mark.xfail(strict=True, reason="not fixed yet")
+@pytest.mark.parametrize("pragma", ["case_sensitive_like", "query_only"])
+def test_replay_resets_a_pragma_that_an_earlier_release_has_logged(tmp_path, pragma):
+    member = Member(f"sqlite:///{tmp_path}/a.db", f"{SCHEMA} CREATE TABLE staging (id INTEGER);")
+    scripts = [f"PRAGMA {pragma} = ON", "INSERT INTO memo SELECT 9 WHERE 'Airport' LIKE 'air%'"]
+
+    with closing(open_snapshot(tmp_path / "a.db")) as snapshot:
+        for position, script in enumerate(scripts, 1):
+            snapshot.apply_migration(Commit(str(position), [], [], migration=script), position, 0.0)
+
+    assert member.query_rows("SELECT id FROM memo") == [(9,)]
+
+
+@pytest.mark.xfail(strict=True, reason="not fixed yet")
+@pytest.mark.parametrize(
+    ("script", "name"),
+    [
+        ("PRAGMA case_sensitive_like = ON", "case_sensitive_like"),
+        ("pragma main.'Case_Sensitive_Like'(1)", "case_sensitive_like"),
+        ("EXPLAIN PRAGMA [case_sensitive_like] = 1", "case_sensitive_like"),
+        ("ALTER TABLE memo ADD body; PRAGMA max_page_count = 1", "max_page_count"),
+    ],
+)
+def test_check_refuses_a_pragma_that_is_not_known_to_be_safe(tmp_path, script, name):
+    member = Member(f"sqlite:///{tmp_path}/a.db", f"{SCHEMA} CREATE TABLE staging (id INTEGER);")
+    assert f"cannot set PRAGMA {name}" in member.check_script(script).refusal
+
+
+def test_script_may_have_the_pragmas_of_a_table_rebuild(tmp_path):
+    schema = f"{SCHEMA} CREATE TABLE staging (id INTEGER);"
+    members = [Member(f"sqlite:///{tmp_path}/{name}.db", schema) for name in "ab"]
+    script = """PRAGMA foreign_keys = OFF; PRAGMA defer_foreign_keys = ON; PRAGMA journal_mode = WAL;
+    PRAGMA cache_size = -64000; PRAGMA secure_delete = ON; BEGIN; ALTER TABLE memo ADD pragma TEXT;
+    PRAGMA foreign_key_check(card); PRAGMA main.user_version = 7; COMMIT; PRAGMA page_count"""
+    migrate_members(*members, script)
+    assert [each.query_rows("PRAGMA user_version") for each in members] == [[(7,)]] * 2

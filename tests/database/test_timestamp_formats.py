@@ -108,3 +108,14 @@ def test_column_whose_first_value_is_incoming_gets_the_members_format(
         row = (1, None, "2027-01-08T10:00:00+00:00")
         member.apply_trial(member.run_incoming(("g", [("t", (1,), None, row)])))
         assert member.select_rows("SELECT ends_at FROM job WHERE id = 1") == [(expected_end,)]
+
+
+@pytest.mark.xfail(strict=True, reason="not fixed yet")
+@pytest.mark.parametrize("declared_type", ["DATETIME", "TIMESTAMP"])
+def test_delete_with_iso_text_keeps_a_later_first_incoming_value(tmp_path, declared_type):
+    schema = f"CREATE TABLE job (id INTEGER PRIMARY KEY, at {declared_type})"
+    share = define_share("g.t", "id, at:timestamp", "SELECT id, at FROM job")
+    with closing(AuditedMember(f"sqlite:///{tmp_path}/member.db", schema, share)) as member:
+        member.apply_trial(member.run_incoming(("g", [("t", (1,), None, (1, "2027-01-09T18:00:00+00:00"))])))
+        member.commit_statements("DELETE FROM job WHERE at < '2027-01-09T09:00:00+00:00'")
+        assert member.select_rows("SELECT id FROM job") == [(1,)]
