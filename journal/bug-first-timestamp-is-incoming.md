@@ -7,10 +7,9 @@
 
 **Cause.** Such a column got the canonical format, which neither SQLite's functions nor the member's other columns used.
 
-**Fix.** It gets the format of the member's other shared timestamp columns, or else SQLite's own if it is declared `DATETIME` or
-`TIMESTAMP`.
+**Fix.** It gets the format of the member's other shared timestamp columns.
 
-**Cost.** An application that writes `T` as literal text into such a column, and has no shared timestamp yet, must store one value
+**Cost.** An application that writes `datetime()` into such a column, and has no shared timestamp yet, must store one value
 first or give the column such a default.
 
 **Remaining.** A member that has shown no format can still choose another one later. No spelling of the first value suits both
@@ -18,6 +17,7 @@ first or give the column such a default.
 
 | Option | Why it is wrong |
 |---|---|
+| Infer SQLite's format from the type `DATETIME` | It [deleted rows](bug-declared-type-selects-timestamp-format.md) of applications that use ISO 8601. |
 | Convert the member's text to the column's format | A query for the text that the member has just written finds nothing. |
 | Convert the column when the member first writes | A one-row write would update every row, including some that the member wrote in the old format. Earlier queries stay wrong. |
 | Refuse the second format | SQLite accepts it, and applications that mix a default with their own text would stop. |

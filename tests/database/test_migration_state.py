@@ -34,7 +34,6 @@ def test_later_commits_do_not_see_the_connection_state_of_a_script(tmp_path, scr
     assert member.query_rows(query) == [(9, "note")]
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 @pytest.mark.parametrize("pragma", ["case_sensitive_like", "query_only"])
 def test_replay_resets_a_pragma_that_an_earlier_release_has_logged(tmp_path, pragma):
     member = Member(f"sqlite:///{tmp_path}/a.db", f"{SCHEMA} CREATE TABLE staging (id INTEGER);")
@@ -47,7 +46,6 @@ def test_replay_resets_a_pragma_that_an_earlier_release_has_logged(tmp_path, pra
     assert member.query_rows("SELECT id FROM memo") == [(9,)]
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 @pytest.mark.parametrize(
     ("script", "name"),
     [

@@ -109,7 +109,6 @@ def test_copy_drops_a_column_although_it_has_a_view_that_was_dropped_directly(cr
     assert copy.query_rows("SELECT * FROM driver ORDER BY 1") == [("a", 2), ("b", 1), ("c", 3)]
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 def test_copy_keeps_no_view_of_a_dropped_column(create_members):
     member, copy = create_members("sqlite")
     copy.execute_directly("""CREATE VIEW Rates AS SELECT rate FROM driver;

@@ -86,7 +86,7 @@ def test_one_value_in_another_format_does_not_change_the_format_at_restart(tmp_p
 @pytest.mark.parametrize(
     ("columns", "own_start", "expected_end"),
     [
-        ("starts_at DATETIME, ends_at TIMESTAMP", None, "2027-01-08 10:00:00"),
+        ("starts_at DATETIME, ends_at TIMESTAMP", None, "2027-01-08T10:00:00+00:00"),
         ("starts_at TEXT, ends_at TEXT", "2027-01-08 18:00:00", "2027-01-08 10:00:00"),
         ("starts_at DATETIME, ends_at DATETIME", "2027-01-08T18:00:00.000Z", "2027-01-08T10:00:00.000Z"),
         ("starts_at TEXT, ends_at TEXT", None, "2027-01-08T10:00:00+00:00"),
@@ -110,7 +110,6 @@ def test_column_whose_first_value_is_incoming_gets_the_members_format(
         assert member.select_rows("SELECT ends_at FROM job WHERE id = 1") == [(expected_end,)]
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 @pytest.mark.parametrize("declared_type", ["DATETIME", "TIMESTAMP"])
 def test_delete_with_iso_text_keeps_a_later_first_incoming_value(tmp_path, declared_type):
     schema = f"CREATE TABLE job (id INTEGER PRIMARY KEY, at {declared_type})"

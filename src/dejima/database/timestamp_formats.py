@@ -21,7 +21,6 @@ _FIRST_VALUE_COUNT = 1000
 _SAMPLE_VALUE_COUNT = 32
 _NATIVE_VALUE = r"(current_timestamp|datetime\s*\(|strftime\s*\(\s*'(%F|%Y-%m-%d) )"
 _ISO_TEXT_PATTERN = re.compile(r"[0-9]T[0-9]{2}:|%[dF]T")
-_NATIVE_TYPE_PATTERN = re.compile(r"(datetime|timestamp)\b(?!.*with time zone)", re.IGNORECASE)
 _SUFFIX_PATTERN = re.compile(r"|Z| ?[+-]([01][0-9]|2[0-3])(:?[0-5][0-9])?")
 _FORMAT_COUNTS_SQL = """SELECT substr({0}, 11, 1), ltrim(substr({0}, 20), '.0123456789'), length({0}),
     substr({0}, 20, 7) = '.000000', count(*)
@@ -127,8 +126,7 @@ class TimestampFormatTracker:
             return _CANONICAL_FORMAT
         if self._stored_formats:
             return min((name != table, each) for (name, _), each in self._stored_formats.items())[1]
-        declared_type = next((each.declared_type for each in definition.columns if each.name == column), "")
-        return NATIVE_FORMAT if _NATIVE_TYPE_PATTERN.match(declared_type) else _CANONICAL_FORMAT
+        return _CANONICAL_FORMAT
 
 
 def _list_canonical_tables(view: "SharedView") -> frozenset[str]:

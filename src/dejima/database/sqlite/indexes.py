@@ -54,8 +54,13 @@ def run_migration(connection: apsw.Connection, script: str, *, is_first_apply: b
             logger.warning("migration_statement_skipped", extra={"cause": type(error).__name__})
 
 
-def _run_statement(connection: apsw.Connection, sql: str, *, is_first_apply: bool) -> None:
-    """ALTER TABLE checks every view and trigger, so a replay hides those that do not fit its copy."""
+def _run_statement(
+    connection: apsw.Connection, sql: str, *, is_first_apply: bool, obsolete_views: tuple[str, ...] = ()
+) -> None:
+    """ALTER TABLE checks every view and trigger, so a replay hides those that do not fit its copy.
+
+    `obsolete_views` read the column that `sql` drops. They stay dropped, or they would fail each later ALTER.
+    """
     try:
         while name := _try_statement(connection, sql):
             connection.execute(f"DROP INDEX main.{quote_name(name)}", can_cache=False)
@@ -65,8 +70,16 @@ def _run_statement(connection: apsw.Connection, sql: str, *, is_first_apply: boo
         if not (match and objects):
             raise
         connection.execute(f"DROP {match[1]} main.{quote_name(match[2])}", can_cache=False)
+        suffixes = tuple(f"no such table: main.{name}" for name in obsolete_views)
+        is_obsolete = match[1] == "view" and (
+            match[0].endswith(" after drop column: no such ") or fold_name(str(error)).endswith(suffixes)
+        )
+        if is_obsolete:
+            obsolete_views += (fold_name(match[2]),)
         try:
-            _run_statement(connection, sql, is_first_apply=False)
+            _run_statement(connection, sql, is_first_apply=False, obsolete_views=obsolete_views)
+            if is_obsolete:
+                objects = []
         finally:
             logger.warning(
                 "migration_statement_skipped", extra={"cause": f"{match[1]} {match[2]} is not migrated"}

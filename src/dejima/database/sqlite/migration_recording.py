@@ -29,6 +29,7 @@ from dejima.database.sqlite.migration_rows import (
     list_sequence_statements,
 )
 from dejima.database.sqlite.schema import DEFINITIONS_SQL, ROWID_NAMES
+from dejima.database.sqlite.script_state import check_pragma
 from dejima.errors import DejimaError
 from dejima.sql.repeatability import is_repeatable
 from dejima.sql.text import quote_name, quote_names
@@ -107,6 +108,7 @@ class _Recorder:
 
     def run_statement(self, sql: str) -> None:
         tokens = Tokens(sql)
+        check_pragma(tokens)
         if tokens[0] in ("savepoint", "rollback"):
             return self._run_savepoint_command(tokens)
         repeatable_sql = self._build_repeatable_sql(tokens)
