@@ -42,7 +42,8 @@ SELECT max(key) FILTER (WHERE is_stored), min(key) FROM taken"""
 """Returns the end of the run of keys that begins just ahead of the sequence, and its last value."""
 _DUPLICATE_KEY_PATTERN = re.compile(r'\("?([^()"]+)"?\)=\((-?[0-9]{1,19})\)')
 _SEQUENCES_SQL = """
-SELECT format('%s.%I', relnamespace::regnamespace, relname), lower(relname), seqstart, seqincrement, seqmax
+SELECT format('%s.%I', relnamespace::regnamespace, relname), lower(relname),
+    seqstart, seqincrement, seqmax, seqcycle
 FROM pg_sequence JOIN pg_class ON oid = seqrelid
 WHERE relpersistence <> 't' AND has_schema_privilege(relnamespace, 'USAGE')
     AND has_sequence_privilege(seqrelid, 'UPDATE') AND has_sequence_privilege(seqrelid, 'USAGE, SELECT')"""
@@ -58,8 +59,10 @@ class SequenceTracker:
         rows = connection.fetch_rows(_SEQUENCES_SQL)
         self._unqualified_names = {row[0]: row[1] for row in rows}
         self._generated_values = {
-            name: range(start, end + 1, step) for name, _, start, step, end in rows if step > 0
+            name: range(start, end + 1, step) for name, _, start, step, end, _ in rows if step > 0
         }
+        self._cyclic_names = {name for name, *_, is_cyclic in rows if is_cyclic}
+        """These are never searched: the keys ahead of them are their own, from the previous cycle."""
         self._key_columns = {name: self._list_key_columns(table) for name, table in self._tables.items()}
         self._key_queries: dict[str, tuple[str, str]] = {}
         """By sequence, the name of its key column in a shared table, and its `_LAST_TAKEN_KEY_SQL`."""
@@ -84,7 +87,10 @@ class SequenceTracker:
         for table in (table for name, table in self._tables.items() if name in table_names):
             for name, index, _ in self._key_columns[table.name]:
                 column, values = table.definition.columns[index], self._generated_values[name]
-                if column.declared_type in ("smallint", "integer", "bigint"):
+                if (
+                    column.declared_type in ("smallint", "integer", "bigint")
+                    and name not in self._cyclic_names
+                ):
                     self._key_queries[name] = (
                         column.name,
                         _LAST_TAKEN_KEY_SQL.format(
@@ -104,7 +110,7 @@ class SequenceTracker:
     ) -> None:
         """Add the operations on `SEQUENCE_TABLE` to each result that changes rows."""
         logged_operations: list[Operation] | None = None if self.logged_names else []
-        needs_advance = False
+        skipped_keys: list[Any] = []
         for step, result in pairs:
             if not (isinstance(result, Accepted) and result.operations) or step.is_partial:
                 continue
@@ -120,12 +126,12 @@ class SequenceTracker:
                 with suppress(ServerError), use_connection() as connection:  # A session may lock the table.
                     keys = {name: connection.fetch_rows(self._key_queries[name][1], name) for name in names}
                     skips += [(SEQUENCE_TABLE, None, (name, key)) for name, [(key, _)] in keys.items() if key]
-            needs_advance |= bool(skips)
+            skipped_keys += [new for _, _, new in skips]
             result.operations = result.operations + logged_operations + skips
             self.record_values(result.operations)
-        if needs_advance:
+        if skipped_keys:  # `advance_sequences` would return a cyclic sequence to its previous cycle.
             with use_connection() as connection:
-                self.advance_sequences(connection)
+                _advance_to_values(connection, skipped_keys)
 
     def _list_advanced_sequences(self, operations: Iterable[Any]) -> list[str]:
         """Return the sequences for which a search is due after `operations`, and count it as done."""
@@ -229,7 +235,12 @@ class SequenceTracker:
         return [(SEQUENCE_TABLE, None, (name, value)) for name, values in changed for value in values]
 
     def advance_sequences(self, connection: Connection) -> None:
-        for name, values in list(self._value_ranges.items()):
-            for value in set(values):
-                connection.queue.append(connection.bind_values(_ADVANCE_SQL, name, value))
-        connection.execute_queue()
+        ranges = list(self._value_ranges.items())
+        _advance_to_values(connection, ((name, value) for name, values in ranges for value in set(values)))
+
+
+def _advance_to_values(connection: Connection, last_values: Iterable[tuple[str, int]]) -> None:
+    """Set each named sequence to its value in `last_values`, unless it is already past that value."""
+    for name, value in last_values:
+        connection.queue.append(connection.bind_values(_ADVANCE_SQL, name, value))
+    connection.execute_queue()
