@@ -118,6 +118,39 @@ def test_chain_of_key_joins_keeps_the_row_that_leads_to_a_value(open_member, ope
         assert receiver.select_rows("SELECT * FROM radio") == expected_radios
 
 
+@pytest.mark.parametrize("gain", ["gain", "gain + 1 AS gain"])
+def test_chain_of_key_joins_satisfies_its_foreign_keys(open_member, open_origin, gain):
+    origin = open_origin("CREATE TABLE item (id int PRIMARY KEY, channel int, gain int)", "id, channel, gain")
+    schema = """CREATE TABLE cab (id int PRIMARY KEY);
+        CREATE TABLE radio (cab_id int PRIMARY KEY REFERENCES cab, channel int);
+        CREATE TABLE antenna (radio_id int PRIMARY KEY REFERENCES radio, gain int)"""
+    view = f"""SELECT id, channel, {gain}
+        FROM cab LEFT JOIN radio ON cab_id = id LEFT JOIN antenna ON radio_id = cab_id"""
+    receiver = open_member(schema, define_share("g.t", "id, channel, gain", view))
+    for sql in [
+        "INSERT INTO item VALUES (1, 9, 3)",
+        "INSERT INTO item VALUES (2, NULL, 3), (3, NULL, NULL)",
+        "UPDATE item SET channel = NULL, gain = NULL",
+        "UPDATE item SET channel = 9, gain = 4",
+        "UPDATE item SET channel = NULL",
+        "DELETE FROM item",
+    ]:
+        assert submit_statements(origin, receiver, sql) is None
+        assert sorted(receiver.select_rows(view)) == sorted(origin.select_rows("SELECT * FROM item"))
+
+
+def test_chain_of_key_joins_inserts_a_referenced_last_table_first(open_member, open_origin):
+    origin = open_origin("CREATE TABLE item (id int PRIMARY KEY, channel int, gain int)", "id, channel, gain")
+    schema = """CREATE TABLE cab (id int PRIMARY KEY);
+        CREATE TABLE antenna (radio_id int PRIMARY KEY, gain int);
+        CREATE TABLE radio (cab_id int PRIMARY KEY REFERENCES antenna, channel int)"""
+    view = """SELECT id, channel, gain
+        FROM cab LEFT JOIN radio ON cab_id = id LEFT JOIN antenna ON radio_id = cab_id"""
+    receiver = open_member(schema, define_share("g.t", "id, channel, gain", view))
+    assert submit_statements(origin, receiver, "INSERT INTO item VALUES (1, 9, 3)") is None
+    assert receiver.select_rows(view) == [(1, 9, 3)]
+
+
 @pytest.mark.parametrize(
     "options", [{"on_delete": "DELETE FROM cab WHERE id = old.id"}, {"policy": {"parent": "insert"}}]
 )

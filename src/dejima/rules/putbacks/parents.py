@@ -1,6 +1,7 @@
 """Derives the writes of a join's parent tables. They run before the write of the target table."""
 
 from dejima.rules.putbacks.branches import get_aliases
+from dejima.rules.putbacks.inversion import is_injective
 from dejima.rules.putbacks.mapping import BranchMapping, Value
 from dejima.rules.putbacks.policy import NotDerivableError
 from dejima.rules.putbacks.tables import PartialUpdate, format_equalities
@@ -62,16 +63,19 @@ class ParentWriter:
         assignments = self._mapping.build_assignments(self._source.alias)
         return {name: value for name, value in assignments.items() if name not in key}
 
-    def derive_writes(self, guards: list[str], is_insert: bool) -> list[str]:
-        """Return the statements that make the parent row match the new row if `guards` hold."""
+    def derive_writes(self, guards: list[str], is_insert: bool) -> tuple[list[str], list[str]]:
+        """Return the statements that make the parent row match the new row if `guards` hold.
+
+        The first list changes an existing row, and the second inserts a missing one.
+        """
         mode = self._select_mode(is_insert)
         if mode == "read_only":
-            return []
+            return [], []
         key, is_shared_key = self._get_key_values()
         location = format_equalities(key)
         names = self._shared_columns and self._shared_columns + self._list_dependent_columns()
         is_empty = " AND ".join(f"new.{name} IS NULL" for name in names) or "FALSE"
-        statements = []
+        statements, inserts = [], []
         if mode == "update" and not is_insert and self._is_removable():
             statements.append(self._table.build_delete([*location, *guards, is_empty]))
         if assignments := self._build_assignments(is_insert):
@@ -81,8 +85,11 @@ class ParentWriter:
             is_needed = (
                 [f"NOT ({is_empty})"] if self.is_extension else [f"{sql} IS NOT NULL" for sql in key.values()]
             )
-            statements += self._derive_insert([*guards, *is_needed, self._table.build_absence_test(location)])
-        return statements
+            inserts = self._derive_insert([*guards, *is_needed, self._table.build_absence_test(location)])
+        return statements, inserts
+
+    def has_foreign_key_to(self, other: "ParentWriter") -> bool:
+        return any(key.parent_table == other._table.name for key in self._table.definition.foreign_keys)
 
     def _list_dependent_columns(self) -> list[str]:
         """Return the shared columns of the tables joined through this one. They are NULL without it."""
@@ -95,10 +102,8 @@ class ParentWriter:
             ):
                 aliases.add(source.alias)
         aliases.remove(self._source.alias)
-        outputs = ((name, output.unnest()) for name, output in branch.outputs.items())
-        return [
-            name for name, output in outputs if isinstance(output, exp.Column) and output.table in aliases
-        ]
+        outputs = branch.outputs.items()
+        return [name for name, output in outputs if is_injective(output) and get_aliases(output) <= aliases]
 
     def is_joined_on_key(self) -> bool:
         """Return whether the parent is written, and its row belongs to one key of the shared table."""

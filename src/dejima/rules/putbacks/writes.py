@@ -54,9 +54,18 @@ class BranchWriter:
     def _add_parent_writes(self, statements: list[str], guards: list[str], is_insert: bool) -> list[str]:
         before: list[str] = []
         after: list[str] = []
-        for parent in self.parents:
-            (after if parent.is_extension else before).extend(parent.derive_writes(guards, is_insert))
-        return before + statements + after
+        deferred_inserts: list[str] = []  # Each follows the insert of the extension that it references.
+        for index, parent in enumerate(self.parents):
+            changes, inserts = parent.derive_writes(guards, is_insert)
+            later_extensions = (other for other in self.parents[index + 1 :] if other.is_extension)
+            if not parent.is_extension:
+                before += changes + inserts
+            elif any(map(parent.has_foreign_key_to, later_extensions)):
+                after += changes
+                deferred_inserts = inserts + deferred_inserts
+            else:
+                after += changes + inserts
+        return before + statements + after + deferred_inserts
 
     def derive_update(self, guards: list[str]) -> list[str]:
         statements = self._update_target(self._mapping.locate_target(self._is_only_branch) + guards)
