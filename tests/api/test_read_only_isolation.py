@@ -82,6 +82,35 @@ def test_read_only_block_sees_all_or_none_of_a_cascade(cluster, connect, is_read
     assert get_result(connection, SECOND_QUERY) == [(value + 1,)]
 
 
+@pytest.mark.parametrize(
+    ("is_read_token", "opening"),
+    [
+        (False, ["BEGIN", "SELECT set_config('application.tenant', '7', true)", "SET TRANSACTION READ ONLY"]),
+        (False, ["BEGIN", "SAVEPOINT s", "RELEASE s", "SET TRANSACTION READ ONLY"]),
+        (False, ["SELECT 1; BEGIN READ ONLY"]),
+        pytest.param(
+            True,
+            ["SELECT 1; BEGIN"],
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the token takes no locks"),
+        ),
+    ],
+)
+def test_late_read_only_block_never_sees_half_a_cascade(cluster, read_tokens, is_read_token, opening):
+    options = {"password": read_tokens["b"]} if is_read_token else {}
+    url = cluster.manifest.peers["b"].sql_url
+    with closing(psycopg.connect(url, autocommit=True, **options)) as connection:
+        for has_conflict in (False, True):
+            for sql in opening:
+                connection.execute(sql)
+            rows = get_result(connection, FIRST_QUERY)
+            if has_conflict:
+                cluster.commit_transaction("a", INCREMENT)
+                assert get_result(connection, SECOND_QUERY) in (rows, "40001")
+            else:
+                assert get_result(connection, SECOND_QUERY) == rows
+                assert get_result(connection, "COMMIT") == "COMMIT"
+
+
 @pytest.mark.parametrize("is_read_token", [False, True])
 def test_block_that_names_read_committed_sees_later_commits(cluster, connect, is_read_token):
     connection = connect(is_read_token=is_read_token)

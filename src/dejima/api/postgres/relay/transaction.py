@@ -297,8 +297,12 @@ class Transaction:
                 raise StepError(
                     "read_only", "cannot run DDL in a read-only transaction", status=Status.INVALID
                 )
-            self.has_unlocked_reads = True
-            await self._send_command(execution)
+            if modes.has_one_snapshot or self.is_implicit or "isolation" in self.options:
+                self.has_unlocked_reads = True
+                await self._send_command(execution)
+            else:  # It became read-only too late to get one snapshot, so only locks give it one state.
+                await self._lock_deferred_reads(modes)
+                await self._execute_with_locks(execution, modes)
         else:
             if self._deferred_reads:
                 await self._lock_deferred_reads(modes)
