@@ -2,6 +2,7 @@
 
 import os
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -17,12 +18,19 @@ get_usage = shutil.disk_usage
 shutil.disk_usage = lambda path: get_usage(path)._replace(free=0)
 """
 """A sitecustomize.py with which nodes see no free disk space."""
+ON_EACH_KIND_OF_MIRROR = pytest.mark.parametrize(
+    ("postgresql_peers", "mirror"),
+    [(("a",), "directory"), (("a",), "process"), ((), "none")],
+    indirect=["postgresql_peers"],
+)
 
 
 @pytest.fixture
 def low_disk_space(tmp_path, monkeypatch):
-    (tmp_path / "sitecustomize.py").write_text(LOW_DISK_MODULE)
+    """The path of the module. Nodes that start after its deletion see the real free space."""
+    (module_path := tmp_path / "sitecustomize.py").write_text(LOW_DISK_MODULE)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    return module_path
 
 
 def start_and_release_note(start_alliance, tmp_path, mirror):
@@ -32,7 +40,13 @@ def start_and_release_note(start_alliance, tmp_path, mirror):
     cluster.stop_node("a")
     backup = list_storage_parts(cluster, "a")["database"].save_copy(tmp_path / "backup")
     cluster.start_node("a")
-    cluster.commit_when_available("a", f"INSERT INTO note VALUES (1, '{BODY}')")
+    commit_and_release_note(cluster, 1)
+    return cluster, backup
+
+
+def commit_and_release_note(cluster, note_id):
+    """Insert a note at a, and stop a once no live log segment has it."""
+    cluster.commit_when_available("a", f"INSERT INTO note VALUES ({note_id}, '{BODY}')")
 
     def is_released():
         with suppress(FileNotFoundError):
@@ -42,7 +56,6 @@ def start_and_release_note(start_alliance, tmp_path, mirror):
 
     wait_until(is_released)
     cluster.stop_node("a")
-    return cluster, backup
 
 
 def erase_part(cluster, name):
@@ -83,11 +96,7 @@ def test_backup_is_replayed_after_one_log_copy_was_lost(
     assert restore_and_list_notes(cluster, backup) == [(BODY,)]
 
 
-@pytest.mark.parametrize(
-    ("postgresql_peers", "mirror"),
-    [(("a",), "directory"), (("a",), "process"), ((), "none")],
-    indirect=["postgresql_peers"],
-)
+@ON_EACH_KIND_OF_MIRROR
 def test_backup_is_replayed_despite_low_disk_space(start_alliance, tmp_path, low_disk_space, mirror):
     cluster, backup = start_and_release_note(start_alliance, tmp_path, mirror)
 
@@ -95,15 +104,27 @@ def test_backup_is_replayed_despite_low_disk_space(start_alliance, tmp_path, low
     assert "log_disk_nearly_full" in str(cluster.read_log("a.mirror" if mirror == "process" else "a"))
 
 
-@pytest.mark.parametrize("postgresql_peers", [("a",)], indirect=True)
-def test_backup_is_refused_without_either_archive(start_alliance, tmp_path, postgresql_peers, low_disk_space):
-    cluster, old_backup = start_and_release_note(start_alliance, tmp_path, "directory")
+@ON_EACH_KIND_OF_MIRROR
+def test_backup_is_refused_without_its_segments(start_alliance, tmp_path, low_disk_space, mirror):
+    """Once the disk has free space, the peer's own archive covers a later backup again."""
+    cluster, old_backup = start_and_release_note(start_alliance, tmp_path, mirror)
     new_backup = list_storage_parts(cluster, "a")["database"].save_copy(tmp_path / "new")
-    assert "log_retention_shortened" in str(cluster.read_log("a"))
+    if mirror == "none":
+        for path in Path(cluster.manifest.peers["a"].data_directory, "log").glob("*.gz"):
+            path.unlink()
+    else:
+        assert "log_retention_shortened" in str(cluster.read_log("a"))
+        erase_part(cluster, "mirror")
+    low_disk_space.unlink()
 
-    erase_part(cluster, "mirror")
+    def check_restores(expected_rows):
+        with pytest.raises(DejimaError, match="error: the database is at position=0"):
+            restore_and_list_notes(cluster, old_backup)
+        assert cluster.query_database("a", "SELECT id FROM note") == []
+        assert restore_and_list_notes(cluster, new_backup) == expected_rows
 
-    with pytest.raises(DejimaError, match="error: the database is at position=0"):
-        restore_and_list_notes(cluster, old_backup)
-    assert cluster.query_database("a", "SELECT id FROM note") == []
-    assert restore_and_list_notes(cluster, new_backup) == [(BODY,)]
+    check_restores([(BODY,)])
+    commit_and_release_note(cluster, 2)
+    if mirror != "none":
+        erase_part(cluster, "mirror")
+    check_restores([(BODY,), (BODY,)])
