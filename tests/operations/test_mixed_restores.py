@@ -64,3 +64,18 @@ def test_running_peer_waits_if_the_server_has_lost_a_prepared_transaction(cluste
 
     assert state == [([0, 0, 0], 0)]
     wait_until(lambda: cluster.query_database("a", STATE_QUERY) == [([0, 1, 0], 0)])
+
+
+@pytest.mark.xfail(strict=True, raises=DejimaError, reason="the log marks every prepared transaction")
+def test_transaction_that_only_read_an_unmanaged_table_is_replayed(cluster, tmp_path):
+    database = list_storage_parts(cluster, "a")["database"]
+    dump = database.save_copy(tmp_path / "dump")
+    with psycopg.connect(cluster.manifest.peers["a"].sql_url, autocommit=True) as connection:
+        connection.execute("BEGIN ISOLATION LEVEL SERIALIZABLE; SET app.clerk = 'ann'; TABLE note")
+        connection.execute("UPDATE item SET value = 1 WHERE id = 2; COMMIT")
+    cluster.stop_node("a")
+
+    database.restore_copy(dump)
+    cluster.start_node("a")
+
+    assert cluster.query_database("a", STATE_QUERY) == [([0, 1, 0], 0)]
