@@ -7,7 +7,7 @@ its managed rows and served, without an error. Its idempotency key said `committ
 
 **Cause.** The log has only managed rows, and did not say which commits had others.
 
-**Fix.** The log marks each commit that its session prepared. If the server has neither that prepared transaction nor its marker,
+**Fix.** The log marks each commit that wrote unmanaged rows. If the server has neither that prepared transaction nor its marker,
 the peer stops before it, so the database stays a prefix of whole transactions. The operator restores a later state, or accepts
 partial commits with one row in the peer's metadata.
 
@@ -18,7 +18,6 @@ the job back. A correct replay needs every direct write too, in order, which is 
 need triggers and privileges on tables that the peer promises to leave alone, and to keep out of its log.
 
 **Cost.** After an asynchronous failover that loses such a transaction, the member takes no writes until its operator acts, unless
-partial commits were accepted in advance. That includes a `SERIALIZABLE` transaction that was prepared because it read an unmanaged
-table. A log segment with such a commit is replayed one commit at a time.
+partial commits were accepted in advance. A log segment with such a commit is replayed one commit at a time.
 
 **Tests.** `tests/operations/test_mixed_restores.py`

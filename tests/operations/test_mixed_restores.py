@@ -66,7 +66,6 @@ def test_running_peer_waits_if_the_server_has_lost_a_prepared_transaction(cluste
     wait_until(lambda: cluster.query_database("a", STATE_QUERY) == [([0, 1, 0], 0)])
 
 
-@pytest.mark.xfail(strict=True, raises=DejimaError, reason="the log marks every prepared transaction")
 def test_transaction_that_only_read_an_unmanaged_table_is_replayed(cluster, tmp_path):
     database = list_storage_parts(cluster, "a")["database"]
     dump = database.save_copy(tmp_path / "dump")

@@ -183,7 +183,7 @@ class Commit(Struct, array_like=True, omit_defaults=True, gc=False):
     clock_offset_seconds: int = 0
     """How far `timestamp` is ahead of the wall clock of the commit's coordinator."""
     is_prepared: bool = False
-    """Its session ran PREPARE TRANSACTION, so `operations` may lack rows of unmanaged tables."""
+    """Its session ran PREPARE TRANSACTION for rows of unmanaged tables, which `operations` lacks."""
 
     def get_wall_timestamp(self) -> int:
         """Return the commit time that clients see, in microseconds since 1970, or 0 until decided."""

@@ -60,6 +60,8 @@ class Captured(Struct, gc=False):
     """If set, that transaction sees no later commit."""
     needs_prepare: bool = False
     """That transaction has effects that a replay would lose, so `PrepareSession` precedes its commit."""
+    has_unmanaged_reads: bool = False
+    """A direct connection could make its COMMIT fail, so it is prepared even without `needs_prepare`."""
 
 
 class Node(Protocol):

@@ -135,10 +135,10 @@ class Coordinator:
             participation.may_pipeline = not any(entry.abort_count for entry in transactions)
         for transaction in transactions:
             transaction.attempt_id = participation.attempt_id
-            if transaction.session is not None and transaction.captured is not None:
+            if transaction.session is not None and (captured := transaction.captured) is not None:
                 self._locks.transfer(transaction.session, participation)
-                participation.connection_id = transaction.captured.connection_id
-                participation.needs_prepare = transaction.captured.needs_prepare
+                participation.connection_id = captured.connection_id
+                participation.needs_prepare = captured.needs_prepare or captured.has_unmanaged_reads
         attempt = self.collecting[number] = CoordinatorState(participation, policy)
         return attempt
 

@@ -80,6 +80,7 @@ class Committer:
         if transaction.migration is not None:
             return await self._commit_migration(transaction, transaction.migration)
         await transaction.fill_held_cursors()
+        read_table = ""
         if (
             transaction.has_effect
             and not transaction.exempt_table
@@ -87,10 +88,14 @@ class Committer:
         ):
             call = self._backend.wrap_in_utf8(calls.FIND_UNMANAGED_READ)
             for (name,) in await self._channel.run_calls(call):
-                transaction.exempt_table = (name or b"").decode(errors="replace")
+                read_table = (name or b"").decode(errors="replace")
         if self._state.database.deferred_sql or transaction.has_unmanaged_writes():
             await transaction.run_deferred_work()
-        await self._commit_operations(transaction)
+        has_unmanaged_rows = bool(transaction.exempt_table)  # A deferred trigger may have written them.
+        transaction.exempt_table = transaction.exempt_table or read_table
+        await self._commit_operations(
+            transaction, has_unmanaged_rows=has_unmanaged_rows, has_unmanaged_reads=bool(read_table)
+        )
 
     async def _end_read_only(self, transaction: Transaction) -> None:
         """Roll back the transaction of a read-only token, unless it has changed its own session."""
@@ -108,12 +113,15 @@ class Committer:
         if transaction.has_session_effect:
             raise SqlError(errors.TRANSACTION_RESOLUTION_UNKNOWN, _REPETITION_MESSAGE, "status=committed")
 
-    async def _commit_operations(self, transaction: Transaction) -> None:
+    async def _commit_operations(
+        self, transaction: Transaction, *, has_unmanaged_rows: bool, has_unmanaged_reads: bool
+    ) -> None:
         """Unless the transaction did more than change rows, it rolls back and becomes an ordinary step."""
         key, locks, transcript = transaction.key, transaction.locks, transaction.transcript
         stays_open = transaction.has_effect or transaction.holds_locks or bool(transaction.exempt_table)
         work = transcript.build_work() if key else Captured([], [])
-        work.needs_prepare, self._backend.has_prepared = bool(transaction.exempt_table), False
+        work.needs_prepare, work.has_unmanaged_reads = has_unmanaged_rows, has_unmanaged_reads
+        self._backend.has_prepared = False
         if stays_open:
             work.connection_id = self._backend.process_id
             if (await transaction.get_modes()).has_one_snapshot:
