@@ -15,6 +15,6 @@ which no successor can have prepared. A pause between the confirmation and the r
 commits, which the log drops.
 
 **Cost.** A failover that finds an aborted, prepared transaction waits 0.2 s and compiles its rules again. A retry needs a majority
-of the witnesses, or all replicas under a provisional epoch.
+of the witnesses, or every in-sync standby.
 
 **Test.** `tests/operations/test_replaced_primary.py`

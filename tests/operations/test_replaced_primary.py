@@ -58,7 +58,6 @@ def test_replaced_primary_rolls_back_no_transaction_of_its_successor(start_allia
     assert cluster.query_database("a", PREPARED_QUERY) == []
 
 
-@pytest.mark.xfail(strict=True, reason="the check of the epoch waits for the witnesses")
 @pytest.mark.parametrize("restarts_standby", [False, True])
 def test_starting_primary_serves_while_the_witnesses_cannot_recover(
     start_alliance, postgresql_url, restarts_standby

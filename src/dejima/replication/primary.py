@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable
+from contextlib import closing, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -14,9 +15,9 @@ from dejima.errors import ReplacedError, StorageError
 from dejima.protocol.interface import ReplicaStatus
 from dejima.protocol.recovery import recover_state
 from dejima.protocol.witness_messages import ReplicaConfiguration
-from dejima.replication.election import ProvisionalConfiguration
+from dejima.replication.election import REQUEST_TIMEOUT_SECONDS, ProvisionalConfiguration
 from dejima.replication.keep_alive import KeepAliveSender
-from dejima.replication.messages import KeepAlive, StandbyClient, StandbyState
+from dejima.replication.messages import Inspect, KeepAlive, StandbyClient, StandbyState
 from dejima.replication.register import ConfigurationRegister
 from dejima.replication.replicator import Replicator
 from dejima.replication.standby_link import StandbyLink
@@ -104,10 +105,16 @@ class Primary(Replicator[StandbyLink]):
 
     async def check_not_replaced(self) -> None:
         """Raise `ReplacedError` if another replica has taken over. It is for use before `has_database`."""
-        if not self.is_provisional:
-            if (await self._register.peek_configuration()).epoch != self.epoch:
-                await self._validate_epoch()
-            return
+        while not self.is_provisional:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(WITNESS_RECOVERY_SECONDS):
+                    if (await self._register.peek_configuration()).epoch != self.epoch:
+                        await self._validate_epoch()
+                    return
+            if all(await asyncio.gather(*map(_is_still_following, self._required))):
+                return
+            if self._allows_provisional_election() and await self._are_standbys_reachable():
+                raise ReplacedError("a standby has restarted, and the witnesses cannot recover")
         for link in list(self._in_sync):  # One that takes over, or follows another, closes this connection.
             try:
                 await asyncio.to_thread(link.client.describe_log)
@@ -262,9 +269,19 @@ class Primary(Replicator[StandbyLink]):
                 raise ReplacedError("a standby has restarted, and the witnesses cannot recover")
 
     def _needs_provisional_election(self) -> bool:
-        base = self._register.get_unconfirmed_configuration()
-        is_possible = base is not None and base.epoch == self.epoch and len(base.in_sync) > 1
+        is_possible = self._allows_provisional_election()
         return is_possible and not self.is_available and all(link.is_following for link in self.links)
+
+    def _allows_provisional_election(self) -> bool:
+        base = self._register.get_unconfirmed_configuration()
+        return base is not None and base.epoch == self.epoch and len(base.in_sync) > 1
+
+    async def _are_standbys_reachable(self) -> bool:
+        for link in self.links:
+            with closing(self.create_client(link.index)) as client:
+                if not await _is_answering(client):
+                    return False
+        return True
 
     async def _change_membership(self) -> None:
         while True:
@@ -313,6 +330,19 @@ class Primary(Replicator[StandbyLink]):
     def _check_epoch(self, configuration: ReplicaConfiguration) -> None:
         if configuration.epoch != self.epoch:
             raise ReplacedError(f"replica {configuration.primary} has taken over")
+
+
+async def _is_answering(client: StandbyClient) -> bool:
+    try:
+        await asyncio.to_thread(client.send_request, Inspect(0), REQUEST_TIMEOUT_SECONDS)
+    except MirrorUnavailableError:
+        return False
+    return True
+
+
+async def _is_still_following(link: StandbyLink) -> bool:
+    """A standby that takes over, or follows another primary, first closes the link's idle connection."""
+    return link.is_waiting_for_database and link.client.is_connected and await _is_answering(link.client)
 
 
 def _is_log_used(client: StandbyClient) -> bool:
