@@ -9,6 +9,7 @@ from itertools import filterfalse
 
 from dejima.changes import Row, RowChange, create_key_update_marker, is_key_update_marker
 from dejima.database.amendments.cells import get_key_space
+from dejima.database.interface import PUTBACK_MISMATCH
 from dejima.database.projections import ViewChanges
 from dejima.database.refusals import StepError
 from dejima.database.shares import SharedView
@@ -43,6 +44,53 @@ def combine_key_updates(requests: list[Request], markers: Markers, *, is_own: bo
         combined.append((view, changes))
         written_tables |= view.plan.row_tables
     return combined
+
+
+def has_incomplete_key_shift(requests: list[Request], markers: Markers) -> bool:
+    """Return whether a row takes the old key of another moved row, and the views' markers differ.
+
+    An input omits the changes and markers that its group knows, so it may be unable to move the rows.
+    """
+    if not markers:
+        return False
+    mappings = [map_keys(view, markers.get(view, ())) for view, _ in requests]
+    has_shift = any(not each.keys().isdisjoint(each.values()) for each in mappings)
+    return has_shift and any(each != mappings[0] for each in mappings)
+
+
+def list_unchanged_targets(
+    view: SharedView, changes: Iterable[RowChange], markers: list[RowChange]
+) -> list[Row]:
+    """Return each new key of `markers` that `changes` omit, because its previous row was equal in `view`."""
+    changed_keys = {change[1] for change in changes if not is_key_update_marker(change)}
+    return [key for key in map_keys(view, markers).values() if key not in changed_keys]
+
+
+def add_unchanged_targets(requests: list[Request], markers: Markers) -> list[Request]:
+    """Also request the current row at each of `list_unchanged_targets`, if another view moves rows first.
+
+    That view's putback leaves the moved row with its old values in the columns that it does not show.
+    """
+    completed: list[Request] = []
+    earlier_views: list[SharedView] = []
+    for view, changes in requests:
+        movers = [
+            each
+            for each in earlier_views
+            if each in markers and not each.plan.row_tables.isdisjoint(view.plan.row_tables)
+        ]
+        if (
+            view in markers
+            and movers
+            and not any(view.plan.output_columns <= each.plan.output_columns for each in movers)
+        ):
+            received = (change for other, found in requests if other is view for change in found)
+            keys = list_unchanged_targets(view, received, markers[view])
+            rows = [(key, view.read_row(key)) for key in keys]
+            changes = changes + [(view.table, key, row, row) for key, row in rows if row]
+        completed.append((view, changes))
+        earlier_views.append(view)
+    return completed
 
 
 def map_keys(view: SharedView, changes: Iterable[RowChange]) -> dict[Row, Row]:
@@ -86,6 +134,16 @@ def _combine_changes(view: SharedView, changes: list[RowChange], new_keys: dict[
     ]
     others = [(view.table, key, old_rows.get(key), new_rows.get(key)) for key in old_rows | new_rows]
     return moves + [change for change in others if change[2] != change[3]]
+
+
+def check_unchanged_targets(client_changes: ViewChanges, changes: ViewChanges) -> None:
+    """Refuse a step whose inputs overwrite a row that the client moved to one of `list_unchanged_targets`."""
+    for view, found in client_changes.items():
+        keys = set(list_unchanged_targets(view, found, found))
+        for change in changes.get(view, ()) if keys else ():
+            if change[1] in keys and not is_key_update_marker(change):
+                message = f"{view.label}: another member overwrites a row whose key this transaction updates"
+                raise StepError(PUTBACK_MISMATCH, message, f"key={change[1]!r:.200}")
 
 
 def check_key_updates(requested: Markers, changes: ViewChanges, views: Iterable[SharedView]) -> None:
