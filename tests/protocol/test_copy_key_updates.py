@@ -123,3 +123,28 @@ def test_row_stays_if_its_key_update_is_refused():
 )
 def test_row_keeps_its_private_data_if_a_key_is_used_again(statements, expected_rides):
     assert resynchronize_peer(*run_after_backup(statements)) == expected_rides
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the entry of key 7 outlasts its row")
+@pytest.mark.parametrize("origin", "ab")
+@pytest.mark.parametrize("removal", ["DELETE FROM ride WHERE id = 7", change_key(7, 8)])
+def test_new_row_gets_no_private_data_of_a_former_row_with_its_key(origin, removal):
+    rides = resynchronize_peer(*run_after_backup([change_key(1, 7), removal, insert_ride(7)], origin=origin))
+
+    assert rides[:2] == [SECOND, (7, None, None)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy deletes and inserts the row")
+@pytest.mark.parametrize(("old_driver_id", "new_driver_id"), [(1, 2), (2, 1)])
+def test_row_that_moved_between_groups_keeps_its_private_data(old_driver_id, new_driver_id):
+    shares = [
+        create_share(f"driver{key}", "entry", "ride", f"driver_id = {key}", policy={"delete": "remove"})
+        for key in (1, 2)
+    ]
+    schema = f"UPDATE ride SET driver_id = {old_driver_id} WHERE id = 1;"
+    statement = f"UPDATE ride SET driver_id = {new_driver_id} WHERE id = 1"
+    scenario, backup = run_after_backup([statement], origin="b", shares=shares, schema=schema)
+
+    resynchronize_peer(scenario, backup)
+
+    assert scenario.select_rows("b", RIDES_SQL) == [(1, "of 1", 1), SECOND]
