@@ -125,7 +125,6 @@ def test_row_keeps_its_private_data_if_a_key_is_used_again(statements, expected_
     assert resynchronize_peer(*run_after_backup(statements)) == expected_rides
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the entry of key 7 outlasts its row")
 @pytest.mark.parametrize("origin", "ab")
 @pytest.mark.parametrize("removal", ["DELETE FROM ride WHERE id = 7", change_key(7, 8)])
 def test_new_row_gets_no_private_data_of_a_former_row_with_its_key(origin, removal):
@@ -148,3 +147,12 @@ def test_row_that_moved_between_groups_keeps_its_private_data(old_driver_id, new
     resynchronize_peer(scenario, backup)
 
     assert scenario.select_rows("b", RIDES_SQL) == [(1, "of 1", 1), SECOND]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a key has one entry for all rows that had it")
+def test_new_row_gets_no_private_data_through_a_key_that_two_rows_have_left():
+    statements = [change_key(1, 7), change_key(7, 8), insert_ride(7), change_key(7, 9)]
+
+    rides = resynchronize_peer(*run_after_backup([*statements, "DELETE FROM ride WHERE id = 8"]))
+
+    assert rides == [SECOND, (9, None, None)]

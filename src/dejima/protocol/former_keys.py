@@ -16,6 +16,10 @@ from dejima.database.scans import TableKey
 
 _ENTRY_PREFIX = b"\xc1"
 """MessagePack never uses this byte, so no result of a client begins with it."""
+_TOMBSTONE = _ENTRY_PREFIX
+"""Replaces an entry that is no longer valid."""
+_VACATED = _ENTRY_PREFIX + msgpack.encode(True)
+"""A key update has moved a row away from the key, so the key's entry does not describe its current row."""
 
 _decode_key = msgpack.Decoder(Row).decode
 
@@ -23,16 +27,24 @@ _decode_key = msgpack.Decoder(Row).decode
 def list_entries(
     secret: bytes, changes: Iterable[tuple[str, Sequence[RowChange]]]
 ) -> list[tuple[str, bytes]]:
-    """Return the items of `Commit.results` for the key updates among the `changes` of each group."""
-    return [
-        (
-            _format_result_key(secret, group, (table, keys[len(keys) // 2 :])),
-            _ENTRY_PREFIX + msgpack.encode(keys[: len(keys) // 2]),
-        )
-        for group, group_changes in changes
-        for table, keys, _, _ in filter(is_key_update_marker, group_changes)
-        if keys
-    ]
+    """Return the items of `Commit.results` for the key updates and deletions in each group's `changes`."""
+    entries: dict[str, bytes] = {}
+    for group, group_changes in changes:
+        old_keys: dict[TableKey, Row] = {
+            (table, keys[len(keys) // 2 :]): keys[: len(keys) // 2]
+            for table, keys, _, _ in filter(is_key_update_marker, group_changes)
+            if keys
+        }
+        vacated_keys = dict.fromkeys((table, old_key) for (table, _), old_key in old_keys.items())
+        for table, key, before, after in group_changes:
+            if before is not None and after is None and (table, key) not in vacated_keys:
+                entries[_format_result_key(secret, group, (table, key))] = _TOMBSTONE
+        for key in vacated_keys:
+            entries[_format_vacancy_key(secret, group, key)] = _VACATED
+        for key, old_key in old_keys.items():
+            entries[_format_result_key(secret, group, key)] = _ENTRY_PREFIX + msgpack.encode(old_key)
+            entries[_format_vacancy_key(secret, group, key)] = _TOMBSTONE
+    return list(entries.items())
 
 
 def list_client_results(commit: Commit) -> list[tuple[str, bytes]]:
@@ -40,14 +52,19 @@ def list_client_results(commit: Commit) -> list[tuple[str, bytes]]:
 
 
 def find_former_keys(
-    secret: bytes, group: str, keys: Iterable[TableKey]
+    secret: bytes, group: str, keys: Sequence[TableKey]
 ) -> Procedure[dict[TableKey, list[Row]] | None]:
     """Return the earlier keys of the rows with `keys`, latest first, or None if the database fails.
 
     Each list ends before a key that a row has now, because older entries may describe that other row.
     """
     former_keys: dict[TableKey, list[Row]] = {}
-    oldest_keys = {key: key for key in keys}
+    vacancies = (
+        (yield LookUpResults([_format_vacancy_key(secret, group, key) for key in keys])) if keys else []
+    )
+    if UNREADABLE_RESULT in vacancies:
+        return None
+    oldest_keys = {key: key for key, vacancy in zip(keys, vacancies, strict=True) if vacancy != _VACATED}
     while oldest_keys:
         entries = yield LookUpResults(
             [_format_result_key(secret, group, key) for key in oldest_keys.values()]
@@ -57,7 +74,7 @@ def find_former_keys(
         found = {
             key: (key[0], _decode_key(entry.removeprefix(_ENTRY_PREFIX)))
             for key, entry in zip(oldest_keys, entries, strict=True)
-            if entry is not None
+            if entry not in (None, _TOMBSTONE)
         }
         if (rows := (yield ReadSharedRows(group, list(found.values()))) if found else []) is None:
             return None
@@ -74,3 +91,7 @@ def find_former_keys(
 def _format_result_key(secret: bytes, group: str, key: TableKey) -> str:
     """No client can guess it."""
     return blake2b(msgpack.encode((group, key)), digest_size=16, key=secret).hexdigest()
+
+
+def _format_vacancy_key(secret: bytes, group: str, key: TableKey) -> str:
+    return _format_result_key(secret, group, key) + ":vacancy"
