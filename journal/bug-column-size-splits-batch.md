@@ -9,3 +9,5 @@
 **Fix.** Types of fixed size report PostgreSQL's sizes.
 
 **Test.** `tests/api/test_value_meaning.py::test_keyed_jdbc_batch_with_generated_keys_applies_once`
+
+**Cost.** None. Only a field of the row description changes.

@@ -11,3 +11,5 @@ as the separator of a time.
 **Fix.** A date with an offset is midnight at that offset, also in a shared column. A type without a zone ignores the offset.
 
 **Test.** `tests/api/test_value_meaning.py::test_jdbc_date_is_midnight_in_its_zone` and the next test
+
+**Cost.** None beyond one more pattern match for each such value.

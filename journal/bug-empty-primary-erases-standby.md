@@ -9,3 +9,5 @@ A primary that nobody has vouched for now leaves alone every out-of-sync standby
 fenced log grows with each start, so a fenced primary overwrites no such standby at all. That standby stays `unreachable` meanwhile.
 
 Test: `test_empty_replicas_keep_the_files_of_a_standby_that_was_out_of_sync`.
+
+Cost: the protected standby does not rejoin by itself. Writes do no more work.

@@ -9,3 +9,5 @@
 **Fix.** An error or a rollback closes only the portals that were bound or started since the innermost savepoint.
 
 **Test.** `tests/api/test_value_meaning.py::test_portal_survives_rollback_to_a_later_savepoint`
+
+**Cost.** A portal's rows stay in memory after a rollback to a later savepoint.

@@ -12,3 +12,5 @@ digests to a joiner was rejected: they are stored by origin, so it would learn o
 
 For one retention after a group is created by a reconfiguration, a resynchronization needs all its members. The ages use the system
 clock. Digests that only a member which has left held are still lost. Tests: `tests/operations/test_key_history.py`.
+
+Cost: a resynchronization can need every member of a group. A join or a lost log adds one log record.

@@ -10,3 +10,5 @@ A request whose lookup outlasts its timeout, or 2 s if that is longer, gets `pen
 outcome gets `pending` after 5 s. A peer does not answer a neighbor's request for key digests from unreadable blocks.
 
 Tests: `test_keyed_requests_end_while_the_server_is_down`, `test_request_whose_lookup_hangs_is_answered_and_never_runs`.
+
+Cost: a lookup that is only slow now ends as `pending`, and the client must repeat the request.

@@ -9,3 +9,5 @@ A reconnection now compares the stored timelines too. If they differ, the peer r
 A database that was already continued that way is not repaired.
 
 Test: `test_server_that_lacks_the_last_timeline_has_another_history`.
+
+Cost: one more read at each reconnection, and a recovery if the timelines differ. Not measured.

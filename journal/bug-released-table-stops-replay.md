@@ -8,3 +8,5 @@ that a log header lists, and repeats the replay. Installing its files releases t
 takeover. By reading, a table that a replayed migration creates under `managed_tables = "shared"`, and that no share reaches any more, needs one more start.
 
 Test: `test_dump_is_replayed_through_a_period_in_which_a_table_was_managed`.
+
+Cost: such a restore repeats its replay once. Other starts do no more work.

@@ -18,3 +18,5 @@ An overwrite in place needs room for the database once more, in the write-ahead 
 
 Tests: `tests/replication/test_direct_changes.py`, `tests/database/test_outside_commits.py`,
 `test_former_primary_keeps_the_direct_rows_that_it_had_not_copied`.
+
+Cost: a returning standby is in sync later, and a whole-file copy needs the disk space named above. Not measured.

@@ -9,3 +9,5 @@ While that thread runs, a promoted standby now ends the writers for whose locks 
 point would also close its own, and discard the compiled rules.
 
 Test: `test_standby_whose_compilation_waits_for_a_lock_takes_over`.
+
+Cost: a takeover queries PostgreSQL's lock waits while a compilation runs. Writes do no more work.

@@ -7,3 +7,5 @@ the peer's connections define it. The command now names those objects and the re
 was rejected: it would edit the member's schema, and record wrong origins after a later resynchronization.
 
 Test: `test_uninstall_names_the_sqlite_objects_that_need_the_origin_function`.
+
+Cost: none beyond one read of the schema in the command.

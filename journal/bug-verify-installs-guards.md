@@ -7,3 +7,5 @@ the database as a starting peer does. It now compiles a SQLite member's views on
 PostgreSQL as a standby does. It reports a PostgreSQL database without the peer's tables as an error.
 
 Test: `tests/operations/test_offline_verify.py`.
+
+Cost: the command creates an empty copy of a SQLite member's schema. Not measured.
