@@ -66,3 +66,34 @@ def test_publication_does_not_replace_a_newer_address(start_alliance, loses_disk
     wait_until(
         lambda: cluster.submit_transaction("a", INCREMENT, timeout_ms=2000)["status"] == "committed", 20
     )
+
+
+@pytest.mark.parametrize("loses_disk", [True, False], ids=["disk_loss", "down_at_publication"])
+@pytest.mark.parametrize("later_generation", [2, pytest.param(1, marks=pytest.mark.xfail(strict=True))])
+def test_revocation_reaches_a_node_that_lacks_its_publication(start_alliance, loses_disk, later_generation):
+    cluster = start_alliance(create_item_alliance("ab"), deployed=True)
+    document, witness = cluster.alliance.document, next(iter(cluster.manifest.witnesses))
+    for name in ("b", *([] if loses_disk else [witness])):
+        cluster.stop_node(name)
+    for generation in (2, later_generation):
+        document["peers"]["b"]["generation"] = generation
+        publish(cluster)
+
+    def list_accepted_peers():
+        address = document["witnesses"][witness]["address"]
+        key_files = {name: cluster.get_private_directory(name) / "node.pem" for name in "ab"}
+        return [name for name, key_file in key_files.items() if accepts_key(cluster, address, key_file)]
+
+    if loses_disk:
+        cluster.stop_node(witness)
+        start_with_empty_disk(cluster, witness)
+    else:
+        cluster.start_node(witness)
+
+    wait_until(lambda: list_accepted_peers() == ["a"], 20)
+    for name in ("a", *cluster.manifest.witnesses):
+        cluster.stop_node(name)
+    log_size = len(cluster.read_log(witness))
+    cluster.start_node(witness, wait=False)
+    wait_until(lambda: any(entry["event"] == "started" for entry in cluster.read_log(witness)[log_size:]))
+    assert list_accepted_peers() == ["a"]
