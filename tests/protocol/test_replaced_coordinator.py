@@ -1,14 +1,11 @@
 """A replaced primary still runs, and gets messages about the attempts of its successor."""
 
-import pytest
-
 from dejima.protocol.messages import Vote
 from dejima.simulation.actions import UpdateItem
 from dejima.transactions import Status
 from tests.protocol.scenarios import LayoutScenario
 
 
-@pytest.mark.xfail(strict=True, reason="an unknown attempt counts as finished")
 def test_replaced_coordinator_does_not_abort_an_attempt_of_its_successor():
     scenario = LayoutScenario("ab bc")
     process = scenario.nodes["a"]

@@ -10,7 +10,7 @@ from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
 from dejima.protocol.decision.fencing import Fencing
 from dejima.protocol.decision.witness_view import WitnessView
-from dejima.protocol.identifiers import PRIVATE_BIT, AttemptId
+from dejima.protocol.identifiers import BOOT_SHIFT, PRIVATE_BIT, AttemptId
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Confirm, Decision, Finished
@@ -120,6 +120,8 @@ class Delivery:
 
     def answer_query(self, sender: str, number: int) -> None:
         """Tell a participant what became of an attempt, unless it is still undecided."""
+        if number >> BOOT_SHIFT > self._fencing.boot:
+            return  # This primary has been replaced, and its successor may commit the attempt.
         committed = self.unconfirmed.get(number)
         if committed is not None:
             record = committed.record
