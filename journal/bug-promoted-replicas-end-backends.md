@@ -12,4 +12,4 @@ The tester's reproduction then committed after 1.1 s.
 
 **Cost.** None.
 
-**Test.** `tests/operations/test_replaced_primary.py`
+**Test.** `tests/operations/test_replaced_primary.py::test_replica_that_is_replaced_while_it_waits_for_postgresql_steps_down`

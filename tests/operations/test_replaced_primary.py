@@ -60,7 +60,6 @@ def test_replaced_primary_rolls_back_no_transaction_of_its_successor(start_allia
     assert cluster.query_database("a", PREPARED_QUERY) == []
 
 
-@pytest.mark.xfail(strict=True, reason="only transactions that precede the start are rolled back")
 def test_primary_rolls_back_what_its_predecessor_prepares_after_the_takeover(start_alliance):
     cluster = start_alliance(create_note_alliance("ab", database="postgresql"))
 

@@ -311,7 +311,7 @@ class PostgresqlDatabase(Engine):
     def discard_prepared(self, transaction_ids: Collection[str]) -> None:
         if self.store.prepared.discard_transactions(transaction_ids):
             with self.pool.use_connection() as connection:
-                self.store.prepared.roll_back_discarded(connection)
+                self.store.prepared.roll_back_discarded(connection, has_writer_lock=False)
 
     def check_server(self) -> None:
         self.row_cache.images = {}  # Bounds how long a change that bypasses the guards goes unnoticed.
@@ -327,7 +327,7 @@ class PostgresqlDatabase(Engine):
         if not isinstance(self.store, AttachedStore):
             self.store.key_filter.sweep_range()
             yield
-            self.store.prepared.roll_back_discarded(self.store.connection)
+            self.store.prepared.roll_back_discarded(self.store.connection, has_writer_lock=True)
             yield
         self.pool.auditor.refresh_code(self.store.connection)
         yield

@@ -29,7 +29,6 @@ INSERT_MARKER_SQL = f"INSERT INTO {MARKERS_TABLE} VALUES ($1) RETURNING {_PREFIX
 _PREPARED_SQL = f"""SELECT substr(gid, length({_PREFIX}) + 1), gid FROM pg_catalog.pg_prepared_xacts
 WHERE database = current_database() AND starts_with(gid, {_PREFIX}) AND owner = current_user"""
 
-_OLDER_SQL = f"{_PREPARED_SQL} AND age(transaction) > age($1::text::xid)"
 BLOCKING_LOCK_SQL = """SELECT relation::regclass FROM pg_catalog.pg_locks WHERE pid = pg_backend_pid() AND (
     mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
         AND EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = relation AND tgname ~ '^dejima_')
@@ -76,7 +75,6 @@ class PreparedTransactions:
         self.transaction_ids = {row[0] for row in (*markers, *connection.fetch_rows(_PREPARED_SQL))}
         """Those that may be prepared or committed in the server, and may still get a position."""
         self._discarded_ids: deque[str] = deque(maxlen=_MAX_DISCARDED_COUNT)
-        [(self._first_xid,)] = connection.fetch_rows("SELECT pg_current_xact_id()::xid::text")
 
     def discard_transactions(self, transaction_ids: Iterable[str]) -> bool:
         """Leave `transaction_ids` to `roll_back_discarded`. Return whether any of them may be prepared."""
@@ -105,14 +103,12 @@ class PreparedTransactions:
         logger.error("prepared_transaction_lost", extra={"cause": cause})
         return False
 
-    def roll_back_discarded(self, connection: Connection) -> None:
-        """Also roll back what a predecessor's backend prepared too late, but nothing of a successor."""
-        rows = connection.fetch_rows(_PREPARED_SQL)
-        older_rows = connection.fetch_rows(_OLDER_SQL, self._first_xid) if rows else []
-        for transaction_id, identifier in rows:
-            is_orphan = (
-                transaction_id,
-                identifier,
-            ) in older_rows and transaction_id not in self.transaction_ids
+    def roll_back_discarded(self, connection: Connection, *, has_writer_lock: bool) -> None:
+        """With `has_writer_lock`, also roll back what a replaced primary has prepared since the takeover.
+
+        A successor prepares nothing before it has that lock, so `connection` sees none of its transactions.
+        """
+        for transaction_id, identifier in connection.fetch_rows(_PREPARED_SQL):
+            is_orphan = has_writer_lock and transaction_id not in self.transaction_ids
             if is_orphan or transaction_id in self._discarded_ids:
                 connection.execute_command(*build_call(f"ROLLBACK PREPARED {quote_text(identifier)}"))
