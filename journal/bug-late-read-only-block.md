@@ -8,9 +8,10 @@
 
 **Fix.** A read-only block that has no snapshot of its own, and names no level, takes locks like any interactive transaction.
 
-**Cost.** Such a block can get 40001, and can delay a write by 200 ms.
+A read-only token must not delay writes, so it takes no locks. Its requests with several statements run at `REPEATABLE READ` from
+their start instead.
 
-**Remaining.** A read-only token must not delay writes, so it takes no locks. If its `BEGIN` follows a query in the same request,
-the block runs at `READ COMMITTED`. No fix was attempted.
+**Cost.** Such a block can get 40001, and can delay a write by 200 ms. Those requests of a read-only token take two more round trips.
+After a query, their `BEGIN` cannot name `READ COMMITTED` (25001). A `BEGIN` that follows a query and Flush, without Sync, gets 0A000.
 
 **Test.** `tests/api/test_read_only_isolation.py::test_late_read_only_block_never_sees_half_a_cascade`

@@ -88,11 +88,9 @@ def test_read_only_block_sees_all_or_none_of_a_cascade(cluster, connect, is_read
         (False, ["BEGIN", "SELECT set_config('application.tenant', '7', true)", "SET TRANSACTION READ ONLY"]),
         (False, ["BEGIN", "SAVEPOINT s", "RELEASE s", "SET TRANSACTION READ ONLY"]),
         (False, ["SELECT 1; BEGIN READ ONLY"]),
-        pytest.param(
-            True,
-            ["SELECT 1; BEGIN"],
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the token takes no locks"),
-        ),
+        (True, ["SELECT 1; BEGIN"]),
+        (True, [f"SET application_name = 'report'; {SECOND_QUERY}; BEGIN READ ONLY"]),
+        (True, ["BEGIN; COMMIT; SELECT 1; BEGIN"]),
     ],
 )
 def test_late_read_only_block_never_sees_half_a_cascade(cluster, read_tokens, is_read_token, opening):
@@ -109,6 +107,29 @@ def test_late_read_only_block_never_sees_half_a_cascade(cluster, read_tokens, is
             else:
                 assert get_result(connection, SECOND_QUERY) == rows
                 assert get_result(connection, "COMMIT") == "COMMIT"
+
+
+@pytest.mark.parametrize("connect", ["b"], indirect=True)
+def test_pipeline_of_a_read_only_token_begins_no_block_without_one_snapshot(connect):
+    connection = connect(is_read_token=True)
+    with connection.pipeline():
+        connection.execute(FIRST_QUERY)
+        connection.execute("BEGIN")
+    assert get_result(connection, "SHOW transaction_isolation") == [("repeatable read",)]
+    connection.execute("COMMIT")
+
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="send Sync"), connection.pipeline():
+        connection.execute(FIRST_QUERY).fetchall()  # This sends Flush.
+        connection.execute("BEGIN")
+
+
+@pytest.mark.parametrize("connect", ["b"], indirect=True)
+def test_default_access_mode_does_not_apply_within_its_query_string(cluster, connect):
+    with cluster.connect_database("b") as direct_connection:
+        direct_connection.autocommit = True
+        for connection in (direct_connection, connect(is_read_token=False)):
+            connection.execute("SET default_transaction_read_only = on; BEGIN")
+            assert get_result(connection, "SHOW transaction_read_only") == [("off",)]
 
 
 @pytest.mark.parametrize("is_read_token", [False, True])

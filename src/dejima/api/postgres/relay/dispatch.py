@@ -140,7 +140,7 @@ class Dispatcher:
             raise transaction.locks.error
         elif statement.savepoint_name and command.execution:
             transaction.record_savepoint_command(statement)
-        elif command.execution and self._may_become_read_only(statement):
+        elif command.execution and not transaction.is_implicit and self._may_become_read_only(statement):
             await self._raise_isolation(transaction)
 
     def _is_read_only_by_default(self) -> bool:
@@ -156,10 +156,14 @@ class Dispatcher:
     async def _raise_isolation(self, transaction: Transaction) -> None:
         """Give a block that takes no locks one snapshot, unless it names its isolation level itself."""
         can_change = transaction.locks.snapshot_position is None and not transaction.has_savepoints
-        if transaction.is_implicit or not can_change or "isolation" in transaction.options:
+        if "isolation" in transaction.options or (self._has_write_token and not can_change):
             return
         [isolation], [read_only] = await self._channel.run_calls(calls.SHOW_ISOLATION, calls.SHOW_READ_ONLY)
         if (isolation or b"").startswith(b"read") and (read_only == b"on" or not self._has_write_token):
+            if not can_change:
+                raise guard.build_unsupported_error(
+                    "with a read-only token, send Sync between a query and BEGIN"
+                )
             await self._channel.run_calls(calls.USE_ONE_SNAPSHOT)
             transaction.add_options("isolation level repeatable read")
 
@@ -278,6 +282,8 @@ class Dispatcher:
         if transaction is not None and self._backend.status == wire.IDLE:
             transaction.is_implicit = True
             self._backend.defer_begin()
+            if self._channel.request.is_complete and not (is_alone or self._has_write_token):
+                await self._raise_isolation(transaction)  # A later command of the request may be BEGIN.
         if not (command.execution or (is_bound and statement.kind is Kind.DATA)):
             if transaction is not None and statement.keyword not in _SNAPSHOT_FREE_KEYWORDS:
                 transaction.locks.get_position()
