@@ -69,7 +69,7 @@ def test_publication_does_not_replace_a_newer_address(start_alliance, loses_disk
 
 
 @pytest.mark.parametrize("loses_disk", [True, False], ids=["disk_loss", "down_at_publication"])
-@pytest.mark.parametrize("later_generation", [2, pytest.param(1, marks=pytest.mark.xfail(strict=True))])
+@pytest.mark.parametrize("later_generation", [2, 1])
 def test_revocation_reaches_a_node_that_lacks_its_publication(start_alliance, loses_disk, later_generation):
     cluster = start_alliance(create_item_alliance("ab"), deployed=True)
     document, witness = cluster.alliance.document, next(iter(cluster.manifest.witnesses))
@@ -77,7 +77,7 @@ def test_revocation_reaches_a_node_that_lacks_its_publication(start_alliance, lo
         cluster.stop_node(name)
     for generation in (2, later_generation):
         document["peers"]["b"]["generation"] = generation
-        publish(cluster)
+        assert publish(cluster)["a"] == ""
 
     def list_accepted_peers():
         address = document["witnesses"][witness]["address"]

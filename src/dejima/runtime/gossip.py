@@ -26,6 +26,8 @@ class Announcement(Struct):
     """Why the sender did not adopt the receiver's publication."""
     report: EditReport | None = None
     """Only a witness or a peer's primary has one."""
+    revocations: tuple[bytes, ...] = ()
+    """Earlier signed publications, with generations that the sender's publication lacks."""
 
 
 class PublicationSource(Protocol):
@@ -34,6 +36,9 @@ class PublicationSource(Protocol):
 
     @property
     def signed_publication(self) -> bytes: ...
+
+    @property
+    def revocations(self) -> tuple[bytes, ...]: ...
 
 
 def send_announcement(connection: Connection, announcement: Announcement) -> None:
@@ -50,11 +55,13 @@ class Gossip:
         source: PublicationSource,
         adopt_publication: Callable[[bytes], None],
         adopt_report: Callable[[str, EditReport], None],
+        adopt_revocations: Callable[[list[bytes]], None],
     ) -> None:
         """`adopt_publication` updates `source`, or raises `DejimaError`."""
         self._source = source
         self._adopt_publication = adopt_publication
         self._adopt_report = adopt_report
+        self._adopt_revocations = adopt_revocations
         self._report: EditReport | None = None
         self.connections: set[Connection] = set()
 
@@ -66,12 +73,15 @@ class Gossip:
     def announce_report(self, report: EditReport) -> None:
         previous, self._report = self._report, report
         if report != previous and self._source.version:
-            for connection in list(self.connections):
-                self._announce(connection)
+            self._announce_to_all()
 
     def handle_frame(self, connection: Connection, payload: bytes) -> None:
         announcement, source = decode_announcement(payload), self._source
         try:
+            if revocations := [each for each in announcement.revocations if each not in source.revocations]:
+                self._adopt_revocations(revocations)
+                if any(each in source.revocations for each in revocations):
+                    self._announce_to_all()
             if announcement.report is not None:
                 self._adopt_report(connection.node, announcement.report)
             if announcement.error or announcement.version == source.version:
@@ -85,9 +95,13 @@ class Gossip:
             logger.warning("publication_refused", extra={"remote": connection.node, "cause": str(error)})
             return send_announcement(connection, Announcement(source.version, error="it refuses the file"))
         logger.info("publication_adopted", extra={"version": source.version})
-        for other in list(self.connections):
-            self._announce(other)
+        self._announce_to_all()
+
+    def _announce_to_all(self) -> None:
+        for connection in list(self.connections):
+            self._announce(connection)
 
     def _announce(self, connection: Connection, signed_publication: bytes = b"") -> None:
-        announcement = Announcement(self._source.version, signed_publication, "", self._report)
+        source = self._source
+        announcement = Announcement(source.version, signed_publication, "", self._report, source.revocations)
         send_announcement(connection, announcement)

@@ -52,7 +52,12 @@ class NodeProcess:
         self.reloader = Reloader(launch, publications)
         self.reloader.loaders.append(self.identity.prepare_reload)
         self.reloader.hooks.append(self._use_launch)
-        self.gossip = Gossip(publications, self.reloader.adopt_publication, self.reloader.adopt_report)
+        self.gossip = Gossip(
+            publications,
+            self.reloader.adopt_publication,
+            self.reloader.adopt_report,
+            self.reloader.adopt_revocations,
+        )
         if isinstance(launch, WitnessLaunch):
             self.reloader.announce_report = self.gossip.announce_report
         self.owner = get_directory_owner(launch)

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec import DecodeError, Struct, msgpack
@@ -32,6 +33,8 @@ class _Adoption(Struct):
     """It was signed before the adopting process started, so `base` may be newer."""
     generations: dict[str, int] = {}
     """The highest of all earlier publications."""
+    revocations: tuple[bytes, ...] = ()
+    """The earlier signed publications that have a generation above that in `nodes`."""
     partners: dict[str, tuple[str, ...]] = {}
     known_nodes: frozenset[str] = frozenset()
     """Every node that this node's own file has listed. No publication adds one of them again."""
@@ -42,13 +45,44 @@ class _Adoption(Struct):
         return {sender for sender, report in self.reports.items() if peer in report.evicted_nodes}
 
     def collect_generations(self) -> dict[str, int]:
-        return merge_generations(
-            self.generations, {name: node.generation for name, node in self.nodes.items()}
-        )
+        return merge_generations(self.generations, _get_generations(self.nodes))
+
+
+def _get_generations(nodes: dict[str, Node]) -> dict[str, int]:
+    return {name: node.generation for name, node in nodes.items()}
 
 
 def _is_in_future(version: int) -> bool:
     return version > 1000 * (time.time() + MAX_CLOCK_SKEW_SECONDS)
+
+
+def _verify_publication(signed_publication: bytes, launch: Launch) -> Publication:
+    from dejima.certificates import verify_document
+
+    content = verify_document(Path(launch.authority_file).read_bytes(), signed_publication)
+    try:
+        publication = msgpack.decode(content, type=Publication)
+    except DecodeError as error:
+        raise DejimaError(f"the publication is malformed: {error}") from None
+    if publication.alliance_name != launch.alliance.name:
+        raise DejimaError(f"the publication is for the alliance {publication.alliance_name!r}")
+    return publication
+
+
+def _add_revocations(adoption: _Adoption, signed_publications: Iterable[bytes], launch: Launch) -> _Adoption:
+    """Take their generations, and keep each one without which another node would lack a generation.
+
+    One that `launch` cannot verify is omitted, because the alliance may have replaced its authority.
+    """
+    generations, revocations = _get_generations(adoption.nodes), []
+    for signed_publication in (*adoption.revocations, *filter(None, signed_publications)):
+        with suppress(DejimaError):
+            nodes = _verify_publication(signed_publication, launch).nodes
+            if (raised := merge_generations(generations, _get_generations(nodes))) != generations:
+                generations = raised
+                revocations.append(signed_publication)
+    generations = merge_generations(adoption.generations, generations)
+    return replace(adoption, generations=generations, revocations=tuple(revocations))
 
 
 class PublicationStore:
@@ -67,6 +101,10 @@ class PublicationStore:
     @property
     def signed_publication(self) -> bytes:
         return self._adoption.signed_publication
+
+    @property
+    def revocations(self) -> tuple[bytes, ...]:
+        return self._adoption.revocations
 
     def merge_into(self, launch: Launch) -> Launch:
         """Return `launch`, which comes from the node's own files, with the published nodes."""
@@ -126,15 +164,7 @@ class PublicationStore:
 
     def store_publication(self, signed_publication: bytes, launch: Launch) -> None:
         """Raise `DejimaError` unless the authority of the unmerged `launch` signed a newer version."""
-        from dejima.certificates import verify_document
-
-        content = verify_document(Path(launch.authority_file).read_bytes(), signed_publication)
-        try:
-            publication = msgpack.decode(content, type=Publication)
-        except DecodeError as error:
-            raise DejimaError(f"the publication is malformed: {error}") from None
-        if publication.alliance_name != launch.alliance.name:
-            raise DejimaError(f"the publication is for the alliance {publication.alliance_name!r}")
+        publication = _verify_publication(signed_publication, launch)
         if publication.version <= self.version:
             raise DejimaError(
                 f"the publication has version={publication.version}; expected above {self.version}"
@@ -155,7 +185,10 @@ class PublicationStore:
             partners=publication.partners,
         )
         self._write_file(self._file.with_name("published-alliance.toml"), publication.text.encode())
-        self._store_adoption(adoption)
+        self._store_adoption(_add_revocations(adoption, [self.signed_publication], launch))
+
+    def store_revocations(self, signed_publications: Iterable[bytes], launch: Launch) -> None:
+        self._store_adoption(_add_revocations(self._adoption, signed_publications, launch))
 
     def _store_adoption(self, adoption: _Adoption) -> None:
         if adoption != self._adoption:

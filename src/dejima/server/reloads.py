@@ -88,8 +88,16 @@ class Reloader:
         self._reload_published_nodes()
 
     def adopt_report(self, sender: str, report: EditReport) -> None:
+        self._change_publications(partial(self._publications.store_report, sender, report))
+
+    def adopt_revocations(self, signed_publications: list[bytes]) -> None:
+        self._change_publications(
+            partial(self._publications.store_revocations, signed_publications, self._launch)
+        )
+
+    def _change_publications(self, store_change: Callable[[], None]) -> None:
         previous = self._publications.merge_into(self._launch)
-        self._publications.store_report(sender, report)
+        store_change()
         if self._publications.merge_into(self._launch) != previous:
             self._reload_published_nodes()
 
