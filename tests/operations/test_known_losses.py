@@ -68,23 +68,3 @@ def test_peer_notices_a_rollback_of_all_its_copies_by_one_private_write(start_al
     start_error = try_start(cluster)
 
     assert "fenced" in start_error or cluster.query_rows("a", "SELECT id FROM note") == [(1,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a migration logs an attached partition")
-def test_restore_has_a_directly_attached_partition(start_alliance, tmp_path):
-    alliance = create_note_alliance("ab", database="postgresql", exempt_tables=["staging"])
-    alliance.schemas["a"] += """CREATE TABLE trip (id int PRIMARY KEY) PARTITION BY RANGE (id);
-        CREATE TABLE staging (id int PRIMARY KEY);"""
-    cluster = start_alliance(alliance)
-    database = list_storage_parts(cluster, "a")["database"]
-    dump = database.save_copy(tmp_path / "dump")
-    with cluster.connect_database("a") as connection:
-        connection.execute("INSERT INTO staging VALUES (1)")
-        connection.execute("ALTER TABLE trip ATTACH PARTITION staging FOR VALUES FROM (0) TO (10)")
-    cluster.commit_when_available("a", "INSERT INTO note SELECT count(*), 'trip count' FROM trip")
-    cluster.stop_node("a")
-
-    database.restore_copy(dump)
-    cluster.start_node("a")
-
-    assert cluster.query_rows("a", "SELECT id, (SELECT count(*) FROM trip) FROM note") == [(1, 1)]

@@ -102,7 +102,18 @@ class Sync(Struct, gc=False):
 
 
 class CheckServer(Struct, gc=False):
-    """See `Database.check_server`."""
+    """See `Database.check_server`. Result: None, or a commit with the direct changes of partitions."""
+
+    logs_partitions: bool = False
+    """The caller will log that commit, unless another has been queued in the meantime."""
+
+
+class LogPartitions(Struct, gc=False):
+    """Result: the commit of `CheckServer`, why it cannot be created now, or "" if none is needed."""
+
+
+PARTITIONS_CHANGED = "partitions_changed"
+"""The code with which each trial is refused until that commit is applied."""
 
 
 class ReserveKeys(Struct, gc=False):
@@ -144,7 +155,17 @@ TrialJob = (
 StagingJob = StageChunks | DiscardStage
 """These run in order, and may overlap all others."""
 
-Job = TrialJob | StagingJob | Apply | Sync | CheckServer | ReserveKeys | ReserveTables | InstallShares
+Job = (
+    TrialJob
+    | StagingJob
+    | Apply
+    | Sync
+    | CheckServer
+    | LogPartitions
+    | ReserveKeys
+    | ReserveTables
+    | InstallShares
+)
 
 Result = TypeVar("Result")
 Procedure = Generator[Job, Any, Result]

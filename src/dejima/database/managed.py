@@ -11,6 +11,7 @@ from dejima.changes import LockSet
 from dejima.config.model import Alliance, PeerConfig, Retention
 from dejima.database import jobs, waiting
 from dejima.database.chunks import iterate_operations
+from dejima.database.connect import get_dialect
 from dejima.database.interface import (
     Commit,
     Database,
@@ -23,7 +24,13 @@ from dejima.database.interface import (
 )
 from dejima.database.large_steps import capture_step, run_large_step
 from dejima.database.refusals import StepError
-from dejima.database.table_images import create_image, install_image, list_image_tables
+from dejima.database.table_images import (
+    TableImage,
+    create_image,
+    decode_image,
+    install_image,
+    list_image_tables,
+)
 from dejima.database.unlogged_tables import (
     parse_unlogged_marker,
     read_unlogged_tables,
@@ -138,6 +145,10 @@ class ManagedDatabase:
                 self.adapter.check_server()
                 if self.read_time is not None:
                     self.expire_rows(self.read_time(), self._retention)
+                if job.logs_partitions:
+                    return self._create_partition_commit()
+            case jobs.LogPartitions():
+                return self._check_partitions()
             case jobs.CaptureStep() | jobs.RunLargeStep():
                 return self._run_large_job(job)
             case jobs.ListFinalTables():
@@ -172,7 +183,47 @@ class ManagedDatabase:
         apply_in_order(self, commits, job.position, self.read_time() if self.read_time else job.now)
         for image in images:
             with suppress(StorageError):  # The next installation then logs the tables again.
-                self.mark_logged(list_image_tables(image))
+                self._mark_image_logged(decode_image(image))
+
+    def _mark_image_logged(self, image: TableImage) -> None:
+        if not image.partition_changes:
+            return self.mark_logged(image.names)
+        from dejima.database.postgresql import partition_images, partition_layouts
+
+        self.set_metadata(partition_layouts.LOGGED_LAYOUT, partition_images.encode_layout(image))
+
+    def _get_postgresql_adapter(self) -> "PostgresqlDatabase | None":
+        is_postgresql = self.url and get_dialect(self.url) == "postgres"
+        return cast("PostgresqlDatabase", self.adapter) if is_postgresql else None
+
+    def _check_partitions(self) -> Commit | str:
+        if (adapter := self._get_postgresql_adapter()) is None or not adapter.pool.monitor.tracks_partitions:
+            return ""
+        with suppress(StorageError):
+            adapter.requests.check_schema(adapter.store.connection)
+            if not adapter.pool.monitor.has_unlogged_partitions:
+                return ""
+        return self._create_partition_commit() or "a direct change of partitions has yet to be logged"
+
+    def _create_partition_commit(self) -> Commit | None:
+        if (adapter := self._get_postgresql_adapter()) is None:
+            return None
+        if (monitor := adapter.pool.monitor).problem or not monitor.has_unlogged_partitions:
+            return None
+        from dejima.database.postgresql import partition_images
+
+        try:
+            image = waiting.run_in_thread(
+                partial(partition_images.create_image, self.url, adapter.schema.tables)
+            )
+        except StorageError:
+            return None
+        except DejimaError as error:
+            monitor.partition_problem = (
+                f"another connection attached partitions, and {error}: detach them, and attach fewer rows"
+            )
+            return None
+        return Commit("", [], [], table_image=image) if image else None
 
     def _create_image_commit(self) -> Commit | None:
         if not (names := self._list_managed_tables() & read_unlogged_tables(self) if self.url else set()):
@@ -315,6 +366,11 @@ class ManagedDatabase:
         self.position = position
         self.close()
         self._open_without_shares()
+        if (adapter := self._get_postgresql_adapter()) and adapter.schema.catalog.partition_roots:
+            from dejima.database.postgresql.partition_layouts import mark_migrated_partitions
+
+            with adapter.store.connection.open_session() as session:
+                mark_migrated_partitions(session, commit.migration)
         tables = self._list_managed_tables()
         if unlogged_tables - tables - self.adapter.get_catalog().unmanaged_tables:
             tables &= old_tables  # A new name may be that of a renamed table.
@@ -330,4 +386,8 @@ class ManagedDatabase:
 
     def _open(self, alliance: Alliance, config: PeerConfig) -> None:
         self.adapter, self.is_open = self._open_adapter(alliance, config), True
+        if adapter := self._get_postgresql_adapter():
+            adapter.pool.monitor.tracks_partitions = any(
+                table.is_partitioned for table in adapter.schema.tables.values()
+            )
         self._alliance, self.config = alliance, config

@@ -14,8 +14,7 @@ from dejima.errors import DejimaError
 
 MAX_IMAGE_BYTES = 2 << 30
 """After compression. An image is part of one log frame."""
-
-_CHUNK_BYTES = 1 << 20
+CHUNK_BYTES = 1 << 20
 
 
 class TableImage(Struct, array_like=True):
@@ -24,10 +23,14 @@ class TableImage(Struct, array_like=True):
     names: list[str]
     parts: list[tuple[list[str], list[bytes]]]
     """The description and the compressed chunks of one SQLite file, or of each PostgreSQL table."""
+    partition_changes: bytes = b""
+    """If set, `parts` have only the rows of the new partitions in these encoded `PartitionChanges`."""
 
 
-def create_image(url: str, database: Database, names: Collection[str]) -> bytes:
-    """Read the guarded tables `names` on a new connection. Raise `DejimaError` if they are too large."""
+def compress_parts(
+    sources: Iterable[tuple[list[str], Iterable[bytes]]],
+) -> list[tuple[list[str], list[bytes]]]:
+    """Raise `DejimaError` if the result is too large."""
     byte_count = 0
 
     def compress_chunks(chunks: Iterable[bytes]) -> Iterator[bytes]:
@@ -37,20 +40,32 @@ def create_image(url: str, database: Database, names: Collection[str]) -> bytes:
                 raise DejimaError(f"their compressed rows exceed {MAX_IMAGE_BYTES} bytes")
             yield chunk
 
+    return [(description, list(compress_chunks(chunks))) for description, chunks in sources]
+
+
+def decompress_parts(image: TableImage) -> list[tuple[list[str], Iterable[bytes]]]:
+    return [(description, map(zlib.decompress, chunks)) for description, chunks in image.parts]
+
+
+def create_image(url: str, database: Database, names: Collection[str]) -> bytes:
+    """Read the guarded tables `names` on a new connection. Raise `DejimaError` if they are too large."""
     if (path := get_sqlite_path(url)) is None:
         from dejima.database.postgresql.table_images import read_tables
 
-        sources = read_tables(url, database, names, _CHUNK_BYTES)
+        sources = read_tables(url, database, names, CHUNK_BYTES)
     else:
         sources = _read_sqlite_tables(path, names)
-    parts = [(description, list(compress_chunks(chunks))) for description, chunks in sources]
-    return msgpack.encode(TableImage(sorted(names), parts))
+    return msgpack.encode(TableImage(sorted(names), compress_parts(sources)))
 
 
 def install_image(url: str, encoded: bytes) -> None:
     """Atomically replace the rows of the image's tables, on a new connection. This is idempotent."""
-    parts = msgpack.decode(encoded, type=TableImage).parts
-    sources = [(description, map(zlib.decompress, chunks)) for description, chunks in parts]
+    image = decode_image(encoded)
+    if image.partition_changes:
+        from dejima.database.postgresql import partition_images
+
+        return partition_images.install_image(url, image)
+    sources = decompress_parts(image)
     if (path := get_sqlite_path(url)) is None:
         from dejima.database.postgresql.table_images import write_tables
 
@@ -65,7 +80,11 @@ def install_image(url: str, encoded: bytes) -> None:
 
 
 def list_image_tables(encoded: bytes) -> list[str]:
-    return msgpack.decode(encoded, type=TableImage).names
+    return decode_image(encoded).names
+
+
+def decode_image(encoded: bytes) -> TableImage:
+    return msgpack.decode(encoded, type=TableImage)
 
 
 def _read_sqlite_tables(path: Path, names: Collection[str]) -> Iterator[tuple[list[str], Iterable[bytes]]]:
@@ -73,6 +92,6 @@ def _read_sqlite_tables(path: Path, names: Collection[str]) -> Iterator[tuple[li
     try:
         export_tables(path, names, file_path)
         with file_path.open("rb") as file:
-            yield [], iter(partial(file.read, _CHUNK_BYTES), b"")
+            yield [], iter(partial(file.read, CHUNK_BYTES), b"")
     finally:
         file_path.unlink(missing_ok=True)

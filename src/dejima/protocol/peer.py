@@ -7,8 +7,10 @@ from typing import Any
 
 from dejima.changes import LockSet
 from dejima.config.model import FAILOVER_TIMEOUT_SECONDS, Alliance
+from dejima.database.interface import Commit
 from dejima.database.jobs import CheckServer, Procedure
 from dejima.protocol import messages
+from dejima.protocol.apply.queue import QueuedCommit
 from dejima.protocol.assembly import PeerAssembly
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.interface import (
@@ -42,6 +44,7 @@ class Peer(PeerAssembly):
 
     def install_files(self, files: Files, recovered: RecoveredState) -> Procedure[None]:
         """Compile the rules that are in effect. Raise `ConfigurationError` if that fails."""
+        self._runner.on_partitions_changed = self.check_server
         return self.reconfiguration.install_at_start(files, recovered.installed)
 
     def set_trial_concurrency(self, job_count: int) -> None:
@@ -52,10 +55,18 @@ class Peer(PeerAssembly):
         """Emit a `CheckServer` job, unless one is running."""
         if not (self._is_checking_server or self._runner.is_paused):
             self._is_checking_server = True
-            self._jobs.submit_job(CheckServer(), self._finish_server_check)
+            self._jobs.submit_job(CheckServer(self._can_log_partitions()), self._finish_server_check)
 
-    def _finish_server_check(self, _: None) -> None:
+    def _can_log_partitions(self) -> bool:
+        """An image of partitions must directly follow the last commit that was applied before it was read."""
+        fencing = self._fencing
+        is_copying = fencing.is_resynchronizing and fencing.is_approved and not fencing.fence_reason
+        return (self.is_ready() or is_copying) and not self._apply_queue.queue
+
+    def _finish_server_check(self, commit: Commit | None) -> None:
         self._is_checking_server = False
+        if commit is not None and self._can_log_partitions():
+            self._apply_queue.enqueue_local(QueuedCommit(commit, {}, view_changes={}))
 
     def probe_neighbors(self, now: float) -> None:
         """Ping this peer's neighbors and witnesses, so that a later status shows their health."""

@@ -5,14 +5,14 @@ is busy share the next job.
 """
 
 import math
-from collections.abc import Container, Generator
+from collections.abc import Callable, Container, Generator
 from dataclasses import dataclass
 from enum import Enum, auto
 from functools import partial
 from typing import Any, TypeVar
 
 from dejima.database.interface import Trial, TrialRequest
-from dejima.database.jobs import CaptureStep, LockEstimator, RunLargeStep, RunTrials
+from dejima.database.jobs import PARTITIONS_CHANGED, CaptureStep, LockEstimator, RunLargeStep, RunTrials
 from dejima.protocol.apply.history import CommitHistory
 from dejima.protocol.clock import Clock
 from dejima.protocol.job_queue import JobQueue
@@ -28,7 +28,7 @@ _MAX_REQUEST_COUNT = 48
 _MAX_STALE_COUNT = 3
 """After this many stale trials, an owner locks whole tables."""
 _MAX_BUSY_COST = 250
-_BUSY_COSTS = {"database_busy": 50, "database_contended": 1}
+_BUSY_COSTS = {"database_busy": 50, "database_contended": 1, PARTITIONS_CHANGED: 1}
 """A trial is repeated each tick: 5 times for a direct client's lock, and 250 times for the peer's own."""
 
 
@@ -71,6 +71,7 @@ class TrialRunner:
         """While set, no further evaluation starts or resumes."""
         self.concurrent_job_count = 1
         """This many jobs start without waiting for a running one."""
+        self.on_partitions_changed: Callable[[], None] = lambda: None
         self._tasks: dict[LockOwner, _Task] = {}
         self.runnable: list[_Task] = []
         self._deferred: dict[Wait, list[_Task]] = {Wait.POLL: [], Wait.TICK: []}
@@ -158,6 +159,8 @@ class TrialRunner:
         for step in trial.steps:
             if step.refusal and step.refusal.code in _BUSY_COSTS and task.busy_cost < _MAX_BUSY_COST:
                 task.busy_cost += _BUSY_COSTS[step.refusal.code]
+                if step.refusal.code == PARTITIONS_CHANGED:
+                    self.on_partitions_changed()
                 return Wait.TICK
         task.stale_count = 0
         return None

@@ -13,6 +13,7 @@ from dejima.database.postgresql.connection import Connection, Session, build_cal
 from dejima.database.postgresql.errors import ServerError
 from dejima.database.postgresql.notifications import install_notify_function, restore_search_paths
 from dejima.database.postgresql.origin import DROP_UNUSED_FUNCTION_SQL, define_origin_function
+from dejima.database.postgresql.partition_layouts import update_logged_roots
 from dejima.database.postgresql.prepared import (
     CREATE_MARKERS_SQL,
     check_nothing_is_prepared,
@@ -120,6 +121,7 @@ def install_objects(session: Session, schema: MemberSchema, peer: str) -> None:
         table_oids = [table.oid for table in schema.tables.values()]
         for (sql,) in session.execute(_GRANTS_SQL, (table_oids,)):
             session.execute(sql)
+        update_logged_roots(session, [table.oid for table in schema.tables.values() if table.is_partitioned])
 
 
 def _record_unlogged_tables(session: Session, schema: MemberSchema) -> None:

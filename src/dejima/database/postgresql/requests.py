@@ -9,6 +9,7 @@ from dejima.database.claim_detection import iterate_claim_runners
 from dejima.database.column_copies import CopyPlan
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import Refused, Step, Trial, TrialRequest
+from dejima.database.jobs import PARTITIONS_CHANGED
 from dejima.database.postgresql.backend import PostgresqlBackend
 from dejima.database.postgresql.checked_copies import CheckedCopyRunner
 from dejima.database.postgresql.column_copies import CachedCopyRunner, has_repeated_rows
@@ -21,6 +22,7 @@ from dejima.database.prediction import Predictor
 from dejima.database.refusals import StepError
 from dejima.database.steps import StepRunner
 from dejima.errors import StorageError
+from dejima.transactions import Status
 
 
 class RequestRunner:
@@ -87,13 +89,16 @@ class RequestRunner:
 
     def check_schema_if_noticed(self) -> None:
         """Raise `StepError` if the server has reported a change after which the peer must not write."""
-        if self._pool.monitor.notice_count != self._pool.monitor.checked_notice_count:
+        if self._pool.monitor.needs_check():
             try:
                 with self._pool.use_connection() as connection:
                     self.check_schema(connection)
             except StorageError as error:
                 raise translate_error(error, is_client_sql=False) from None
             self._backend.check_writability()
+            if self._pool.monitor.has_unlogged_partitions:
+                message = "the peer is logging a direct change of partitions"
+                raise StepError(PARTITIONS_CHANGED, message, status=Status.UNAVAILABLE)
 
     def check_schema(self, connection: Connection) -> None:
         self._pool.monitor.check_schema(connection)

@@ -13,6 +13,7 @@ from psycopg import pq
 
 from dejima.changes import Row
 from dejima.database.postgresql.connection import Connection, build_call, build_settings_call
+from dejima.database.postgresql.partition_layouts import has_unlogged_changes
 from dejima.database.postgresql.queries import OWN_SCHEMA
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.triggers import PLANNING_NOTICE, REPLAY_FLAG, define_truncate_trigger
@@ -109,6 +110,9 @@ class SchemaMonitor:
         """`function_names` are the functions that triggers and shared views can run."""
         self.problem = ""
         """Names a change after which the peer must not write."""
+        self.tracks_partitions = self.has_unlogged_partitions = False
+        self.partition_problem = ""
+        """Why the changes of partitions cannot be logged."""
         self.tables_with_new_checks: set[str] = set()
         """Their definitions of the empty kind differ from those at start-up. Only the server tests those."""
         self.locked_tables: set[str] = set()
@@ -160,7 +164,10 @@ class SchemaMonitor:
         connection.queue += [_END_REPLAY_CALL, connection.bind_values(self.sentinel_sql)]
         version, self._version = self._version, (code_version, connection.fetch_rows(_ENUM_VERSION_SQL))
         self.notice_count += version != self._version
-        return self.notice_count != self.checked_notice_count or bool(self.problem)
+        return self.needs_check() or bool(self.problem)
+
+    def needs_check(self) -> bool:
+        return self.notice_count != self.checked_notice_count or self.has_unlogged_partitions
 
     def check_schema(self, connection: Connection) -> None:
         """Update `problem` and `tables_with_new_checks`. No transaction may be open."""
@@ -172,13 +179,19 @@ class SchemaMonitor:
             if kind == _PARTITION and self._accept_partition(
                 connection, definition, definition in definitions
             ):
+                self.partition_problem = ""
                 continue
             if kind:
                 changes.append(f"{kind} of table {self._tables[oid].name}" if oid else kind)
             else:
                 self.tables_with_new_checks.add(self._tables[oid].name)
+        self.has_unlogged_partitions = self.tracks_partitions and has_unlogged_changes(connection)
+        if not self.has_unlogged_partitions:
+            self.partition_problem = ""
         remedy = "undo that or restart the peer"
-        self.problem = f"another connection changed {changes[0]}: {remedy}" if changes else ""
+        self.problem = (
+            f"another connection changed {changes[0]}: {remedy}" if changes else self.partition_problem
+        )
         self.checked_notice_count, self.sentinel_sql = notice_count, self._build_sentinel_sql()
 
     def _accept_partition(self, connection: Connection, definition: Row, is_new: bool) -> bool:

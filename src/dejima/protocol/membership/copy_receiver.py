@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from dejima.changes import READ, LockSet, Row, RowChange
 from dejima.database.interface import Commit, Step, Trial, TrialRequest
-from dejima.database.jobs import Procedure, ReadSharedRows, RunTrials
+from dejima.database.jobs import PARTITIONS_CHANGED, Procedure, ReadSharedRows, RunTrials
 from dejima.database.scans import ScanRunner, TableKey
 from dejima.protocol.apply.history import CommitHistory
 from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
@@ -92,6 +92,7 @@ class RowWriter:
             or found_changes is None
             or self.key_updates.ambiguity
             or self.is_stopped
+            or any(step.refusal and step.refusal.code == PARTITIONS_CHANGED for step in trial.steps)
             or self._history.is_stale(trial.locks, position, {})
         )
         if not (is_valid and self._acquire_locks(trial.locks, lock_holders)):

@@ -13,7 +13,7 @@ from dejima.changes import LockSet
 from dejima.config.alliance import ALLIANCE_FILE_NAME
 from dejima.config.model import Alliance, PeerConfig
 from dejima.database.interface import Commit
-from dejima.database.jobs import InstallShares, Procedure, ReserveTables
+from dejima.database.jobs import InstallShares, LogPartitions, Procedure, ReserveTables
 from dejima.database.migration_steps import NewMigration
 from dejima.database.scans import MigrationVerdict, MigrationView, Scan, ScanError
 from dejima.errors import ConfigurationError, TablesLockedError
@@ -130,8 +130,19 @@ class Installer:
             self.pending = InstallationRequest(files)
             if not is_new_log:  # A resynchronization has no records, and needs its shares before the script.
                 files = plan.describe_records(self._groups.records, files)
+        yield from self._log_partitions()  # A detached partition may become a managed table.
         yield from self.install_files(files, Stage.INITIAL if is_new_log else Stage.JOINING, is_serving=False)
         self._outbox.log(self.record)
+
+    def _log_partitions(self) -> Procedure[str]:
+        """Return why direct changes remain unlogged, or "". No transaction may hold a lock."""
+        if self._apply_queue.queue:
+            return ""
+        result: Commit | str = yield LogPartitions()
+        if isinstance(result, str):
+            return result
+        self._apply_queue.enqueue_local(QueuedCommit(result, {}, view_changes={}))
+        return ""
 
     def request_installation(self, request: InstallationRequest) -> None:
         """Raise `ConfigurationError`, without any effect, if the files change the witness sets."""
@@ -308,7 +319,9 @@ class Installer:
     ) -> Procedure[None]:
         """`check` stays open until the tables are reserved, so that it aborts blocking sessions."""
         files, refusal = request.files, verdict.refusal
-        if verdict.unmanaged_oids and not request.is_dry_run:
+        if not (refusal or request.is_dry_run):
+            refusal = yield from self._log_partitions()
+        if verdict.unmanaged_oids and not (refusal or request.is_dry_run):
             refusal = yield ReserveTables(list(verdict.unmanaged_oids), verdict.logged_sql)
         check.close()
         if refusal or request.is_dry_run:

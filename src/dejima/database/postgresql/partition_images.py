@@ -1,0 +1,217 @@
+"""Logs the partitions that other connections have changed, and repeats those changes in a restored backup."""
+
+import re
+from collections.abc import Iterator, Mapping
+from contextlib import closing
+from uuid import uuid4
+
+import psycopg
+from msgspec import Struct, msgpack
+from msgspec.structs import replace
+
+from dejima.database.postgresql import partition_layouts as layouts
+from dejima.database.postgresql.connection import Connection, Session
+from dejima.database.postgresql.partition_layouts import Layout, Node, NodeKey
+from dejima.database.postgresql.table_images import insert_rows, read_table
+from dejima.database.postgresql.tables import StoredTable
+from dejima.database.postgresql.triggers import REPLAY_SETTINGS
+from dejima.database.table_images import CHUNK_BYTES, TableImage, compress_parts, decompress_parts
+from dejima.errors import LogGapError, StorageError
+from dejima.sql.text import quote_text
+
+_LAST_IMAGE_ID = "last_partition_image"
+"""The name of the metadata. A database that has an image's id also has its changes, and maybe later ones."""
+_LOCK_TIMEOUT = "100ms"
+_HASHED_PARENT_PATTERN = re.compile(r"(?<=satisfies_hash_partition\()'(\d+)'::oid")
+_DEFINITION_SQL = """SELECT coalesce(pg_get_partition_constraintdef(%(oid)s), 'true') AS condition,
+    coalesce('PARTITION BY ' || pg_get_partkeydef(%(oid)s), '')"""
+_RELATION_SQL = """SELECT relnamespace::regnamespace::text, quote_ident(relname), relowner::regrole::text,
+    (SELECT concat(' ', inhrelid, ':', xmin) FROM pg_inherits WHERE inhrelid = oid LIMIT 1)
+FROM pg_class WHERE oid = %s"""
+_GUARDS_SQL = """SELECT format('DROP TRIGGER %%I ON %%s', tgname, tgrelid::regclass) FROM pg_trigger
+WHERE tgrelid = to_regclass(%s) AND tgname ~ '^dejima_'"""
+
+
+class Removal(Struct, array_like=True):
+    key: NodeKey
+    detached: Node | None
+    """Has the table's new name. It is None if the table was dropped."""
+
+
+class Addition(Struct, array_like=True):
+    key: NodeKey
+    condition: str
+    """Selects the rows of the root that belong in the partition."""
+    partitioning_sql: str
+
+
+class PartitionChanges(Struct, array_like=True):
+    """A stored format. The image has the rows of `additions`."""
+
+    image_id: bytes
+    layout: Layout
+    removals: list[Removal]
+    additions: list[Addition]
+
+
+def create_image(url: str, tables: Mapping[str, StoredTable]) -> bytes:
+    """Return an encoded `TableImage`, or b"" if the log has every change.
+
+    Raise `StorageError` if a later call may succeed, and `DejimaError` if the rows are too large.
+    """
+    try:
+        with closing(Connection(url)) as connection, connection.open_session() as session:
+            session.execute(f"SET lock_timeout = '{_LOCK_TIMEOUT}'")
+            logged = layouts.read_logged_layout(session)
+            layout = layouts.read_layout(session, logged.list_root_oids())
+            if layout.list_versions() == logged.list_versions():
+                return b""
+            additions = _describe_additions(session, layout, logged)
+            sources = (
+                read_table(session, table, CHUNK_BYTES, f"tableoid = {node.oid} AND {addition.condition}")
+                for table in tables.values()
+                for node, addition in additions.items()
+                if node.root_oid == table.oid and not addition.partitioning_sql
+            )
+            parts, removals = compress_parts(sources), list(_list_removals(session, layout, logged))
+            if layouts.read_layout(session, logged.list_root_oids()) != layout:
+                raise StorageError("the partitions changed while they were read")
+            changes = PartitionChanges(uuid4().bytes, layout, removals, list(additions.values()))
+            session.execute(layouts.SET_METADATA_SQL, (_LAST_IMAGE_ID, changes.image_id))
+    except psycopg.Error as error:
+        raise StorageError(f"reading partitions failed with SQLSTATE {error.sqlstate}") from None
+    return msgpack.encode(TableImage([], parts, msgpack.encode(changes)))
+
+
+def encode_layout(image: TableImage) -> bytes:
+    """Return the value of `LOGGED_LAYOUT` in the database that created `image`, once the log has that."""
+    return msgpack.encode(msgpack.decode(image.partition_changes, type=PartitionChanges).layout)
+
+
+def _describe_additions(session: Session, layout: Layout, logged: Layout) -> dict[Node, Addition]:
+    names = {str(node.oid): quote_text(node.sql_name) for node in layout.nodes}
+    new_nodes, additions = set(layout.subtract_layout(logged)), {}
+    for key, node in layout.index_nodes().items():
+        if node in new_nodes:
+            [(condition, partitioning_sql)] = session.execute(_DEFINITION_SQL, {"oid": node.oid})
+            condition = _HASHED_PARENT_PATTERN.sub(lambda match: f"{names[match[1]]}::regclass", condition)
+            additions[node] = Addition(key, condition, partitioning_sql)
+    return additions
+
+
+def _list_removals(session: Session, layout: Layout, logged: Layout) -> Iterator[Removal]:
+    """Yield each partition before its parent. Omit one that is still attached to its detached parent."""
+    removed_nodes = set(logged.subtract_layout(layout))
+    for key, node in reversed(logged.index_nodes().items()):
+        if node in removed_nodes and node.path:
+            if (row := session.execute(_RELATION_SQL, (node.oid,)).fetchone()) is None:
+                yield Removal(key, None)
+            elif not (row[3] and node.version.endswith(row[3])):
+                yield Removal(key, replace(node, schema_sql=row[0], name_sql=row[1]))
+
+
+def install_image(url: str, image: TableImage) -> None:
+    """This is atomic and idempotent. Raise `LogGapError` if the database refuses a change."""
+    changes = msgpack.decode(image.partition_changes, type=PartitionChanges)
+    with closing(Connection(url)) as connection:
+        connection.change_settings(REPLAY_SETTINGS)
+        with connection.open_session() as session, session.transaction():
+            if session.execute(layouts.METADATA_SQL.format(_LAST_IMAGE_ID)).fetchone() == (changes.image_id,):
+                return layouts.store_logged_layout(session, changes.layout)
+            editor = _LayoutEditor(session, changes.layout)
+            try:
+                editor.repeat_changes(changes)
+                for description, chunks in decompress_parts(image):
+                    editor.last_sql = f"COPY {description[0]} ({description[1]})"
+                    insert_rows(session, description, chunks)
+            except psycopg.Error as error:
+                if session.closed:
+                    raise
+                raise LogGapError(
+                    f"the log continues with a direct change of partitions, and `{editor.last_sql}` failed "
+                    f"with SQLSTATE {error.sqlstate}; repeat that change as the table's owner, without rows"
+                ) from None
+            layouts.store_logged_layout(session, replace(changes.layout, catalog_id=""))
+
+
+class _LayoutEditor:
+    """Runs no DDL for a change that the database already has, because the peer may not own the tables."""
+
+    def __init__(self, session: Session, layout: Layout) -> None:
+        self.last_sql = ""
+        self._session = session
+        self._expected_nodes = layout.index_nodes()
+        roots = (self._find_table(node) for node in layout.nodes if not node.path)
+        self._root_oids = list(filter(None, roots))
+        self._nodes = layouts.read_layout(session, self._root_oids).index_nodes()
+
+    def repeat_changes(self, changes: PartitionChanges) -> None:
+        """Leave each added partition empty."""
+        for removal in changes.removals:
+            if removal.key in self._nodes:
+                self._remove_partition(removal)
+        while any(  # One rename may free the name for another.
+            self._rename_table(self._nodes[key], node)
+            for key, node in self._expected_nodes.items()
+            if key in self._nodes
+        ):
+            pass
+        for addition in changes.additions:
+            self._run_statement(f"DELETE FROM {addition.key[0]} WHERE {addition.condition}")
+            if addition.key not in self._nodes:
+                self._add_partition(addition)
+
+    def _remove_partition(self, removal: Removal) -> None:
+        node, detached = self._nodes[removal.key], removal.detached
+        if removal.key in self._expected_nodes:
+            is_reattached = detached is not None and detached.oid == self._expected_nodes[removal.key].oid
+            logged_versions = layouts.read_logged_layout(self._session).list_versions()
+            if is_reattached or (node.root_oid, node.version) not in logged_versions:
+                return  # This database already has the successor.
+            if detached is not None and self._find_table(detached) not in (None, node.oid):
+                return
+        self._run_statement(
+            f"ALTER TABLE {self._nodes[removal.key[:-1]].sql_name} DETACH PARTITION {node.sql_name}"
+        )
+        if detached is None:
+            self._run_statement(f"DROP TABLE {node.sql_name}")
+        else:
+            self._rename_table(node, detached)
+
+    def _rename_table(self, node: Node, expected: Node) -> bool:
+        """Return whether the expected name was another one, and free."""
+        if node.sql_name == expected.sql_name or self._find_table(expected):
+            return False
+        if not self._session.execute("SELECT WHERE to_regnamespace(%s) > 0", (expected.schema_sql,)).rowcount:
+            self._run_statement(f"CREATE SCHEMA {expected.schema_sql}")
+        if node.name_sql != expected.name_sql:
+            self._run_statement(f"ALTER TABLE {node.sql_name} RENAME TO {expected.name_sql}")
+        if node.schema_sql != expected.schema_sql:
+            self._run_statement(
+                f"ALTER TABLE {node.schema_sql}.{expected.name_sql} SET SCHEMA {expected.schema_sql}"
+            )
+        return True
+
+    def _add_partition(self, addition: Addition) -> None:
+        node, parent = self._expected_nodes[addition.key], self._expected_nodes[addition.key[:-1]]
+        name, bound = node.sql_name, node.path[-1]
+        if self._find_table(node):
+            for (sql,) in self._session.execute(_GUARDS_SQL, (name,)):
+                self._run_statement(sql)
+            self._run_statement(f"DELETE FROM {name}")
+            self._run_statement(f"ALTER TABLE {parent.sql_name} ATTACH PARTITION {name} {bound}")
+        else:
+            self._run_statement(
+                f"CREATE TABLE {name} PARTITION OF {parent.sql_name} {bound} {addition.partitioning_sql}"
+            )
+            [(_, _, owner, _)] = self._session.execute(_RELATION_SQL, (self._find_table(parent),))
+            self._run_statement(f"ALTER TABLE {name} OWNER TO {owner}")
+
+    def _find_table(self, node: Node) -> int | None:
+        [(oid,)] = self._session.execute("SELECT to_regclass(%s)::oid", (node.sql_name,))
+        return int(oid) if oid else None
+
+    def _run_statement(self, sql: str) -> None:
+        self.last_sql = sql
+        self._session.execute(sql)
+        self._nodes = layouts.read_layout(self._session, self._root_oids).index_nodes()

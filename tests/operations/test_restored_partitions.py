@@ -1,0 +1,146 @@
+"""A restore repeats the changes of partitions that other connections made after the backup."""
+
+import os
+
+import psycopg
+import pytest
+
+from tests.support.alliances import create_note_alliance
+from tests.support.clusters import wait_until
+from tests.support.storage import list_storage_parts
+
+SCHEMA = """CREATE TABLE trip (id int PRIMARY KEY, fare int) PARTITION BY RANGE (id);
+CREATE TABLE trip_1 PARTITION OF trip FOR VALUES FROM (10) TO (20);
+CREATE TABLE trip_2 PARTITION OF trip FOR VALUES FROM (20) TO (30);
+CREATE TABLE trip_3 PARTITION OF trip FOR VALUES FROM (30) TO (40);
+CREATE TABLE other_trip PARTITION OF trip DEFAULT;
+INSERT INTO trip VALUES (11, 0), (21, 0), (31, 0), (99, 0);
+CREATE TABLE staging (fare int, id int PRIMARY KEY); INSERT INTO staging VALUES (0, 77);"""
+ATTACH = """DELETE FROM staging; INSERT INTO staging VALUES (0, 1);
+ALTER TABLE trip ATTACH PARTITION staging FOR VALUES FROM (0) TO (10)"""
+CHANGES = [
+    ATTACH,
+    "DROP TABLE trip_1",
+    "CREATE TABLE trip_4 PARTITION OF trip FOR VALUES FROM (40) TO (50)",
+    """ALTER TABLE trip DETACH PARTITION trip_2; ALTER TABLE trip_2 RENAME TO archive;
+    CREATE TABLE trip_2 (LIKE trip); INSERT INTO trip_2 VALUES (22, 0);
+    ALTER TABLE trip ATTACH PARTITION trip_2 FOR VALUES FROM (20) TO (30)""",
+    """ALTER TABLE trip DETACH PARTITION trip_3; UPDATE trip_3 SET id = 32;
+    ALTER TABLE trip ATTACH PARTITION trip_3 FOR VALUES FROM (30) TO (40)""",
+    """ALTER TABLE trip_4 RENAME TO "100% Trip"; CREATE TABLE trip_4 (LIKE trip) PARTITION BY HASH (id);
+    CREATE TABLE even PARTITION OF trip_4 FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+    CREATE TABLE odd PARTITION OF trip_4 FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+    INSERT INTO trip_4 SELECT generate_series(50, 55), 0;
+    ALTER TABLE trip ATTACH PARTITION trip_4 FOR VALUES FROM (50) TO (60)""",
+    "ALTER TABLE trip_4 DETACH PARTITION odd CONCURRENTLY",
+]
+INCREMENT = "UPDATE trip SET fare = fare + 1"
+QUERY = "SELECT tableoid::regclass::text, id, fare FROM trip ORDER BY id"
+
+
+@pytest.fixture
+def start_member(start_alliance, tmp_path):
+    """A function that returns the cluster, and a function that restores a's first backup and compares it."""
+
+    def start_cluster(**peer_keys):
+        alliance = create_note_alliance(
+            "ab", database="postgresql", **{"managed_tables": ["trip"]} | peer_keys
+        )
+        alliance.schemas["a"] += SCHEMA
+        cluster = start_alliance(alliance)
+        database = list_storage_parts(cluster, "a")["database"]
+        dump = database.save_copy(tmp_path / "dump")
+
+        def check_restore():
+            cluster.stop_node("a")
+            expected_rows = cluster.query_database("a", QUERY)
+            database.restore_copy(dump)
+            cluster.start_node("a")
+            assert cluster.query_database("a", QUERY) == expected_rows
+
+        return cluster, check_restore
+
+    return start_cluster
+
+
+@pytest.mark.parametrize(
+    ("client", "peer_keys"),
+    [
+        ("http", {"trial_workers": 0}),
+        ("sql", {"http_workers": 0}),
+        ("http", {"trial_workers": 1}),
+        ("sql", {"http_workers": 1}),
+    ],
+)
+def test_restore_repeats_direct_changes_between_writes(start_member, client, peer_keys):
+    cluster, check_restore = start_member(**peer_keys)
+    with (
+        cluster.connect_database("a") as direct,
+        psycopg.connect(cluster.manifest.peers["a"].sql_url) as port,
+    ):
+        for sql in CHANGES:
+            direct.execute(sql)
+            if client == "http":
+                cluster.commit_transaction("a", INCREMENT)
+            else:
+                port.execute(INCREMENT)
+                port.commit()
+    check_restore()
+    assert cluster.query_database("a", "SELECT id, fare, to_regclass('trip_1') FROM archive") == [
+        (21, 3, None)
+    ]
+
+    position = cluster.get_status("a")["position"]
+    cluster.commit_when_available("a", INCREMENT)
+    assert cluster.get_status("a")["position"] == position + 1
+
+
+@pytest.mark.parametrize("peer_keys", [{}, {"managed_tables": "all"}])
+def test_restore_repeats_the_changes_of_a_stopped_peer(start_member, peer_keys):
+    cluster, check_restore = start_member(**peer_keys)
+    cluster.stop_node("a")
+    with cluster.connect_database("a") as direct:
+        for sql in CHANGES[1:-1]:  # With "all", staging is guarded, and a replay cannot create odd.
+            direct.execute(sql)
+    cluster.start_node("a")
+    cluster.commit_when_available("a", INCREMENT)
+    check_restore()
+
+
+def test_idle_peer_logs_a_direct_change(start_member):
+    cluster, check_restore = start_member()
+    position = cluster.get_status("a")["position"]
+    with cluster.connect_database("a") as direct:
+        direct.execute(ATTACH)
+    wait_until(lambda: cluster.get_status("a")["position"] > position)
+    check_restore()
+
+
+def test_restore_orders_direct_changes_and_migrations(start_member):
+    cluster, check_restore = start_member()
+    with cluster.connect_database("a") as direct:
+        direct.execute(ATTACH)
+    with psycopg.connect(cluster.manifest.peers["a"].sql_url) as port:
+        for sql in (
+            f"ALTER TABLE trip ADD tip int; {INCREMENT}",
+            "DROP TABLE trip_1; CREATE TABLE trip_1 PARTITION OF trip FOR VALUES FROM (10) TO (20);"
+            "INSERT INTO trip VALUES (12, 0)",
+            "ALTER TABLE trip DETACH PARTITION trip_2",
+            INCREMENT,
+        ):
+            port.execute(sql)
+            port.commit()
+    check_restore()
+
+
+def test_writes_stop_until_an_oversized_partition_is_detached(start_member, tmp_path, monkeypatch):
+    module = "import dejima.database.table_images as images; images.MAX_IMAGE_BYTES = 1"
+    (tmp_path / "sitecustomize.py").write_text(module)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    cluster, _ = start_member()
+    with cluster.connect_database("a") as direct:
+        direct.execute(ATTACH)
+        assert cluster.submit_transaction("a", INCREMENT)["status"] == "unavailable"
+        wait_until(lambda: "detach them" in cluster.get_status("a")["database_problem"])
+        direct.execute("ALTER TABLE trip DETACH PARTITION staging")
+    cluster.commit_when_available("a", INCREMENT)
