@@ -7,11 +7,11 @@
 **Cause.** Since 5e2c2a8, the putback of a wider view runs first. A late input omits the changes and markers that its group knows, so
 it cannot move the rows, and the narrower view no longer shifts them after another putback has written the table.
 
-**Fix.** Putbacks run in the order of arrival if keys overlap and the inputs have different markers.
+**Fix.** An input has the [whole shift](bug-key-shift-loses-assigned-value.md), so any view can move the rows.
 
-**Open.** Of 400 random key updates in the simulator, 24 that commit at 683fc72 were `non_convergent`, and one of them still is.
-Its groups have the columns `ab` y z, `bc` x y, `ac` x y z and `cd` x z, and b sets `id = id - 1, x = 3, y = 3`.
+**Failed attempt.** Running the putbacks in their order of arrival left 1 of 24 such rejections, and fired triggers once per view.
 
-**Cost.** In such a shift, a trigger can fire once per view, as at 683fc72.
+**Open.** As at 683fc72, any key update can be `non_convergent` in a cycle of views that need queries, such as `DISTINCT`. Such a view
+might mask a value, so a member with two contradicting inputs forwards neither.
 
 **Test.** `tests/protocol/test_key_shifts.py::test_shift_commits_in_a_cycle_with_a_narrower_view`

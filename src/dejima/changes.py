@@ -9,10 +9,13 @@ Row = tuple[Any, ...]
 """Canonical values (see `dejima.values`) in declared column order. Equal rows compare equal with `==`."""
 
 RowChange = tuple[str, Row, Row | None, Row | None]
-"""(shared table, key, before, after), with before != after. A key update is a deletion and an insertion.
+"""(shared table, key, before, after). A key update is a deletion and an insertion.
 
 Each key update also has a marker, `(table, old key + new key, None, None)`, so that a receiver can keep the
 private data of the row. The keys are omitted if the sender does not know them.
+
+In a *key shift*, one row takes the key that another leaves, and a marker names that key. Its change has both
+rows, and only such a change may have before == after.
 """
 
 LockKey = tuple[Any, ...]
@@ -74,17 +77,29 @@ def create_key_update_marker(table: str, old_key: Row, new_key: Row) -> RowChang
 
 
 def list_key_updates(changes: Sequence[RowChange]) -> list[tuple[RowChange, RowChange, RowChange]]:
-    """Return the deletion, the insertion and the marker of each key update that `changes` have in full."""
+    """Return the old key's change, the new key's change and the marker of each complete key update."""
     if not (markers := list(filter(is_key_update_marker, changes))):
         return []
-    deletions = {change[:2]: change for change in changes if change[2] and not change[3]}
-    insertions = {change[:2]: change for change in changes if change[3] and not change[2]}
+    sources = {change[:2]: change for change in changes if change[2]}
+    targets = {change[:2]: change for change in changes if change[3]}
     return [
-        (deletion, insertion, marker)
+        (source, target, marker)
         for marker in markers
-        if (deletion := deletions.get((marker[0], marker[1][: len(marker[1]) // 2])))
-        and (insertion := insertions.get((marker[0], marker[1][len(marker[1]) // 2 :])))
+        if (source := sources.get((marker[0], marker[1][: len(marker[1]) // 2])))
+        and (target := targets.get((marker[0], marker[1][len(marker[1]) // 2 :])))
     ]
+
+
+def list_key_shift_changes(changes: Sequence[RowChange]) -> list[RowChange]:
+    """Return the changes and markers of the key shifts in `changes`. A delta has all of them or none."""
+    shifts = (parts for parts in list_key_updates(changes) if parts[0][3] or parts[1][2])
+    return list(dict.fromkeys(change for parts in shifts for change in parts))
+
+
+def collect_marked_keys(changes: Iterable[RowChange]) -> set[Row]:
+    """Return the old and the new keys of the markers among one table's `changes`."""
+    pairs = (change[1] for change in filter(is_key_update_marker, changes))
+    return {key for pair in pairs for key in (pair[: len(pair) // 2], pair[len(pair) // 2 :])}
 
 
 def is_key_update_marker(change: RowChange) -> bool:

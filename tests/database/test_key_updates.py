@@ -139,6 +139,25 @@ def test_chain_of_key_joins_satisfies_its_foreign_keys(open_member, open_origin,
         assert sorted(receiver.select_rows(view)) == sorted(origin.select_rows("SELECT * FROM item"))
 
 
+@pytest.mark.parametrize("constraint", ["", "REFERENCES radio ON UPDATE CASCADE"])
+@pytest.mark.parametrize("offset", [0, 10])
+def test_chain_of_key_joins_keeps_the_row_that_leads_to_private_data(
+    open_member, open_origin, constraint, offset
+):
+    origin = open_origin("CREATE TABLE item (id int PRIMARY KEY, channel int, gain int)", "id, channel, gain")
+    schema = f"""CREATE TABLE cab (id int PRIMARY KEY);
+        CREATE TABLE radio (cab_id int PRIMARY KEY, channel int);
+        CREATE TABLE antenna (radio_id int PRIMARY KEY {constraint}, gain int, serial text DEFAULT 'S-1')"""
+    tables = "cab LEFT JOIN radio ON cab_id = id LEFT JOIN antenna ON radio_id = cab_id"
+    columns = "id, channel, gain"
+    receiver = open_member(schema, define_share("g.t", columns, f"SELECT {columns} FROM {tables}"))
+    assert submit_statements(origin, receiver, "INSERT INTO item VALUES (1, 9, 3), (2, 9, NULL)") is None
+    update = f"UPDATE item SET id = id + {offset}, channel = NULL, gain = NULL"
+    assert submit_statements(origin, receiver, update) is None
+    rows = receiver.select_rows(f"SELECT cab_id, serial FROM {tables} ORDER BY id")
+    assert rows == [(1 + offset, "S-1"), (None, None)]
+
+
 def test_chain_of_key_joins_inserts_a_referenced_last_table_first(open_member, open_origin):
     origin = open_origin("CREATE TABLE item (id int PRIMARY KEY, channel int, gain int)", "id, channel, gain")
     schema = """CREATE TABLE cab (id int PRIMARY KEY);

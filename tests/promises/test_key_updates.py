@@ -46,6 +46,20 @@ def test_large_key_update_keeps_private_data_behind_a_relay(start_alliance, sche
 
 
 @ON_MIXED_DATABASES
+def test_key_shift_in_a_cycle_commits_inline_and_in_chunks(start_alliance):
+    alliance = create_item_alliance("bc", "ac", row_count=ROW_COUNT, **SMALL_CHUNKS)
+    alliance.add_group("ab", dict.fromkeys("ab", "SELECT id, cost AS value FROM item"))
+    for peer in "abc":
+        alliance.schemas[peer] += PRIVATE_SCHEMA + "UPDATE item SET value = 3 WHERE id % 2 = 0;"
+    cluster = start_alliance(alliance)
+    cluster.commit_transaction("b", "UPDATE item SET id = id - 1, value = 3 WHERE id <= 4")
+    cluster.commit_transaction("b", "UPDATE item SET id = id - 1, value = 3 WHERE id > 4")
+    for peer in "abc":
+        rows = cluster.query_rows(peer, "SELECT id, value, cost FROM item ORDER BY id")
+        assert rows == [(key, 3, key + 1) for key in range(ROW_COUNT)]
+
+
+@ON_MIXED_DATABASES
 def test_key_update_that_the_origin_runs_as_a_replacement(start_alliance):
     alliance = create_item_alliance("ab", row_count=ROW_COUNT, **SMALL_CHUNKS)
     alliance.schemas["b"] += PRIVATE_SCHEMA

@@ -1,22 +1,25 @@
 """A row takes the key of another row, in a table that groups share with different columns."""
 
+import sqlite3
+from contextlib import closing
+
 import pytest
 
-from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Share, SharedTable
+from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Settings, Share, SharedTable
 from dejima.simulation.database import ReusableDatabase
 from dejima.simulation.network import Conditions
 from dejima.transactions import Status
-from tests.protocol.scenarios import Scenario
-from tests.protocol.test_amendments import run_write
+from tests.protocol.scenarios import Scenario, SqlAction
 
 SCHEMA = """CREATE TABLE item (id INTEGER PRIMARY KEY, x INTEGER, y INTEGER, z INTEGER, secret TEXT);
 INSERT INTO item VALUES (1, 0, 0, 0, 'of 1'), (2, 3, 3, 3, 'of 2'), (3, 0, 4, 0, 'of 3');"""
 KEY_SHIFT = "UPDATE item SET id = id - 1, z = 3"
-EXPECTED_ROWS = [(0, 0, 0, 3, "of 1"), (1, 3, 3, 3, "of 2"), (2, 0, 4, 3, "of 3")]
+AMENDMENT = "UPDATE item SET z = 9 WHERE secret = 'of 1' AND z <> 9"
+AMENDING_TRIGGER = f"CREATE TRIGGER amend AFTER UPDATE ON item BEGIN {AMENDMENT} AND id = new.id; END;"
 TRIANGLE = {"ab": "x", "bc": "z", "ac": "z"}
 
 
-def create_scenario(layout, seed, max_delay=0.01):
+def create_scenario(layout, seed, max_delay=0.01, amender=None, settings=None, prefix=""):
     """`layout` maps each group, whose name lists its members, to its columns beside the key."""
     groups = {
         name: Group(
@@ -25,28 +28,46 @@ def create_scenario(layout, seed, max_delay=0.01):
         for name, columns in layout.items()
     }
     peers = sorted(set("".join(layout)))
-    alliance = Alliance("test", dict.fromkeys(peers, "main"), {"main": ("w1", "w2", "w3")}, groups)
+    alliance = Alliance(
+        "test",
+        dict.fromkeys(peers, "main"),
+        {"main": ("w1", "w2", "w3")},
+        groups,
+        settings=settings or Settings(),
+    )
     databases = {}
     for peer in peers:
         shares = tuple(
-            Share(name, "entry", f"SELECT id, {', '.join(columns)} FROM item")
+            Share(
+                name,
+                "entry",
+                f"SELECT {prefix} id, {', '.join(columns)} FROM item",
+                amends=("z",) if peer == amender and "z" in columns else (),
+            )
             for name, columns in layout.items()
             if peer in name
         )
-        databases[peer] = ReusableDatabase(alliance, PeerConfig(peer, "peer.toml", shares, SCHEMA))
+        schema = SCHEMA + AMENDING_TRIGGER if peer == amender else SCHEMA
+        databases[peer] = ReusableDatabase(alliance, PeerConfig(peer, "peer.toml", shares, schema))
     scenario = Scenario(alliance, databases, "SELECT 1", seed, write_trace=None)
     scenario.cluster.network.conditions = Conditions(0.0001, max_delay)
     return scenario
 
 
-def check_shift_commits(layout, origin, peers, max_delay=0.01):
+def check_shift_commits(layout, origin, peers, sql=KEY_SHIFT, **options):
+    """Each of `peers` must end with the rows that `sql`, and then any amendment, give in one database."""
+    with closing(sqlite3.connect(":memory:")) as reference:
+        reference.executescript(f"{SCHEMA} {sql}; {AMENDMENT if options.get('amender') else ''}")
+        expected_rows = reference.execute("SELECT * FROM item ORDER BY id").fetchall()
     for seed in range(4):
-        scenario = create_scenario(layout, seed, max_delay)
-        outcome = run_write(scenario, KEY_SHIFT, origin)
-        assert outcome.status is Status.COMMITTED, outcome.error
+        scenario = create_scenario(layout, seed, **options)
+        transaction = scenario.submit_transaction(origin, *map(SqlAction, sql.split(";")))
+        assert scenario.wait_for_status(transaction) is Status.COMMITTED, transaction.replies[
+            -1
+        ].outcome.error
         scenario.heal_and_check()
         for peer in peers:
-            assert scenario.select_rows(peer, "SELECT * FROM item ORDER BY id") == EXPECTED_ROWS
+            assert scenario.select_rows(peer, "SELECT * FROM item ORDER BY id") == expected_rows
 
 
 @pytest.mark.parametrize("layout", [{"ab": "x", "ba": "z"}, {"ab": "z", "ba": "x"}])
@@ -59,19 +80,40 @@ def test_shift_commits_in_a_cycle_with_a_narrower_view():
 
 
 @pytest.mark.parametrize("layout", [TRIANGLE, {"ab": "x", "ba": "z"}])
-def test_shift_commits_whole_or_is_rejected_if_deltas_arrive_separately(layout):
-    for seed in range(4):
-        scenario = create_scenario(layout, seed)
-        initial_rows = scenario.select_rows("b", "SELECT * FROM item ORDER BY id")
-        outcome = run_write(scenario, KEY_SHIFT, "b")
-        scenario.heal_and_check()
-        expected_rows = EXPECTED_ROWS if outcome.status is Status.COMMITTED else initial_rows
-        for peer in set("".join(layout)):
-            assert scenario.select_rows(peer, "SELECT * FROM item ORDER BY id") == expected_rows
+def test_shift_commits_if_deltas_arrive_separately(layout):
+    check_shift_commits(layout, "b", set("".join(layout)))
 
 
-@pytest.mark.xfail(
-    strict=True, reason="A member sends the old value of a moved row before the new one arrives"
+def test_shift_commits_in_a_cycle_of_four():
+    layout = {"ab": "yz", "bd": "xyz", "ac": "xyz", "cd": "y"}
+    check_shift_commits(layout, "c", "abcd", f"{KEY_SHIFT}, y = 3")
+
+
+@pytest.mark.parametrize("layout", [TRIANGLE, {"ab": "xz"}, {"ab": "x", "ba": "z"}, {"bc": "z", "ac": "yz"}])
+def test_amended_shift_keeps_the_values_of_the_other_rows(layout):
+    check_shift_commits(layout, "b", set("".join(layout)), amender="a")
+
+
+@pytest.mark.parametrize("amender", [None, "a"])
+def test_shift_in_chunks(amender):
+    settings = Settings(large_transaction_rows=2, chunk_rows=2)
+    check_shift_commits(TRIANGLE, "b", "abc", amender=amender, settings=settings)
+
+
+@pytest.mark.parametrize(("layout", "prefix"), [(TRIANGLE, ""), ({"ab": "x", "ba": "z"}, "DISTINCT")])
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"DELETE FROM item WHERE id = 1; {KEY_SHIFT}",
+        f"{KEY_SHIFT} WHERE id < 3; INSERT INTO item (id, z) VALUES (2, 3)",
+        "UPDATE item SET id = -id; UPDATE item SET id = 1 - id, z = 3",
+    ],
+    ids=["key_of_a_deleted_row", "new_row_takes_a_key", "ascending"],
 )
-def test_shift_commits_in_a_cycle_whose_views_have_disjoint_columns():
-    check_shift_commits(TRIANGLE, "b", "abc")
+def test_other_forms_of_a_shift(sql, layout, prefix):
+    check_shift_commits(layout, "b", set("".join(layout)), sql, prefix=prefix)
+
+
+@pytest.mark.xfail(strict=True, reason="a queried view may mask values, so c forwards neither of two inputs")
+def test_key_update_commits_in_a_cycle_of_queried_views():
+    check_shift_commits(TRIANGLE, "b", "abc", "UPDATE item SET id = id + 10, z = 3", prefix="DISTINCT")

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Sequence
 from typing import Any
 
-from dejima.changes import Row, is_key_update_marker
+from dejima.changes import Row
 from dejima.database.backend import Backend
 from dejima.database.interface import Accepted, Step, Trial
 from dejima.database.shares import SharedView
@@ -56,7 +56,7 @@ def _compare_changes(result: Accepted, before: _Contents, after: _Contents) -> N
         (group, *change)
         for group, changes in result.get_net_changes().items()
         for change in changes
-        if not is_key_update_marker(change)
+        if change[2] != change[3]
     ]
     if len(actual) != len(expected) or expected.difference(actual):
         raise DeltaAuditError(

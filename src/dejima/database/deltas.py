@@ -272,6 +272,10 @@ class ViewMaintainer:
                 if old_keys and new_keys and old_keys != new_keys:
                     keys = (*old_keys, *new_keys) if len(old_keys) == len(new_keys) == 1 else ((), ())
                     found_changes[finder.view, create_key_update_marker(finder.view.table, *keys)] = None
+                    for lookup in chain(*lookups) if keys[0] else ():
+                        before, after = old_rows[lookup], new_rows[lookup]
+                        for key in (key for key in keys if key in before and key in after):
+                            found_changes[lookup[0], (lookup[0].table, key, before[key], after[key])] = None
         for view, change in found_changes:
             changes.setdefault(view, []).append(change)
 

@@ -5,11 +5,9 @@ UPDATE. Any other putback deletes and inserts, which is permitted only if the ro
 """
 
 from collections.abc import Iterable, Sequence
-from itertools import filterfalse
 
-from dejima.changes import Row, RowChange, create_key_update_marker, is_key_update_marker
+from dejima.changes import Row, RowChange, collect_marked_keys, create_key_update_marker, is_key_update_marker
 from dejima.database.amendments.cells import get_key_space
-from dejima.database.interface import PUTBACK_MISMATCH
 from dejima.database.projections import ViewChanges
 from dejima.database.refusals import StepError
 from dejima.database.shares import SharedView
@@ -23,74 +21,61 @@ Markers = dict[SharedView, list[RowChange]]
 UNSUPPORTED_KEY_UPDATE = "unsupported_key_update"
 
 
-def combine_key_updates(requests: list[Request], markers: Markers, *, is_own: bool = False) -> list[Request]:
-    """Express each marked key update as one change, which has the old key and both rows.
-
-    `is_own` says that the requests are those of a client's statement, so that no row has moved yet.
-    """
-    combined, written_tables = [], set[str]()
+def combine_key_updates(requests: list[Request], markers: Markers) -> list[Request]:
+    """Express each marked key update as one change, which has the old key and both rows."""
+    combined = []
     for view, changes in requests:
         new_keys = map_keys(view, markers.get(view, ()))
-        # Where one row takes the key of another, a lookup cannot tell whether the rows have moved already.
-        may_shift = written_tables.isdisjoint(view.plan.row_tables) and (
-            _protects_rows(view) or (is_own and not _has_cycle(new_keys))
-        )
-        if (
-            new_keys
-            and view.putback.updates_keys
-            and (may_shift or new_keys.keys().isdisjoint(new_keys.values()))
-        ):
+        if new_keys and view.putback.updates_keys and (_protects_rows(view) or not _has_cycle(new_keys)):
             changes = _combine_changes(view, changes, new_keys)
         combined.append((view, changes))
-        written_tables |= view.plan.row_tables
     return combined
 
 
-def has_incomplete_key_shift(requests: list[Request], markers: Markers) -> bool:
-    """Return whether a row takes the old key of another moved row, and the views' markers differ.
+def has_key_shift(changes: Iterable[RowChange], markers: Iterable[RowChange]) -> bool:
+    """Return whether a key of `markers` has a row both before and after `changes`."""
+    keys = collect_marked_keys(markers)
+    return any(before and after and key in keys for _, key, before, after in changes)
 
-    An input omits the changes and markers that its group knows, so it may be unable to move the rows.
+
+def plan_key_updates(
+    requests: list[Request], markers: Markers, applied: ViewChanges
+) -> tuple[list[Request], list[Request]]:
+    """Return the combined `requests`, and the requests that run once those have moved every row.
+
+    In a key shift, a lookup cannot tell whether a row has moved. So only the first request for a row moves
+    it, unless the `applied` changes have. The others find it under its new key.
     """
-    if not markers:
-        return False
-    mappings = [map_keys(view, markers.get(view, ())) for view, _ in requests]
-    has_shift = any(not each.keys().isdisjoint(each.values()) for each in mappings)
-    return has_shift and any(each != mappings[0] for each in mappings)
+    combined = combine_key_updates(requests, markers)
+    if not any(has_key_shift(changes, markers.get(view, ())) for view, changes in requests):
+        return combined, []
+    first_requests, later_requests = [], []
+    planned = [
+        (view, {_get_keys(view, each) for each in _combine_changes(view, changes, new_keys)})
+        for view, changes in applied.items()
+        if (new_keys := map_keys(view, changes))
+    ]
+    for (view, changes), (_, row_changes) in zip(requests, combined, strict=True):
+        remaining = row_changes
+        for other, key_pairs in planned:
+            if other.plan.row_tables.isdisjoint(view.plan.row_tables):
+                continue
+            if get_key_space(other) == get_key_space(view):
+                remaining = [each for each in remaining if _get_keys(view, each) not in key_pairs]
+            elif has_key_shift(changes, markers.get(view, ())):
+                remaining = []
+        if len(remaining) < len(row_changes) or (row_changes is changes and view in markers):
+            later_requests.append((view, changes))
+            if row_changes is changes:
+                continue
+        first_requests.append((view, remaining))
+        if row_changes is not changes:
+            planned.append((view, {_get_keys(view, each) for each in remaining}))
+    return first_requests, later_requests
 
 
-def list_unchanged_targets(
-    view: SharedView, changes: Iterable[RowChange], markers: list[RowChange]
-) -> list[Row]:
-    """Return each new key of `markers` that `changes` omit, because its previous row was equal in `view`."""
-    changed_keys = {change[1] for change in changes if not is_key_update_marker(change)}
-    return [key for key in map_keys(view, markers).values() if key not in changed_keys]
-
-
-def add_unchanged_targets(requests: list[Request], markers: Markers) -> list[Request]:
-    """Also request the current row at each of `list_unchanged_targets`, if another view moves rows first.
-
-    That view's putback leaves the moved row with its old values in the columns that it does not show.
-    """
-    completed: list[Request] = []
-    earlier_views: list[SharedView] = []
-    for view, changes in requests:
-        movers = [
-            each
-            for each in earlier_views
-            if each in markers and not each.plan.row_tables.isdisjoint(view.plan.row_tables)
-        ]
-        if (
-            view in markers
-            and movers
-            and not any(view.plan.output_columns <= each.plan.output_columns for each in movers)
-        ):
-            received = (change for other, found in requests if other is view for change in found)
-            keys = list_unchanged_targets(view, received, markers[view])
-            rows = [(key, view.read_row(key)) for key in keys]
-            changes = changes + [(view.table, key, row, row) for key, row in rows if row]
-        completed.append((view, changes))
-        earlier_views.append(view)
-    return completed
+def _get_keys(view: SharedView, change: RowChange) -> tuple[Row | None, Row | None]:
+    return change[2] and change[1], change[3] and view.get_key(change[3])
 
 
 def map_keys(view: SharedView, changes: Iterable[RowChange]) -> dict[Row, Row]:
@@ -103,7 +88,10 @@ def list_rule_changes(view: SharedView, changes: list[RowChange], markers: Marke
     """Return `changes` as `reject` rules see them: a key update is a deletion, an insertion and an update."""
     if not (new_keys := map_keys(view, [*changes, *markers.get(view, ())])):
         return changes
-    combined = _combine_changes(view, list(filterfalse(is_key_update_marker, changes)), new_keys)
+    # A putback that replaces rows changes nothing where the rows that leave and take a key are equal.
+    omitted_keys = (new_keys.keys() & new_keys.values()) - {change[1] for change in changes}
+    rows = [(key, view.read_row(key)) for key in new_keys if key in omitted_keys]
+    combined = _combine_changes(view, changes + [(view.table, key, row, row) for key, row in rows], new_keys)
     for table, key, before, after in combined.copy():
         if before and after and (new_key := view.get_key(after)) != key:
             combined += [(table, key, before, None), (table, new_key, None, after)]
@@ -124,9 +112,6 @@ def _has_cycle(new_keys: dict[Row, Row]) -> bool:
 
 def _combine_changes(view: SharedView, changes: list[RowChange], new_keys: dict[Row, Row]) -> list[RowChange]:
     old_rows, new_rows = {key: row for _, key, row, _ in changes}, {key: row for _, key, _, row in changes}
-    for key in new_keys.values():
-        if key in new_keys and key not in old_rows:  # The rows that leave and take this key are equal.
-            old_rows[key] = new_rows[key] = view.read_row(key)
     moves = [
         (view.table, key, old_rows.pop(key), new_rows.pop(new_key))
         for key, new_key in new_keys.items()
@@ -134,16 +119,6 @@ def _combine_changes(view: SharedView, changes: list[RowChange], new_keys: dict[
     ]
     others = [(view.table, key, old_rows.get(key), new_rows.get(key)) for key in old_rows | new_rows]
     return moves + [change for change in others if change[2] != change[3]]
-
-
-def check_unchanged_targets(client_changes: ViewChanges, changes: ViewChanges) -> None:
-    """Refuse a step whose inputs overwrite a row that the client moved to one of `list_unchanged_targets`."""
-    for view, found in client_changes.items():
-        keys = set(list_unchanged_targets(view, found, found))
-        for change in changes.get(view, ()) if keys else ():
-            if change[1] in keys and not is_key_update_marker(change):
-                message = f"{view.label}: another member overwrites a row whose key this transaction updates"
-                raise StepError(PUTBACK_MISMATCH, message, f"key={change[1]!r:.200}")
 
 
 def check_key_updates(requested: Markers, changes: ViewChanges, views: Iterable[SharedView]) -> None:

@@ -5,7 +5,7 @@ from functools import cache, lru_cache, partial
 from operator import itemgetter
 from typing import Any
 
-from dejima.changes import Row, RowChange, create_key_update_marker
+from dejima.changes import Row, RowChange, collect_marked_keys, create_key_update_marker
 from dejima.database.backend import Backend
 from dejima.database.routing import Router
 from dejima.database.shares import SharedView
@@ -202,7 +202,7 @@ def merge_changes(view: SharedView, changes: Sequence[RowChange]) -> list[RowCha
     if view.plan.has_unique_key and not (any(map(_get_before, changes)) and any(map(_get_after, changes))):
         return list(changes)
     deleted = {key: before for _, key, before, after in changes if before and not after}
-    replaced_keys = set()
+    marked_keys, replaced_keys = collect_marked_keys(changes) if deleted else (), set()
     merged = []
     for change in changes:
         table, key, before, after = change
@@ -212,7 +212,7 @@ def merge_changes(view: SharedView, changes: Sequence[RowChange]) -> list[RowCha
             if key in deleted:
                 replaced_keys.add(key)
                 change = (table, key, deleted[key], after)
-        if change[2] != after or not after:
+        if change[2] != after or not after or key in marked_keys:
             merged.append(change)
     return [change for change in merged if change[3] is not None or change[1] not in replaced_keys]
 

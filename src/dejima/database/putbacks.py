@@ -294,10 +294,12 @@ def check_net_changes(requests: list[Request], changes: ViewChanges) -> None:
         if requested == actual:
             continue
         actual_set = set(actual)
-        for change in requested:
-            if change not in actual_set:
-                _check_row(view, change[1], change[3])
-                raise build_before_image_error(view, change[1])
+        missing = [change for change in requested if change not in actual_set]
+        changed_keys = {change[1] for change in actual} if missing else ()
+        for _, key, before, after in missing:
+            _check_row(view, key, after)
+            if before != after or key in changed_keys:
+                raise build_before_image_error(view, key)
 
 
 def build_before_image_error(view: SharedView, key: Row) -> StepError:
@@ -347,7 +349,7 @@ def write_shared_table(
     The key updates that run as deletions and insertions are added to `markers`, or refused if that is None.
     """
     changes, new_markers = convert_view_writes(view, writes)
-    requests = combine_key_updates([(view, changes)], {view: new_markers}, is_own=True)
+    requests = combine_key_updates([(view, changes)], {view: new_markers})
     if new_markers and requests[0][1] is changes:
         if markers is None:
             raise build_replacement_error(view)

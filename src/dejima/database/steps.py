@@ -26,12 +26,9 @@ from dejima.database.interface import MISPREDICTED, Accepted, Refused, Step, Ste
 from dejima.database.key_updates import (
     Markers,
     Request,
-    add_unchanged_targets,
     check_key_updates,
-    check_unchanged_targets,
-    combine_key_updates,
-    has_incomplete_key_shift,
     list_rule_changes,
+    plan_key_updates,
 )
 from dejima.database.partial_inputs import PartialInputAnalysis
 from dejima.database.prediction import Predictor
@@ -152,8 +149,6 @@ class StepRunner:
             self._apply_incoming(predicted, start, requests, markers, is_origin)
         if step.incoming and step.expected:
             _check_prediction(step.expected, expected_changes, self._compute_changes(start))
-        may_overwrite_moved_row = bool(step.incoming) and is_origin and len(result.client_operations) > 1
-        client_changes = self._compute_changes(start) if may_overwrite_moved_row else {}
         rounds = None
         if has_amendment(step.incoming) or (self._amending_views and self._may_amend(step)):
             rounds = self._amendments.run_putbacks(step, start, requests)
@@ -198,8 +193,6 @@ class StepRunner:
                 result.completing_groups = self.partial_inputs.find_completing_groups(
                     sources, changes, operations
                 )
-        if client_changes and not is_amended:
-            check_unchanged_targets(client_changes, changes)
         if markers:
             check_key_updates(markers, changes, self.views.values())
         for view in self._constrained_views:
@@ -283,10 +276,14 @@ class StepRunner:
         if self._has_preconditions and is_unchanged and not is_origin:
             for view, changes in new_requests:
                 self._check_reject_rules(view.preconditions, list_rule_changes(view, changes, markers))
-        if len(new_requests) > 1 and not has_incomplete_key_shift(new_requests, markers):
+        if len(new_requests) > 1:
             new_requests = postpone_covered_requests(new_requests)
         if markers:
-            new_requests = add_unchanged_targets(combine_key_updates(new_requests, markers), markers)
+            applied = {} if is_unchanged else self._compute_changes(start)
+            new_requests, later_requests = plan_key_updates(new_requests, markers, applied)
+            if later_requests:
+                run_putbacks(new_requests, self._executor, self._backend.operations[start:])
+                new_requests = later_requests
         run_putbacks(new_requests, self._executor, self._backend.operations[start:])
         self._backend.run_deferred_triggers()
 

@@ -5,7 +5,7 @@ from functools import cached_property
 from itertools import groupby
 from typing import TypeVar
 
-from dejima.changes import Row, RowChange, SideEffect, is_key_update_marker
+from dejima.changes import Row, RowChange, SideEffect, collect_marked_keys, is_key_update_marker
 from dejima.database.amendments.cells import (
     AmendedCell,
     CellIndex,
@@ -27,7 +27,7 @@ from dejima.database.amendments.writes import Write, find_deferred_rows, list_as
 from dejima.database.deltas import ViewMaintainer
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import Step
-from dejima.database.key_updates import Markers, Request, combine_key_updates, map_keys
+from dejima.database.key_updates import Markers, Request, combine_key_updates, has_key_shift, map_keys
 from dejima.database.projections import ViewChanges
 from dejima.database.putbacks import build_before_image_error, build_mismatch_error, run_putbacks
 from dejima.database.refusals import StepError
@@ -144,27 +144,62 @@ class RoundRunner:
         for view, markers in (*self.markers.items(), *self._sent_markers.items()):
             for old_key, new_key in _interleave_events(map_keys(view, markers).items()):
                 old_row, new_row = self.rows.get((view, old_key)), self.rows.get((view, new_key))
-                if old_row and new_row and not new_row.before:
-                    new_row.moved_from = old_row.before
+                if old_row and new_row:
+                    new_row.moved_from, old_row.is_replaced = old_row.before, True
+
+    def _list_pending_markers(self) -> Markers:
+        """Return the received markers whose rows have not moved yet."""
+        pending = {}
+        for view, markers in self.markers.items():
+            applied = set(self.changes.get(view, ()))
+            pending[view] = [marker for marker in markers if marker not in applied]
+        return pending
+
+    def _find_shifting_view(self, writes: list[Write], markers: Markers) -> SharedView | None:
+        """Return the view whose putback runs a key shift of `markers`, before any other writes those rows."""
+        views = [
+            view
+            for view in markers
+            if has_key_shift((each[:4] for row, each, _ in writes if row.view is view), markers[view])
+        ]
+        return max(
+            views,
+            key=lambda view: (
+                view.putback.updates_keys,
+                bool(view.putback.amended_columns),
+                len(view.plan.columns),
+            ),
+            default=None,
+        )
 
     def _apply_writes(self, writes: list[Write], author: str | None) -> None:
         """A row that arrives through several views waits for the first putback that may amend it."""
         if self._backend.origin_readers:
             self._backend.set_origin(author or self._step.origin or self._peer)
         while writes:
-            deferred = find_deferred_rows(writes)
+            markers = self._list_pending_markers()
+            shifted_rows: set[SharedRow] = set()
+            if shifting_view := self._find_shifting_view(writes, markers):
+                deferred = {row for row, _, _ in writes if row.view is not shifting_view}
+                keys = collect_marked_keys(markers[shifting_view])
+                shifted_rows = {row for row, _, _ in writes if row.key in keys} - deferred
+            else:
+                deferred = find_deferred_rows(writes)
             images: dict[SharedRow, Row | None] = {}
             for row, version, indexes in _interleave_events(writes):
                 if row not in deferred:
-                    images[row] = self._build_target(row, images.get(row, row.current), version, indexes)
-            targets = [(row, target) for row, target in images.items() if target != row.current]
+                    image = images.get(row, None if row in shifted_rows else row.current)
+                    images[row] = self._build_target(row, image, version, indexes)
+            targets = [
+                (row, each) for row, each in images.items() if each != row.current or row in shifted_rows
+            ]
             requests = [
                 (view, [(view.table, row.key, row.current, target) for row, target in pairs])
                 for view, pairs in groupby(targets, lambda pair: pair[0].view)
             ]
             if requests:
                 earlier = self._backend.operations[self._start :]
-                run_putbacks(combine_key_updates(requests, self.markers), self._executor, earlier)
+                run_putbacks(combine_key_updates(requests, markers), self._executor, earlier)
                 self._backend.run_deferred_triggers()
                 self._follow_writes(author)
             for row, target in _interleave_events(targets):
@@ -261,7 +296,7 @@ class RoundRunner:
 
     def _is_partial(self, row: SharedRow, version: RowVersion, index: int) -> bool:
         """Return whether `version` only lacks a change of the client that another input has brought."""
-        before = row.before or row.moved_from
+        before = row.get_initial_image()
         if not (before and row.current and version.after) or version.after[index] != before[index]:
             return False
         cell = self._client_cells.find_equal_cell(
@@ -276,7 +311,7 @@ class RoundRunner:
             AmendedCell(row.view, row.key, index, version.after[index], "", False)
             for row in self.iterate_rows()
             for version in row.received
-            if (before := row.before or row.moved_from) and version.after
+            if (before := row.get_initial_image()) and version.after
             for index in list_differences(before, version.after)
             if index not in version.authors
         )
@@ -380,6 +415,7 @@ class RoundRunner:
         """
         self._supersede_inputs()
         deltas: dict[str, dict[RowChange, None]] = {}
+        changed_rows = {(view, change[1]) for view, changes in self.changes.items() for change in changes}
         for row in self.iterate_rows():
             last_number = last.round_number if (last := row.find_version()) else -1
             outdated = [
@@ -389,7 +425,7 @@ class RoundRunner:
             ]
             if last_number == self.round_number:
                 self.withdrawn.update(map(encode_version, outdated))
-            if outdated or (last is None and row.current != row.before):
+            if outdated or (last is None and (row.view, row.key) in changed_rows):
                 version = RowVersion(*row.get_change(), self.round_number, row.authors, row.overridden)
                 deltas.setdefault(row.view.group, {})[encode_version(version)] = None
         predicted = [(view.group, [change]) for (view, _), change in self._predicted.items()]

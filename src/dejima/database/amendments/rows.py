@@ -30,7 +30,13 @@ class SharedRow:
     replaced_values: dict[int, Any] = field(default_factory=dict)
     """By column index, what this member held or was told before an amendment."""
     moved_from: Row | None = None
-    """If a key update inserts this row, its image before the step, under the old key."""
+    """If a key update gives a row this key, its image before the step, under the old key."""
+    is_replaced: bool = False
+    """Whether a key update moves the row of `before` away, so that any row with this key is another one."""
+
+    def get_initial_image(self) -> Row | None:
+        """Return the image before the step of the row that has this key after it."""
+        return self.moved_from or (None if self.is_replaced else self.before)
 
     def find_version(self, max_round_number: float = float("inf")) -> RowVersion | None:
         """Return the last version that the group knows, up to a round."""
@@ -56,6 +62,8 @@ class SharedRow:
                     self.replaced_values.setdefault(index, value)
 
     def has_changed(self, column_index: int) -> bool:
+        if self.moved_from or self.is_replaced:
+            return True
         return not (self.before and self.current) or self.before[column_index] != self.current[column_index]
 
     def get_change(self) -> RowChange:

@@ -14,7 +14,8 @@ Write = tuple[SharedRow, RowVersion, list[int]]
 
 def list_assignments(row: SharedRow, version: RowVersion, *, separates_authors: bool) -> dict[str, list[int]]:
     """Return, by amender or "" for the client, the columns in which `version` tells something new."""
-    previous = row.find_version(version.round_number - 1) or RowVersion("", (), None, row.before)
+    before = None if row.moved_from or row.is_replaced else row.before
+    previous = row.find_version(version.round_number - 1) or RowVersion("", (), None, before)
     row_author = version.authors.get(WHOLE_ROW, "")
     if previous.after is None or version.after is None:
         indexes, assignments = list(range(len(version.after or ()))), {row_author: list[int]()}

@@ -7,7 +7,14 @@ checksums agree have seen the same deltas, so their copies change identically.
 from collections.abc import Container, Iterable, Iterator
 from typing import NamedTuple
 
-from dejima.changes import Row, RowChange, SideEffects, list_key_updates, merge_side_effects
+from dejima.changes import (
+    Row,
+    RowChange,
+    SideEffects,
+    list_key_shift_changes,
+    list_key_updates,
+    merge_side_effects,
+)
 from dejima.database.amendments.versions import EARLY_ROUND, has_amendment
 from dejima.database.chunks import expand_changes, get_chunks
 from dejima.database.interface import Step, StepResult
@@ -52,10 +59,13 @@ def list_withdrawn(outputs: Iterable[Output], results: Results) -> list[tuple[st
 def _complete_key_updates(new_changes: list[RowChange], changes: list[RowChange]) -> None:
     """Add to `new_changes` the rest of each key update in `changes` whose insertion it has.
 
-    By itself, a second value for the new key would be taken for a new row.
+    By itself, a second value for the new key would be taken for a new row, or for the key's previous row.
     """
     if len(new_changes) < len(changes) and (key_updates := list_key_updates(changes)):
         included = set(new_changes)
+        if not included.isdisjoint(shift := list_key_shift_changes(changes)):
+            new_changes += [each for each in shift if each not in included]
+            included.update(shift)
         for deletion, insertion, marker in key_updates:
             if insertion in included:
                 new_changes += [each for each in (deletion, marker) if each not in included]

@@ -10,7 +10,7 @@ from random import Random
 
 from msgspec import structs
 
-from dejima.changes import RowChange, list_key_updates
+from dejima.changes import RowChange, list_key_shift_changes, list_key_updates
 from dejima.protocol.attempts.cascade import Results
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Hint
@@ -30,9 +30,9 @@ def _list_changed_columns(change: RowChange) -> list[int]:
 def _merge_key_updates(changes: Sequence[RowChange]) -> dict[RowChange, RowChange]:
     """Map each of `changes` to itself, or to the one update that stands for the parts of its key update."""
     merged = {change: change for change in changes}
-    for parts in list_key_updates(changes):
-        (table, key, before, _), (*_, after), _ = parts
-        merged |= dict.fromkeys(parts, (table, key, before, after))
+    for source, target, marker in list_key_updates(changes):
+        parts = (target, marker) if source[3] else (source, target, marker)
+        merged |= dict.fromkeys(parts, (*source[:3], target[3]))
     return merged
 
 
@@ -56,7 +56,7 @@ def _iterate_withdrawn(
     by_group: dict[str, list[RowChange]] = {}
     for group, (table, key, before, after) in withdrawn:
         by_group.setdefault(group, []).append(
-            (table, key, before or old_rows.get((group, (table, key))), after)
+            (table, key, old_rows.get((group, (table, key)), before), after)
         )
     for group, changes in by_group.items():
         for change in _merge_key_updates(changes).values():
@@ -116,16 +116,19 @@ class HintCodec:
             else structs.replace(
                 result,
                 changes={
-                    group: [
-                        change
-                        for change, merged in _merge_key_updates(changes).items()
-                        if self._compute_shape(group, merged) not in shapes
-                    ]
+                    group: self._remove_shapes(group, changes, shapes)
                     for group, changes in result.changes.items()
                 },
             )
             for index, result in results.items()
         }
+
+    def _remove_shapes(self, group: str, changes: list[RowChange], shapes: set[str]) -> list[RowChange]:
+        merged = _merge_key_updates(changes)
+        withheld = {change for change in merged if self._compute_shape(group, merged[change]) in shapes}
+        if not withheld.isdisjoint(shift := list_key_shift_changes(changes)):
+            withheld.update(shift)
+        return [change for change in merged if change not in withheld]
 
     def _select_shapes(self, hints: Iterable[Hint], min_cell_count: int) -> set[str]:
         return {shape for _, shape, digest in hints if (self._cell_counts.get(digest) or 0) >= min_cell_count}

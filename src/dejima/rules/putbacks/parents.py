@@ -77,7 +77,8 @@ class ParentWriter:
         is_empty = " AND ".join(f"new.{name} IS NULL" for name in names) or "FALSE"
         statements, inserts = [], []
         if mode == "update" and not is_insert and self._is_removable():
-            statements.append(self._table.build_delete([*location, *guards, is_empty]))
+            conditions = [*location, *guards, is_empty, *self._build_dependent_absence_tests()]
+            statements.append(self._table.build_delete(conditions))
         if assignments := self._build_assignments(is_insert):
             difference = self._build_difference_test(self._source.alias)
             statements.append(self._build_update(assignments, [*location, *guards, difference], is_insert))
@@ -93,6 +94,21 @@ class ParentWriter:
 
     def _list_dependent_columns(self) -> list[str]:
         """Return the shared columns of the tables joined through this one. They are NULL without it."""
+        outputs, aliases = self._mapping.branch.outputs.items(), self._find_dependent_aliases()
+        return [name for name, output in outputs if is_injective(output) and get_aliases(output) <= aliases]
+
+    def _build_dependent_absence_tests(self) -> list[str]:
+        """Return the conditions under which no row with private data is joined through this table's row."""
+        mapping, aliases = self._mapping, self._find_dependent_aliases()
+        writers = (ParentWriter(mapping, *each) for each in mapping.parents if each[0].alias in aliases)
+        return [
+            writer._table.build_absence_test(format_equalities(key))
+            for writer in writers
+            for key, is_shared_key in [writer._get_key_values()]
+            if is_shared_key and writer.is_extension and not writer._is_removable()
+        ]
+
+    def _find_dependent_aliases(self) -> set[str]:
         branch, aliases = self._mapping.branch, {self._source.alias}
         for source in branch.sources:
             equalities = (each for each in source.join_conditions if isinstance(each, exp.EQ))
@@ -101,9 +117,7 @@ class ParentWriter:
                 isinstance(each, exp.Column) and each.table in aliases for each in operands
             ):
                 aliases.add(source.alias)
-        aliases.remove(self._source.alias)
-        outputs = branch.outputs.items()
-        return [name for name, output in outputs if is_injective(output) and get_aliases(output) <= aliases]
+        return aliases - {self._source.alias}
 
     def is_joined_on_key(self) -> bool:
         """Return whether the parent is written, and its row belongs to one key of the shared table."""

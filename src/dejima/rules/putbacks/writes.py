@@ -55,17 +55,20 @@ class BranchWriter:
         before: list[str] = []
         after: list[str] = []
         deferred_inserts: list[str] = []  # Each follows the insert of the extension that it references.
-        for index, parent in enumerate(self.parents):
+        for parent in self.parents:
             changes, inserts = parent.derive_writes(guards, is_insert)
-            later_extensions = (other for other in self.parents[index + 1 :] if other.is_extension)
             if not parent.is_extension:
                 before += changes + inserts
-            elif any(map(parent.has_foreign_key_to, later_extensions)):
+            elif self._references_later_extension(parent):
                 after += changes
                 deferred_inserts = inserts + deferred_inserts
             else:
                 after += changes + inserts
         return before + statements + after + deferred_inserts
+
+    def _references_later_extension(self, parent: ParentWriter) -> bool:
+        later_parents = self.parents[self.parents.index(parent) + 1 :]
+        return any(other.is_extension and parent.has_foreign_key_to(other) for other in later_parents)
 
     def derive_update(self, guards: list[str]) -> list[str]:
         statements = self._update_target(self._mapping.locate_target(self._is_only_branch) + guards)
@@ -75,10 +78,11 @@ class BranchWriter:
     def derive_key_update(self) -> list[str]:
         """Like `derive_update` for the only branch. The rows that are joined on the key move too."""
         parents = [parent for parent in self.parents if parent.is_joined_on_key()]
-        before, after = (
-            [parent.derive_key_update() for parent in parents if parent.is_extension == is_extension]
-            for is_extension in (False, True)
-        )
+        before = [parent.derive_key_update() for parent in parents if not parent.is_extension]
+        extensions = [parent for parent in parents if parent.is_extension]
+        referrers = list(filter(self._references_later_extension, extensions))
+        ordered = [parent for parent in extensions if parent not in referrers] + referrers[::-1]
+        after = [parent.derive_key_update() for parent in ordered]
         has_moved = any(parent.cascades_key_update() for parent in parents if not parent.is_extension)
         location = self._mapping.locate_target(is_only_branch=True, row_name="new" if has_moved else "old")
         statements = self._update_target(location, includes_key=not has_moved) + after
