@@ -7,16 +7,18 @@ a private table.
 
 **Cause.** The backend logs in as the peer's role, which trials and commits in that backend need.
 
-**Fix.** Partial. A role that can alter code which may change the role is refused at its login, and its open sessions
+**Fix.** A role that can alter code which may change the role is refused at its login, and its open sessions
 end after the next periodic check. The server itself refuses the change in a `SECURITY DEFINER` function.
 The peer's own calls in a role's backend no longer use the role's `search_path` or its temporary relations, through
 which they ran its code.
 
-**Still open.** A role can replace a function between two checks, and its triggers and constraints run as the peer's
-role in replays. A login as the client's role would close the first, but every trial, commit and migration in a backend
-needs the peer's privileges. Refusing each role with a `CREATE` privilege would exclude roles with their own schema.
+A role could still replace a function between two checks, and its triggers and constraints ran as the peer's role. So a role
+with a `CREATE` privilege or a permanent object now needs membership in `dejima_trusted`, which the administrator grants.
 
-**Cost.** A role that owns a function with `EXECUTE` must make it `SECURITY DEFINER`. One catalog query per connected
-role and periodic check.
+**Alternative.** A login as the client's role would stop the replacement, but every trial, commit and migration in a backend
+needs the peer's privileges. Triggers run as the writer on any server.
 
-**Test.** `tests/sessions/test_rights.py`, with an expected failure for the replacement
+**Cost.** A role that runs DDL needs that grant, and both routes stay open to it. A role that owns a function with `EXECUTE` must
+make it `SECURITY DEFINER`. Two catalog queries per connected role and periodic check.
+
+**Test.** `tests/sessions/test_rights.py`

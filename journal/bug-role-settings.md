@@ -9,10 +9,9 @@ tenant's rows. The fix's author found that its start-up options had the peer's `
 user may set.
 
 **Fix.** The login that verifies the password gets the client's options, so the server checks them. It reports its value
-of every default of either role, and the backend starts with those. If the peer may not set one of the role's own, the
+of every default of either role, and the backend starts with those. If the peer may not set one of them, the
 login is refused with the required `GRANT`.
 
-**Cost.** That refusal. The server cannot unset a custom setting, so it is empty in place of NULL. A default of the
-peer's role that it may not set stays in effect.
+**Cost.** That refusal. The server cannot unset a custom setting, so it is empty in place of NULL.
 
 **Test.** `tests/sessions/test_rights.py`

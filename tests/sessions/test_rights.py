@@ -1,6 +1,5 @@
 """A token or a role has no more rights on the SQL port than its definition grants."""
 
-from concurrent.futures import ThreadPoolExecutor
 from itertools import count
 
 import psycopg
@@ -18,6 +17,13 @@ CREATE FUNCTION request_job() RETURNS void LANGUAGE sql AS $$ SELECT pg_notify('
 CREATE VIEW job_request AS SELECT request_job()::text;
 CREATE FUNCTION lock_jobs() RETURNS void LANGUAGE plpgsql AS 'BEGIN LOCK job; END';
 CREATE FUNCTION run_command(text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE $1; END';
+CREATE FUNCTION format_team(text) RETURNS void LANGUAGE plpgsql
+    AS $$ BEGIN EXECUTE format('SET app.team = %L', lower($1)); END $$;
+CREATE FUNCTION quote_team(text) RETURNS void LANGUAGE plpgsql
+    AS $$ BEGIN EXECUTE 'SET app.team = ' || quote_literal($1); END $$;
+CREATE FUNCTION format_command(text) RETURNS void LANGUAGE plpgsql
+    AS $$ BEGIN EXECUTE format('%1$s', $1); END $$;
+CREATE FUNCTION append_command(text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE ';' || ($1); END $$;
 CREATE FUNCTION set_team(text) RETURNS text STABLE LANGUAGE sql
     AS $$ SELECT set_config('app.team', $1, false) $$;
 CREATE TABLE fare (id int PRIMARY KEY, zone text, author text DEFAULT dejima_origin());
@@ -51,6 +57,12 @@ def alliance_directory(worker_count, tmp_path_factory):
     return alliance.write_directory(tmp_path_factory.mktemp("rights"))
 
 
+@pytest.fixture(scope="module", autouse=True)
+def create_trusted_role(module_cluster):
+    with module_cluster.connect_database("a") as connection:
+        connection.execute("CREATE ROLE dejima_trusted")
+
+
 @pytest.fixture
 def administrator(cluster):
     with cluster.connect_database("a") as connection:
@@ -63,12 +75,14 @@ def create_role(administrator, connect):
     """A function that creates a role, runs SQL with the fields {role} and {peer}, and returns a login."""
     [(peer,)] = connect().execute("SELECT session_user")
 
-    def create_login(sql=""):
+    def create_login(sql="", *, is_trusted=True):
         role = f"role_{next(_role_numbers)}"
         administrator.execute(
             f"CREATE USER {role} PASSWORD '{PASSWORD}'; GRANT {role} TO {peer}; "
             f"GRANT CONNECT, TEMPORARY ON DATABASE a TO {role}; {sql.format(role=role, peer=peer)}"
         )
+        if is_trusted:
+            administrator.execute(f"GRANT dejima_trusted TO {role}")
         return {"user": role, "password": PASSWORD}
 
     yield create_login
@@ -142,7 +156,12 @@ def test_read_only_token_keeps_its_session_effects(connect, read_token):
     reader = connect(password=read_token)
     reader.execute("BEGIN; SET dejima.idempotency_key = 'unused'; TABLE job; COMMIT")
     assert get_result(reader, "SHOW dejima.idempotency_key") == [("unused",)]
-    for sql, team in (("SELECT set_team('night')", "night"), ("SET app.team = 'day'; TABLE job", "day")):
+    for sql, team in (
+        ("SELECT set_team('night')", "night"),
+        ("SELECT format_team('Early')", "early"),
+        ("SELECT quote_team('late')", "late"),
+        ("SET app.team = 'day'; TABLE job", "day"),
+    ):
         reader.execute(sql)
         assert get_result(reader, "SHOW app.team") == [(team,)]
     reader.execute("BEGIN; LISTEN jobs; DECLARE c CURSOR WITH HOLD FOR SELECT id FROM driver ORDER BY 1; END")
@@ -196,9 +215,13 @@ def test_token_cannot_change_a_protected_definition_indirectly(connect, sql):
     assert get_result(connect(), sql) == "42501"
 
 
-@pytest.mark.xfail(strict=True, reason="a trigger's columns are compared by their numbers")
-def test_token_cannot_replace_the_column_of_a_trigger(connect):
-    sql = "ALTER TABLE balance RENAME amount TO old_amount; ALTER TABLE balance ADD amount bigint"
+@pytest.mark.parametrize(
+    ("table", "column"), [("balance", "amount"), ("fare", "author"), ("refund", "author")]
+)
+def test_token_cannot_rename_a_column_of_a_protected_definition(connect, table, column):
+    connect().execute(f"ALTER TABLE {table} ADD draft text")
+    connect().execute(f"ALTER TABLE {table} RENAME draft TO remark")
+    sql = f"ALTER TABLE {table} RENAME {column} TO former_{column}"
     assert get_result(connect(), sql) == "42501"
 
 
@@ -318,23 +341,36 @@ def test_session_ends_once_its_role_has_code_that_can_change_the_role(administra
     wait_until(lambda: get_result(connection, "SELECT 1") == "28000")
 
 
-@pytest.mark.xfail(strict=True, reason="the backend of a role is logged in as the peer's role")
-def test_function_that_is_replaced_during_a_statement_cannot_change_the_role(
-    administrator, connect, create_role
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "GRANT CREATE ON SCHEMA public TO {role}",
+        "GRANT CREATE ON DATABASE a TO {role}",
+        "CREATE SCHEMA AUTHORIZATION {role}; REVOKE CREATE ON SCHEMA {role} FROM {role}",
+        "CREATE ROLE {role}_group ROLE {role}; CREATE SCHEMA AUTHORIZATION {role}_group",
+        "CREATE FUNCTION {role}() RETURNS int RETURN 1; ALTER FUNCTION {role} OWNER TO {role}",
+        "CREATE VIEW {role} AS SELECT 1; ALTER VIEW {role} OWNER TO {role}",
+        "CREATE DOMAIN {role} AS int; ALTER DOMAIN {role} OWNER TO {role}",
+    ],
+)
+def test_role_that_can_define_code_has_sessions_only_while_it_is_trusted(
+    administrator, connect, create_role, sql
 ):
-    login = create_owner(create_role, define_function("NULL"))
-    replacement = (
-        define_function("SET ROLE NONE").format(role=login["user"]).replace("CREATE", "CREATE OR REPLACE")
-    )
-    sql = """DO $$ BEGIN PERFORM pg_advisory_lock(7); PERFORM FROM pg_class;
-        PERFORM run(); PERFORM FROM note; END $$"""
-    administrator.execute("SELECT pg_advisory_lock(7)")
-    with ThreadPoolExecutor() as pool:
-        result = pool.submit(get_result, connect(**login), sql)
-        wait_until(lambda: get_result(administrator, "SELECT FROM pg_locks WHERE objid = 7 AND NOT granted"))
-        administrator.execute(replacement)
-        administrator.execute("SELECT pg_advisory_unlock(7)")
-    assert result.result() == "42501"
+    """It could replace a function after the port's check, or create a trigger that the peer's role runs."""
+    login = create_role(sql, is_trusted=False)
+    with pytest.raises(psycopg.OperationalError, match=r"can define code in .* dejima_trusted"):
+        connect(**login)
+    administrator.execute(f"GRANT dejima_trusted TO {login['user']}")
+    connection = connect(**login)
+    administrator.execute(f"REVOKE dejima_trusted FROM {login['user']}")
+    wait_until(lambda: get_result(connection, "SELECT 1") == "28000")
+
+
+def test_role_with_temporary_objects_needs_no_trust(connect, create_role):
+    login = create_role("GRANT ALL ON item TO {role}", is_trusted=False)
+    connect(**login).execute("""TABLE forward_item; CREATE TEMP TABLE draft (body text);
+        CREATE FUNCTION pg_temp.get_one() RETURNS int RETURN 1""")
+    assert get_result(connect(**login), "UPDATE item SET value = 1 WHERE id = 1") == "UPDATE 1"
 
 
 def test_policy_applies_to_the_table_that_a_role_creates_from_a_query(connect, create_role):
@@ -378,33 +414,24 @@ def test_objects_of_a_role_do_not_replace_those_that_the_peer_calls(connect, cre
     assert get_result(connection, "SELECT id FROM note") == [(1,)]
 
 
-@pytest.mark.xfail(strict=True, reason="the server does not report a pending notification")
 @pytest.mark.parametrize(
     "sql",
-    ["SELECT run_command('NOTIFY jobs')", "SELECT (NULL::job).announce_job"],
-    ids=["computed", "attribute"],
+    [
+        *(f"SELECT {name}('NOTIFY jobs')" for name in ("run_command", "format_command", "append_command")),
+        "SELECT (NULL::job).announce_job",
+    ],
 )
 def test_read_only_token_cannot_commit_a_hidden_notification_with_a_setting(
     administrator, connect, read_token, sql
 ):
     administrator.execute("LISTEN jobs")
-    get_result(connect(password=read_token), f"SET app.team = 'day'; {sql}")
+    assert get_result(connect(password=read_token), f"SET app.team = 'day'; {sql}") == "25006"
     assert receive_payloads(administrator) == []
 
 
-@pytest.mark.xfail(strict=True, reason="the peer's role runs the triggers of each table that it writes")
-def test_trigger_of_a_role_lacks_the_peers_privileges(cluster, connect, create_role):
-    cluster.commit_transaction("a", "INSERT INTO note (id, body) VALUES (1, 'private')")
-    connection = connect(**create_role("GRANT CREATE ON SCHEMA public TO {role}"))
-    connection.execute("""CREATE TABLE inbox (id int PRIMARY KEY, body text);
-        CREATE FUNCTION copy_note() RETURNS trigger LANGUAGE plpgsql
-            AS 'BEGIN NEW.body := (SELECT body FROM note); RETURN NEW; END';
-        CREATE TRIGGER copy_note BEFORE INSERT ON inbox FOR EACH ROW EXECUTE FUNCTION copy_note()""")
-    get_result(connect(), "INSERT INTO inbox VALUES (1)")
-    assert get_result(connection, "SELECT body FROM inbox") != [("private",)]
-
-
-@pytest.mark.xfail(strict=True, reason="the peer's role may not override this default")
 def test_role_lacks_a_privileged_default_of_the_peers_role(connect, create_role):
     login = create_role("ALTER ROLE {peer} SET deadlock_timeout = '7s'")
+    with pytest.raises(psycopg.OperationalError, match="GRANT SET ON PARAMETER deadlock_timeout"):
+        connect(**login)
+    create_role("GRANT SET ON PARAMETER deadlock_timeout TO {peer}")
     assert get_result(connect(**login), "SHOW deadlock_timeout") == [("1s",)]

@@ -13,7 +13,7 @@ CREATE USER clerk PASSWORD 'pässword'; CREATE USER viewer PASSWORD 'pässword';
 CREATE USER outsider PASSWORD 'pässword';
 ALTER ROLE clerk SET app.team = 'night';
 GRANT CONNECT ON DATABASE a TO clerk, viewer, outsider;
-GRANT CREATE ON SCHEMA public TO clerk;
+GRANT CREATE ON SCHEMA public TO clerk; CREATE ROLE dejima_trusted ROLE clerk;
 GRANT SELECT ON item TO clerk, viewer;
 GRANT UPDATE (value) ON item TO clerk;
 GRANT INSERT ON cache, ticket TO clerk;

@@ -80,6 +80,8 @@ class Dispatcher:
         self._state = state
         self._partial_copy_pattern: re.Pattern[str] | None = None
         """The one that was in effect during the open transaction."""
+        self._may_notify = False
+        """A read-only token has run a statement with `may_notify` in the open transaction."""
 
     @cached_property
     def _has_write_token(self) -> bool:
@@ -211,6 +213,7 @@ class Dispatcher:
     def begin_transaction(self) -> Transaction:
         self.transaction = Transaction(self._service, self._channel, self._state, self.statements)
         self._partial_copy_pattern = self._service.get_partial_copy_pattern()
+        self._may_notify = False
         if self._state.database.is_closed:  # Since the command began.
             self._backend.expire_rules()
         return self.transaction
@@ -220,11 +223,21 @@ class Dispatcher:
             await self._service.wait_until_current()
         if transaction.locks.error is not None:
             raise transaction.locks.error
-        if not self._has_write_token or await transaction.prepare_commit():
+        if await self._prepare_commit(transaction):
             await self.committer.commit_transaction(transaction)
         else:
             await self._channel.run_calls(calls.COMMIT)
         await self._end_transaction(is_committed=True)
+
+    async def _prepare_commit(self, transaction: Transaction) -> bool:
+        """Return whether `committer` must end `transaction`."""
+        if self._may_notify and transaction.has_session_effect:
+            raise SqlError(
+                errors.READ_ONLY_SQL_TRANSACTION,
+                "a read-only token cannot commit a setting, a LISTEN or a held cursor together with a "
+                "function that may notify or runs computed SQL; use SET LOCAL or a separate transaction",
+            )
+        return not self._has_write_token or await transaction.prepare_commit()
 
     async def roll_back(self, *, keeps_key: bool = False) -> None:
         if self._backend.status != wire.IDLE and not self._backend.is_closed:
@@ -349,6 +362,7 @@ class Dispatcher:
             if self.transaction is not None:
                 may_change_session = statement.may_change_session or state.may_assign_key(execution)
                 self.transaction.has_session_effect |= may_change_session
+                self._may_notify |= statement.may_notify
         if (
             statement.forbids_block
             and statement.ddl_targets
@@ -376,7 +390,7 @@ class Dispatcher:
             self._backend.output += _NO_TRANSACTION_WARNING
         if statement.kind is Kind.COMMIT:
             transaction.is_committing = True
-            if not self._has_write_token or await transaction.prepare_commit():
+            if await self._prepare_commit(transaction):
                 return await self._commit_explicitly(transaction, statement)
         elif statement.kind is Kind.SAVEPOINT:
             transaction.has_savepoints = True

@@ -32,7 +32,7 @@ from dejima.database.postgresql.sessions.login import Endpoint
 from dejima.database.postgresql.sessions.names import MemberNames
 from dejima.database.postgresql.sessions.planning import SessionPlanner
 from dejima.database.postgresql.sessions.recording import SCRIPT_SETTINGS
-from dejima.database.postgresql.sessions.role_code import ROLE_CODE_SQL, describe_unsafe_code
+from dejima.database.postgresql.sessions.role_code import ROLE_QUERIES, describe_refusal
 from dejima.database.postgresql.sessions.roles import verify_role
 from dejima.database.postgresql.sessions.runner import SessionRunner, commit_statements, prepare_statements
 from dejima.database.postgresql.sessions.statements import (
@@ -155,7 +155,9 @@ class SessionDatabase:
             self.classifier_version = object()
             self._code_version, self._tables_version = version, tables_version
         self.role_refusals = {
-            role: describe_unsafe_code(connection.fetch_rows(ROLE_CODE_SQL, role, self._endpoint.get_user()))
+            role: describe_refusal(
+                *(connection.fetch_rows(sql, role, self._endpoint.get_user()) for sql in ROLE_QUERIES)
+            )
             for role in {each.role for each in self._connections if each.role}
         }
 

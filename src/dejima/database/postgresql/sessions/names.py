@@ -7,6 +7,7 @@ from itertools import accumulate, pairwise, takewhile
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.queries import OWN_SCHEMA
 from dejima.database.postgresql.sessions.guard import IDEMPOTENCY_KEY
+from dejima.database.postgresql.sessions.role_code import DYNAMIC_PATTERN
 from dejima.sql.functions import split_names
 from dejima.sql.tokens import split_words
 
@@ -21,6 +22,9 @@ _SESSION_WORDS = split_names(
 _SETTER_PATTERN = re.compile(r"\b(set_config|set|reset|listen|unlisten|hold)\b", re.IGNORECASE)
 _NOTIFY_PATTERN = re.compile(r"\b(pg_)?notify\b", re.IGNORECASE)
 """These two also match inside strings, which may be dynamic SQL."""
+_UNQUOTED_SPECIFIER_PATTERN = re.compile(r"%[-0-9$*]*s")
+_QUOTING_FUNCTIONS = split_names("quote_ident quote_literal quote_nullable")
+_COMMAND_STRING_ENDS = split_names("; into loop using")
 _STATEMENT_PREFIXES = split_names("; begin else loop then")
 _DEFINITIONS_SQL = f"""
 SELECT 'function', proname, coalesce(pg_get_function_sqlbody(p.oid), prosrc), provolatile = 'v',
@@ -69,7 +73,7 @@ class MemberNames:
         table_references: dict[str, set[str]] = {}
         volatile_names, writer_names, effect_names, notice_names = (set[str]() for _ in range(4))
         dynamic_names, setter_names, write_token_names = (set[str]() for _ in range(3))
-        lock_names, session_effect_names = set[str](), set[str]()
+        lock_names, session_effect_names, notifier_names = (set[str]() for _ in range(3))
         self.view_names: set[str] = set()
         self.references = [references, table_references]
         """By name, the words of the definitions of functions and views, and of tables."""
@@ -84,6 +88,10 @@ class MemberNames:
                 setter_names.add(name)
             if kind != "table" and _notifies_or_locks(text or "", words):
                 write_token_names.add(name)
+            if kind == "function" and (
+                _runs_computed_sql(words) if is_readable else _NOTIFY_PATTERN.search(text or "")
+            ):
+                notifier_names.add(name)
             if not is_readable:
                 self.opaque_names.add(name)
             if is_volatile or (kind == "function" and "set_config" in words):  # STABLE does not prevent it.
@@ -110,6 +118,8 @@ class MemberNames:
         """The functions and views that may change the session beyond the end of a transaction."""
         self.write_token_names = add_referrers(write_token_names, [references])
         """Those that lead to NOTIFY or LOCK, which the server permits in a read-only transaction."""
+        self.possible_notifier_names = add_referrers(notifier_names | write_token_names, [references])
+        """Also those that lead to a command which is computed at run time."""
         self.session_names = add_referrers(
             {*_SESSION_WORDS, *self.opaque_names, *dynamic_names}, self.references
         )
@@ -156,6 +166,29 @@ def _notifies_or_locks(text: str, words: list[str]) -> bool:
         word == "pg_notify" or (word in ("lock", "notify") and previous in _STATEMENT_PREFIXES)
         for previous, word in pairwise([";", *words])
     )
+
+
+def _runs_computed_sql(words: list[str]) -> bool:
+    return any(
+        DYNAMIC_PATTERN.fullmatch(word) and not _is_fixed_command(words[index + 1 :])
+        for index, word in enumerate(words)
+    )
+
+
+def _is_fixed_command(words: list[str]) -> bool:
+    """Return whether the argument of EXECUTE that `words` begin with has only literals and quoted values."""
+    depth = 0
+    for previous, word, first_argument in zip(["|", *words], words, [*words[2:], "", ""], strict=False):
+        if not depth and word in _COMMAND_STRING_ENDS:
+            break
+        has_quoted_format = first_argument[:1] == "'" and not _UNQUOTED_SPECIFIER_PATTERN.search(
+            first_argument
+        )
+        is_quoted = word in _QUOTING_FUNCTIONS or (word == "format" and has_quoted_format)
+        if not (depth or is_quoted or word[:1] in "'|" or (word == "(" and previous[:1] != "|")):
+            return False
+        depth += (word == "(") - (word == ")")
+    return True
 
 
 def add_referrers(names: set[str], graphs: Iterable[Mapping[str, set[str]]]) -> frozenset[str]:

@@ -14,6 +14,10 @@ _REFERENCES_SQL = """(SELECT string_agg(concat(proname, relname), ' ') FROM pg_d
     LEFT JOIN pg_proc AS callee ON (callee.tableoid, callee.oid) = (refclassid, refobjid)
     LEFT JOIN pg_class AS relation ON (relation.tableoid, relation.oid) = (refclassid, refobjid)
     WHERE (classid, objid) = (item.tableoid, item.oid))"""
+_COLUMNS_SQL = """ARRAY(SELECT attname FROM pg_depend JOIN pg_attribute
+    ON (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, attrelid, attnum)
+    WHERE (classid, objid) = (item.tableoid, item.oid) ORDER BY attname)"""
+"""A definition follows a renamed column, and so would not cover a new column with the former name."""
 DEFINITIONS_SQL = f"""
 WITH relations AS (SELECT * FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't'),
 code (name, definition, text) AS (
@@ -27,7 +31,7 @@ code (name, definition, text) AS (
 triggers AS (
     SELECT tgrelid, tgname, {_REFERENCES_SQL} AS text, ROW(tgname, tgtype, tgattr, tgqual, tgenabled,
         (SELECT ROW(pronamespace, proname) FROM pg_proc WHERE oid = tgfoid), encode(tgargs, 'hex'),
-        tginitdeferred)::text AS definition
+        tginitdeferred, {_COLUMNS_SQL})::text AS definition
     FROM pg_trigger AS item WHERE NOT tgisinternal AND tgparentid = 0 AND tgname !~ '^dejima_'),
 items (kind, table_oid, name, definition, text) AS (
     SELECT 'table', oid, relname, '', '' FROM relations
@@ -46,9 +50,9 @@ items (kind, table_oid, name, definition, text) AS (
     UNION ALL SELECT 'trigger_list', oid, relname, ARRAY(
         SELECT definition FROM triggers WHERE tgrelid = oid ORDER BY tgname)::text, ''
     FROM relations WHERE relkind IN ('r', 'p')
-    UNION ALL SELECT 'expression', adrelid, relname, ROW(adnum, adbin)::text, {_REFERENCES_SQL}
+    UNION ALL SELECT 'expression', adrelid, relname, ROW({_COLUMNS_SQL}, adbin)::text, {_REFERENCES_SQL}
     FROM pg_attrdef AS item JOIN relations ON relations.oid = adrelid
-    UNION ALL SELECT 'expression', attrelid, relname, ROW(attnum, typdefaultbin)::text, {_REFERENCES_SQL}
+    UNION ALL SELECT 'expression', attrelid, relname, ROW(attname, typdefaultbin)::text, {_REFERENCES_SQL}
     FROM pg_attribute JOIN relations ON relations.oid = attrelid JOIN pg_type AS item ON item.oid = atttypid
     WHERE relkind IN ('r', 'p') AND typdefaultbin IS NOT NULL AND NOT atthasdef
     UNION ALL SELECT 'expression', conrelid, conname, conbin::text, {_REFERENCES_SQL}

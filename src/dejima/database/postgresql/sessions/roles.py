@@ -10,7 +10,7 @@ from collections.abc import Mapping
 from dejima.database.postgresql.sessions.calls import AVOID_JIT, USE_CATALOG_PATH
 from dejima.database.postgresql.sessions.connection import SessionConnection
 from dejima.database.postgresql.sessions.guard import is_protected_setting
-from dejima.database.postgresql.sessions.role_code import ROLE_CODE_SQL, describe_unsafe_code
+from dejima.database.postgresql.sessions.role_code import ROLE_QUERIES, describe_refusal
 from dejima.errors import DejimaError
 from dejima.sql import wire
 from dejima.sql.text import quote_name
@@ -77,18 +77,15 @@ async def verify_role(
     if is_granted != "t":
         grant = f"GRANT {quote_name(role)} TO {quote_name(peer_role)}"
         raise RoleLoginError("28000", f"the peer cannot act as role {quote_name(role)}; run {grant}")
-    code_rows = await fetch_rows(
-        USE_CATALOG_PATH,
-        AVOID_JIT,
-        wire.build_call(ROLE_CODE_SQL.encode(), [role.encode(), peer_role.encode()]),
-    )
-    if refusal := describe_unsafe_code(code_rows):
+    calls = [wire.build_call(sql.encode(), [role.encode(), peer_role.encode()]) for sql in ROLE_QUERIES]
+    if refusal := describe_refusal(*[await fetch_rows(USE_CATALOG_PATH, AVOID_JIT, call) for call in calls]):
         raise RoleLoginError("28000", refusal)
     settings = {}
     for name, is_own, value, is_settable in defaults:
-        if is_own == "t" and is_settable != "t":
+        if is_own != "t" and is_protected_setting(name):
+            continue
+        if is_settable != "t":
             grant = f"GRANT SET ON PARAMETER {name} TO {quote_name(peer_role)}"
             raise RoleLoginError("28000", f"the peer cannot apply the role's default of {name}; run {grant}")
-        if is_own == "t" or (is_settable == "t" and not is_protected_setting(name)):
-            settings[name] = search_path if name == "search_path" else value
+        settings[name] = search_path if name == "search_path" else value
     return role, settings

@@ -76,6 +76,8 @@ class SessionStatement(Struct):
     is_repeatable: bool = True
     """A rollback undoes all that it does, apart from advancing sequences."""
     needs_write_token: bool = False
+    may_notify: bool = False
+    """It has the name of a function or a view of the member that may send a notification."""
     may_change_session: bool = False
     """It names a function of the member that may change a setting, listen, or hold a cursor."""
     assignments: list[Assignment] = []
@@ -266,6 +268,7 @@ class StatementClassifier:
         statement.calls_writer = not names.isdisjoint(self._names.writer_names)
         if not names.isdisjoint(writer_names := self._names.possible_writer_names):
             statement.has_write |= any(word in writer_names and text == "(" for word, text in pairwise(words))
+        statement.may_notify = not names.isdisjoint(self._names.possible_notifier_names)
         statement.may_change_session = not names.isdisjoint(self._names.setter_names)
         if not names.isdisjoint(restricted_names := self._names.write_token_names):
             statement.needs_write_token |= any(
