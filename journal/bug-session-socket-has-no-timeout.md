@@ -10,6 +10,11 @@
 a backend that waits for a lock during `COPY`. So it is off from 32 KiB of a request until the reply.
 
 **Cost.** A keepalive every 2 s on an idle session. A server that vanishes during a larger upload is still noticed only at the
-kernel's retransmission limit. The server's side keeps keepalives alone ([reason](bug-silent-database-connections.md)).
+kernel's retransmission limit.
+
+**The server's side** had only keepalives, which Linux omits while a reply is unacknowledged. The backend of a vanished peer thus kept its
+row locks until that limit. Each write now sets `tcp_user_timeout` to 60 s for its transaction, in the same round trip. That also ends
+a writing transaction whose client stops reading a long result, so transactions that only read get none.
 
 **Test.** `tests/postgresql/test_session_sockets.py`, where a socket filter drops the server's packets.
+`tests/sessions/test_tcp_timeout.py` reads the option of the backend's socket.

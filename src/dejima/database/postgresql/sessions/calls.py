@@ -16,6 +16,8 @@ CATALOG_PATH = "pg_catalog, pg_temp"
 """Under this search_path, no object of a client replaces a built-in one."""
 SET_PATH_SQL = "SELECT WHERE pg_catalog.set_config('search_path', $1, true) IS NULL"
 USE_CATALOG_PATH = build_call(SET_PATH_SQL.encode(), [CATALOG_PATH.encode()])
+SET_TCP_TIMEOUT = build_call(b"SET LOCAL tcp_user_timeout = 60000")
+"""Releases a writer's locks if the peer's machine is gone, or its client reads nothing of a long result."""
 AVOID_JIT = build_call(b"SET LOCAL jit = off")
 AVOID_WORKERS = build_call(b"SET LOCAL max_parallel_workers_per_gather = 0")
 """The server's report of a statement's activity omits the scans of parallel workers."""
