@@ -230,6 +230,19 @@ def test_reconfigure_succeeds_only_if_the_removal_has_taken_effect(start_replica
     assert target.list_accepted_credentials() == set()
 
 
+def test_reconfigure_keeps_its_timeout_at_a_promoted_standby_without_a_second_log_copy(start_replicas):
+    _, (primary, standby) = start_replicas(2)
+    standby.wait_for_event('"ready"')
+    replace_primary(primary, standby)
+    standby.write_files()
+
+    process = run_command("reconfigure", standby.directory, "--timeout=1")
+
+    assert (process.returncode, "Not in effect yet" in process.stdout) == (3, True)
+    print(process.stdout)
+    assert 0, process.stdout
+
+
 @pytest.mark.parametrize("credential", ["token", "key", "member"])
 def test_standby_does_not_take_over_with_what_the_primary_has_removed(start_replicas, credential):
     cluster, (primary, standby) = start_replicas(2)
