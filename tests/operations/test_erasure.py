@@ -9,6 +9,7 @@ import psycopg
 import pytest
 
 from dejima.database.sqlite.snapshots import copy_database
+from tests.database.test_derived_values import ERASED_WORD, SEARCH_SCHEMA
 from tests.support.alliances import AllianceBuilder, create_note_alliance
 from tests.support.clusters import run_command, wait_until
 from tests.support.deployments import allocate_address
@@ -18,12 +19,12 @@ RIDER_NAME = "Philippa Quarrington"
 RIDER_SCHEMA = "CREATE TABLE rider (id INTEGER PRIMARY KEY, name TEXT); CREATE INDEX by_name ON rider (name);"
 
 
-def list_files_with_name(directory):
+def list_files_with_name(directory, name=RIDER_NAME):
     paths = []
     for path in filter(Path.is_file, directory.rglob("*")):
         with suppress(FileNotFoundError):
             data = path.read_bytes()
-            if RIDER_NAME.encode() in (gzip.decompress(data) if path.suffix == ".gz" else data):
+            if name.encode() in (gzip.decompress(data) if path.suffix == ".gz" else data):
                 paths.append(path)
     return paths
 
@@ -66,6 +67,26 @@ def test_erased_value_leaves_all_files_of_an_idle_alliance(start_alliance, postg
     assert list_files_with_name(cluster.directory) == []
     cluster.commit_transaction("mirrored", "INSERT INTO rider VALUES (9, 'another rider')")
     cluster.assert_copies_equal()
+
+
+def test_erased_word_leaves_the_indexes_and_the_statistics_of_all_copies(start_alliance):
+    alliance = AllianceBuilder(idempotency_retention_seconds=3)
+    for name in ("mirrored", "replicated"):
+        alliance.add_peer(name, SEARCH_SCHEMA, log_retention_seconds=3, feed_retention_seconds=3)
+    alliance.document["peers"]["replicated"]["standby_count"] = 2
+    cluster = start_alliance(alliance, debug=False)
+
+    def list_database_files():
+        paths = list_files_with_name(cluster.directory, ERASED_WORD)
+        return [path for path in paths if path.suffix not in (".sql", ".json")]  # Those have the schema.
+
+    assert len(list_database_files()) >= 4
+    for name in alliance.peers:
+        cluster.commit_when_available(name, "DELETE FROM post WHERE id = 1")
+
+    with suppress(AssertionError):
+        wait_until(lambda: not any(list_database_files() for _ in range(2)))
+    assert list_database_files() == []
 
 
 def test_snapshot_has_no_samples_of_analyze(tmp_path):

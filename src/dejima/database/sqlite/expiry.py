@@ -11,6 +11,7 @@ import apsw
 
 from dejima.config.model import Retention
 from dejima.database.feed import EXPIRED_ENTRY, MIN_EXPIRY_ROW_COUNT
+from dejima.database.sqlite.erasure import ValueEraser
 
 MIN_AVAILABLE_BYTES = 1 << 30
 MIN_FEED_SECONDS = 600
@@ -39,6 +40,7 @@ class RowExpiry:
         self.new_result_count = 0
         """Those stored since the last step, which deletes twice as many more so that it keeps up."""
         self._connection = connection
+        self._eraser = ValueEraser(connection)
         self._next_warning_time = 0.0
         self._feed_position = self._results_position = 0
         """The batches up to these positions have lost their feed entries and their results."""
@@ -60,8 +62,9 @@ class RowExpiry:
         )
         feed_seconds = self._limit_feed_retention(retention.feed_seconds, now)
         feed_positions = list_expired_keys(_BATCH_TIMES_SQL, self._feed_position, feed_seconds)
+        sweep_number = now // retention.sweep_seconds
         if not (result_ids or result_positions or feed_positions):
-            return False
+            return self._eraser.erase_values(sweep_number, open_transaction)
         with open_transaction():
             if result_ids:
                 execute(_DELETE_RESULTS_SQL, (result_ids[-1],))
@@ -71,7 +74,8 @@ class RowExpiry:
                 execute(_CLEAR_RESULTS_SQL, (result_positions[0], result_positions[-1]))
         self._feed_position = max(feed_positions, default=self._feed_position)
         self._results_position = max(result_positions, default=self._results_position)
-        return max_count in map(len, (result_ids, result_positions, feed_positions))
+        is_erasing = self._eraser.erase_values(sweep_number, open_transaction)  # It may need the freed pages.
+        return is_erasing or max_count in map(len, (result_ids, result_positions, feed_positions))
 
     def _limit_feed_retention(self, feed_seconds: int, now: float) -> int:
         if feed_seconds <= MIN_FEED_SECONDS or not self._lacks_space():
