@@ -93,13 +93,33 @@ def test_immutable_function_of_an_extension_locks_the_table_that_it_reads(open_m
     assert have_conflict(trial, member.run_statements("UPDATE driver SET is_on_duty = false WHERE id = 1"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="compiled IMMUTABLE functions are not audited")
 def test_compiled_immutable_function_of_an_extension_locks_the_table_that_it_reads(open_member):
     function = "FUNCTION export_table(regclass, bool, bool, text)"
     member = open_member(f"""{FLEET}
         CREATE {function} RETURNS xml IMMUTABLE STRICT LANGUAGE internal AS 'table_to_xml';
         ALTER EXTENSION plpgsql ADD {function}""")
     trial = member.run_statements("SELECT export_table('dri' || 'ver', true, true, '')::text")
+    if trial.steps[0].refusal:
+        pytest.fail(f"the query is refused: {trial.steps[0].refusal}")
+    assert have_conflict(trial, member.run_statements("UPDATE driver SET is_on_duty = false WHERE id = 1"))
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "crosstab2",
+        pytest.param(
+            "@@@",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="such operators are not audited"
+            ),
+        ),
+    ],
+)
+def test_immutable_c_function_locks_the_table_that_it_reads(open_member, call):
+    member = open_member(f"""{FLEET} CREATE EXTENSION tablefunc; ALTER FUNCTION crosstab2 IMMUTABLE;
+        CREATE OPERATOR @@@ (FUNCTION = crosstab2, RIGHTARG = text)""")
+    trial = member.run_statements(f"SELECT ({call}('SELECT id::text, ''a'', ''b'' FROM dri' || 'ver'))::text")
     if trial.steps[0].refusal:
         pytest.fail(f"the query is refused: {trial.steps[0].refusal}")
     assert have_conflict(trial, member.run_statements("UPDATE driver SET is_on_duty = false WHERE id = 1"))

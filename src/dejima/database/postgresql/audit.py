@@ -60,9 +60,11 @@ WITH function AS (
         AND NOT EXISTS (
             SELECT FROM pg_depend JOIN pg_extension AS extension ON extension.oid = refobjid
             WHERE classid = p.tableoid AND objid = p.oid AND deptype = 'e' AND (
-                provolatile = 'i' AND concat(pg_get_function_sqlbody(p.oid), prosrc) !~* '\\m(from|table)\\M'
+                provolatile = 'i' AND lanname NOT IN ('c', 'internal')
+                    AND concat(pg_get_function_sqlbody(p.oid), prosrc) !~* '\\m(from|table)\\M'
                 OR (proargtypes::oid[] || prorettype) && '{{cstring,internal}}'::regtype[]::oid[]
-                OR lanname = 'internal' OR p.oid IN (SELECT typsend FROM pg_type WHERE oid >= 16384)
+                OR lanname = 'internal' AND prosrc !~ '_to_xml|^ts_stat|^tsquery_rewrite_query'
+                OR p.oid IN (SELECT typsend FROM pg_type WHERE oid >= 16384)
                 OR lanname = 'c' AND extname = ANY ('{{{_EXTENSIONS_WITHOUT_QUERIES}}}'))))
 SELECT CASE WHEN lanname IN ('sql', 'plpgsql') THEN 'function' ELSE 'opaque' END, proname::text,
     concat_ws(';', coalesce(pg_get_function_sqlbody(oid), prosrc) || chr(10), array_to_string(proconfig, ';'),
@@ -70,6 +72,8 @@ SELECT CASE WHEN lanname IN ('sql', 'plpgsql') THEN 'function' ELSE 'opaque' END
 FROM function
 UNION ALL SELECT 'implicit', proname, '' FROM function
 JOIN pg_depend ON refclassid = 'pg_proc'::regclass AND refobjid = function.oid
+    AND NOT (lanname = 'c' AND provolatile = 'i' AND function.oid IN (
+        SELECT objid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND deptype = 'e'))
 WHERE classid IN ('pg_operator'::regclass, 'pg_cast'::regclass, 'pg_type'::regclass)
     OR classid = 'pg_constraint'::regclass AND objid IN (SELECT oid FROM pg_constraint WHERE contypid <> 0)
 UNION ALL SELECT 'view', relname, to_json(ARRAY(
@@ -85,7 +89,10 @@ UNION ALL SELECT 'policy', relname, to_json(ARRAY(
     UNION SELECT proname FROM pg_depend JOIN function ON function.oid = refobjid
     WHERE (classid, objid, refclassid) = (policy.tableoid, policy.oid, 'pg_proc'::regclass)))::text
 FROM pg_policy AS policy JOIN pg_class ON pg_class.oid = polrelid"""
-"""The kind, the name and the text of each object. An implicit function runs without being named."""
+"""The kind, the name and the text of each object. An implicit function runs without being named.
+
+An extension's compiled IMMUTABLE operators are not implicit, or every statement would lock whole tables.
+"""
 
 _WRITE_WORDS = ("insert", "update", "delete", "merge", "copy", "constraints")
 _TARGET_PREFIXES = {("insert", "into"), ("merge", "into"), ("delete", "from")}
