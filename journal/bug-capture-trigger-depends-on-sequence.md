@@ -9,6 +9,6 @@
 **Fix.** The condition resolves the name with `to_regclass` at run time, as the peer's other uses of sequences do.
 
 **Cost.** One name lookup per inserted row and sequence. The first start replaces the triggers if a managed table has a
-sequence. If another connection renames a sequence, the peer logs none of its values until it restarts.
+sequence. The lookup by name [missed a renamed sequence](bug-renamed-sequence-is-not-logged.md).
 
 **Test.** `tests/sessions/test_ordinary_ddl.py`: `test_column_loses_its_sequence`.

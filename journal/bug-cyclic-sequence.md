@@ -11,6 +11,6 @@ moved every other sequence to its highest logged value.
 
 **Cost.** A cyclic sequence skips another member's key only if it is within 256 values on arrival.
 
-**Remaining.** From reading: recovery still moves a cyclic sequence to its highest value in the replayed log.
+**Later.** [Recovery](bug-recovery-rewinds-cyclic-sequence.md) had the same mistake.
 
 **Test.** `tests/postgresql/test_sequence_keys.py::test_cyclic_sequence_generates_free_keys_after_the_wraparound`

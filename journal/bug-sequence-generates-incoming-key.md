@@ -16,7 +16,6 @@ duplicate or an upsert into a new row.
 
 **Cost.** One query per 64 inserts. A write with an explicit duplicate of such a key runs twice before it is refused.
 
-**Remaining.** An interactive transaction cannot run again. If about 200 or more keys are generated without a commit, it can get
-23505 once, and `ON CONFLICT` can take such a key for a duplicate.
+**Later.** This did not cover interactive transactions or `ON CONFLICT`. [Two triggers](bug-upsert-with-generated-keys.md) do.
 
 **Test.** `tests/postgresql/test_sequence_keys.py`

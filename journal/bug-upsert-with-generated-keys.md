@@ -1,14 +1,26 @@
-# `ON CONFLICT` takes a generated key for another member's row
+# `ON CONFLICT` took a generated key for another member's row
 
-**Found by** an independent tester (a model), SQL and clients. **Open.**
+**Found by** an independent tester (a model), SQL and clients.
 
-**Symptom.** A partner has keys 300 to 399. One `INSERT ... ON CONFLICT DO NOTHING` of 350 rows with generated keys commits 299.
-`DO UPDATE` updates the partner's row instead of inserting one.
+**Symptom.** A partner had keys 300 to 399. One `INSERT ... ON CONFLICT DO NOTHING` of 350 rows with generated keys committed 299.
+`DO UPDATE` updated the partner's row, and a plain INSERT in an interactive transaction got 23505.
 
-**Cause.** A sequence skips stored keys after a write or after a unique violation, and `ON CONFLICT` raises none.
+**Cause.** A sequence skipped stored keys only after a write or after a unique violation, and `ON CONFLICT` raises none.
 
-**Options not taken.** No fix was attempted. A trigger cannot tell a generated key from an equal explicit one, and skipping any
-distance would move the sequence into another member's range. A fix could compare the values that a statement drew from the
-sequence with the keys stored before it, and run the transaction again. The manual now describes the case.
+**Fix.** A statement trigger records `currval`, and a row trigger looks up each new key of a shared table. A stored key that equals
+a newer `currval` was drawn by this statement, so the row gets the next free value. No distance is involved. If other code may have
+used the value (an explicit `nextval`, an earlier trigger, partition routing), the statement fails with 40001 instead, and a
+one-shot transaction runs again.
 
-**Test.** `tests/postgresql/test_sequence_keys.py::test_large_upsert_passes_a_distant_key`, an expected failure
+| Option | Why it was not taken |
+|---|---|
+| Skip any distance on arrival | It moves the sequence into another member's range. |
+| Skip ahead from a row trigger | `nextval` and `setval` change the client's `currval`, and concurrent `setval` calls can move a sequence back. |
+
+**Cost.** Two more triggers on a managed table with a generated key, and in a shared table one index lookup per inserted row.
+Under `SERIALIZABLE` the lookup takes a predicate lock in the server; concurrent inserts still commit in the tests.
+
+**Open.** A key that an earlier statement drew is an explicit value to the INSERT. If a client draws about 200 or more before it
+inserts one, it can still meet a stored key. The server keeps no record of the values that a session has drawn.
+
+**Test.** `tests/postgresql/test_sequence_keys.py`: `test_large_upsert_passes_a_distant_key` and the tests after it

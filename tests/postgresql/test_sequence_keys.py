@@ -1,6 +1,6 @@
 """The sequence of a shared key never makes a write fail on a key that another member has inserted."""
 
-from contextlib import closing
+from contextlib import ExitStack, closing
 
 import psycopg
 import pytest
@@ -14,7 +14,8 @@ INSERT = "INSERT INTO item (value) SELECT generate_series(1, {})"
 @pytest.fixture(scope="module")
 def cluster(start_module_alliance):
     alliance = AllianceBuilder()
-    alliance.add_peer("a", "CREATE TABLE item (id serial PRIMARY KEY, value bigint)", database="postgresql")
+    schema = "CREATE TABLE item (id serial PRIMARY KEY, value bigint); CREATE TABLE visit (item_id int)"
+    alliance.add_peer("a", schema, database="postgresql", exempt_tables=["visit"])
     alliance.add_peer("b", "CREATE TABLE item (id INTEGER PRIMARY KEY, value BIGINT)")
     alliance.add_group("ab", dict.fromkeys("ab", ITEM_VIEW))
     return start_module_alliance(alliance)
@@ -74,20 +75,132 @@ def test_insert_under_a_table_lock_commits(connection):
         assert get_result(connection, INSERT.format(100)) == "INSERT 0 100"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an interactive transaction cannot run again")
 def test_large_interactive_transaction_passes_a_distant_key(cluster, connection):
     insert_distant_keys(cluster, [300])
     connection.execute("BEGIN")
     assert get_result(connection, INSERT.format(700)) == "INSERT 0 700"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ON CONFLICT raises no unique violation")
 @pytest.mark.parametrize("action", ["NOTHING", "UPDATE SET value = excluded.value"])
 def test_large_upsert_passes_a_distant_key(cluster, connection, action):
     insert_distant_keys(cluster, [300])
     [(old_count,)] = cluster.query_rows("b", "SELECT count(*) FROM item")
     connection.execute(f"{INSERT.format(350)} ON CONFLICT (id) DO {action}")
     assert cluster.query_rows("b", "SELECT count(*) FROM item") == [(old_count + 350,)]
+
+
+@pytest.mark.parametrize("port", ["http", "sql", "interactive"])
+@pytest.mark.parametrize("order", ["", "ORDER BY key DESC"])
+def test_explicit_nextval_keeps_its_value_in_all_columns(cluster, connection, port, order):
+    insert_distant_keys(cluster, [300, 310])
+    count_sql = "SELECT count(*) FILTER (WHERE id = -value), count(*) FILTER (WHERE value IS NULL) FROM item"
+    [(own_count, partner_count)] = cluster.query_rows("b", count_sql)
+    sql = f"""INSERT INTO item SELECT key, -key
+        FROM (SELECT nextval('item_id_seq') AS key FROM generate_series(1, 350)) AS keys {order}
+        ON CONFLICT (id) DO UPDATE SET value = excluded.value"""
+
+    if port == "http":
+        cluster.commit_transaction("a", sql)
+    elif port == "sql":
+        connection.execute(sql)
+    else:
+        with pytest.raises(psycopg.errors.SerializationFailure), connection.transaction():
+            connection.execute(sql)
+        with connection.transaction():
+            connection.execute(sql)
+
+    assert cluster.query_rows("b", count_sql) == [(own_count + 350, partner_count)]
+
+
+def test_large_serializable_transaction_passes_a_distant_key(cluster, connection):
+    insert_distant_keys(cluster, [300])
+    connection.execute("BEGIN ISOLATION LEVEL SERIALIZABLE")
+    assert [get_result(connection, INSERT.format(50)) for _ in range(7)] == ["INSERT 0 50"] * 7
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the INSERT gets the keys as explicit values")
+def test_keys_of_an_earlier_statement_pass_a_distant_key(cluster, connection):
+    insert_distant_keys(cluster, [300])
+    [(keys,)] = connection.execute("SELECT array_agg(nextval('item_id_seq')) FROM generate_series(1, 350)")
+    sql = "INSERT INTO item SELECT unnest(%s::int[]), 0 ON CONFLICT DO NOTHING"
+    assert connection.execute(sql, [keys]).rowcount == 350
+
+
+def test_currval_is_the_key_of_the_inserted_row(cluster, connection):
+    insert_distant_keys(cluster, [300, 301])
+    connection.execute("SELECT nextval('item_id_seq') FROM generate_series(1, 295)")
+    with connection.transaction():
+        for _ in range(10):
+            [(key,)] = connection.execute(f"{INSERT.format(1)} ON CONFLICT DO NOTHING RETURNING id")
+            assert connection.execute("SELECT currval('item_id_seq'), lastval()").fetchone() == (key, key)
+
+
+def test_upsert_of_the_last_generated_key_updates_its_row(connection):
+    [(key,)] = connection.execute(f"{INSERT.format(1)} RETURNING id")
+    sql = "INSERT INTO item VALUES {} ON CONFLICT DO NOTHING"
+    assert get_result(connection, sql.format(f"({key}, 0)")) == "INSERT 0 0"
+    assert get_result(connection, sql.format(f"({key}, 0), (DEFAULT, 0), ({key + 1}, 0)")) == "INSERT 0 1"
+
+
+def test_copy_passes_a_distant_key(cluster, connection):
+    insert_distant_keys(cluster, [300])
+    with connection.transaction(), connection.cursor().copy("COPY item (value) FROM STDIN") as copy:
+        copy.write("1000000\n" * 350)
+    assert cluster.query_rows("b", "SELECT count(*) FROM item WHERE value = 1000000") == [(350,)]
+
+
+@pytest.mark.parametrize(
+    "sql", ["SELECT 1", "SELECT pg_advisory_xact_lock_shared(1)", "INSERT INTO visit VALUES (1)"]
+)
+def test_serializable_inserts_do_not_conflict(cluster, sql):
+    with ExitStack() as stack:
+        connections = [
+            stack.enter_context(closing(psycopg.connect(cluster.manifest.peers["a"].sql_url)))
+            for _ in range(3)
+        ]
+        for connection in connections:
+            connection.isolation_level = psycopg.IsolationLevel.SERIALIZABLE
+            connection.execute(INSERT.format(1))
+            connection.execute(sql)
+        assert [each.execute("COMMIT").statusmessage for each in connections] == ["COMMIT"] * 3
+
+
+@pytest.mark.parametrize(
+    "ddl",
+    [
+        "ALTER SEQUENCE item_id_seq RENAME TO item_keys",
+        "ALTER TABLE item RENAME id TO key",
+    ],
+)
+def test_insert_follows_ddl_on_its_key(connection, ddl):
+    with connection.transaction():
+        connection.execute(INSERT.format(1))
+    with connection.transaction(force_rollback=True):
+        connection.execute(ddl)
+        assert get_result(connection, INSERT.format(2)) == "INSERT 0 2"
+    with connection.transaction():
+        assert get_result(connection, INSERT.format(2)) == "INSERT 0 2"
+
+
+@pytest.mark.parametrize("call", ["currval('item_id_seq')", "lastval()"])
+def test_keyed_retry_does_not_commit_after_reading_another_key(connection, call):
+    results = []
+    for _ in range(2):
+        connection.execute("SELECT set_config('dejima.idempotency_key', %s, false)", [call])
+        for sql in ("BEGIN", INSERT.format(1), f"SELECT {call}"):
+            connection.execute(sql)
+        results.append(get_result(connection, "COMMIT"))
+    assert results == ["COMMIT", "42000"]
+
+
+@pytest.mark.parametrize("clause", ["", "RETURNING id"])
+def test_lastval_is_undefined_after_a_keyed_retry(connection, clause):
+    results = []
+    for _ in range(2):
+        connection.execute(f"SET dejima.idempotency_key = 'insert{clause}'")
+        connection.execute(f"{INSERT.format(1)} {clause}")
+        results.append(get_result(connection, "SELECT lastval()"))
+    assert results[0] != results[1] == "55000"
 
 
 def test_cyclic_sequence_generates_free_keys_after_the_wraparound(start_alliance):

@@ -79,12 +79,18 @@ def _find_reachable_relations(roots: list[tuple[str, str]], graph: TableGraph) -
     return reasons
 
 
+def list_view_queries(share: Share) -> list[str]:
+    """Return SQL that names every relation which the view of `share` names."""
+    return [
+        share.view or "",
+        *(f'TABLE "{name}"' for name in _SOURCE_PATTERN.findall(share.datalog_text or "")),
+    ]
+
+
 def _list_statements(share: Share, dialect: str) -> Iterator[str]:
     """Yield SQL that names every relation which `share` names."""
-    for name in _SOURCE_PATTERN.findall(share.datalog_text or ""):
-        yield f'TABLE "{name}"'
     conditions = (f"SELECT {rule.when}" for rule in share.reject)
-    for script in (share.view, share.on_insert, share.on_update, share.on_delete, *conditions):
+    for script in (*list_view_queries(share), share.on_insert, share.on_update, share.on_delete, *conditions):
         yield from (remove_column_names(sql, dialect) for sql in split_statements(script or "", dialect))
 
 

@@ -15,6 +15,7 @@ UNDEFINED_TABLE = "42P01"
 INDETERMINATE_DATATYPE = "42P18"
 READ_ONLY_TRANSACTION = "25006"
 STALE_RESULT_TYPE = "0A000"
+STORED_KEY_MESSAGE = "a sequence generated a key that the shared table already has"
 
 _CONSTRAINT_REFUSALS = {
     "23502": ("not_null_violation", "a not-null constraint is violated"),
@@ -82,6 +83,8 @@ def translate_error(error: StorageError, *, is_client_sql: bool) -> StepError:
     if error.was_queued:
         message = "another transaction changed the rows of this one"
         return StepError("conflict", message, detail, Status.UNAVAILABLE)
+    if error.primary_message == STORED_KEY_MESSAGE:
+        return StepError(*UNIQUE_VIOLATION, detail)
     if sqlstate.startswith("22"):
         return StepError(
             "invalid_value", _VALUE_CAUSES.get(sqlstate, "the value is invalid for its type"), detail

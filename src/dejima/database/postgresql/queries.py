@@ -47,21 +47,23 @@ SELECT oid, root, relkind, relname, nspname, format('%I.%I', nspname, relname) A
 FROM relation r ORDER BY nspname, relname"""
 
 COLUMNS = f"""{_WITH_RELATION}
-SELECT root, attname, attnotnull, attidentity, attgenerated <> '' AS is_generated,
+SELECT root, attname, atttypid, attnotnull, attidentity, attgenerated <> '' AS is_generated,
     coalesce(pg_get_expr(adbin, adrelid),
         (SELECT pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE oid = atttypid)) AS default_sql,
     base.oid AS type_oid, base.typtype = 'e' AS is_enum,
     base.oid = atttypid AND (attlen > 0 OR attstorage <> 'p' AND getdatabaseencoding() = 'UTF8') AS is_plain,
     format_type(base.oid, base.modifier) AS declared_type, format_type(base.oid, -1) AS cast_type,
     (SELECT collname FROM pg_collation WHERE oid = attcollation AND collname <> 'default') AS collation_name,
-    (SELECT format('%s.%I', s.relnamespace::regnamespace, s.relname) FROM pg_class s
-     WHERE s.relkind = 'S' AND s.oid IN (
+    sequence_name, sequence_oid
+FROM relation r JOIN pg_attribute ON attrelid = r.oid AND attnum > 0 AND NOT attisdropped
+LEFT JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum
+LEFT JOIN LATERAL (
+    SELECT format('%s.%I', s.relnamespace::regnamespace, s.relname), s.oid FROM pg_class s
+    WHERE s.relkind = 'S' AND s.oid IN (
         SELECT refobjid FROM pg_depend WHERE classid = d.tableoid AND objid = d.oid
         UNION SELECT objid FROM pg_depend WHERE refclassid = 'pg_class'::regclass
             AND refobjid = root AND refobjsubid = attnum AND deptype = 'i')
-     LIMIT 1) AS sequence_name
-FROM relation r JOIN pg_attribute ON attrelid = r.oid AND attnum > 0 AND NOT attisdropped
-LEFT JOIN pg_attrdef d ON adrelid = attrelid AND adnum = attnum,
+    LIMIT 1) AS sequence (sequence_name, sequence_oid) ON true,
 LATERAL (
     WITH RECURSIVE chain (oid, modifier) AS (
         SELECT atttypid, atttypmod

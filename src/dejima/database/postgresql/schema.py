@@ -16,7 +16,12 @@ from dejima.database.postgresql.connection import Session
 from dejima.database.postgresql.functions import AccessGraph
 from dejima.database.postgresql.origin import KEY_LENGTH, read_origin_readers
 from dejima.database.postgresql.tables import StoredTable
-from dejima.database.table_selection import TableGraph, remove_column_names, select_managed_tables
+from dejima.database.table_selection import (
+    TableGraph,
+    list_view_queries,
+    remove_column_names,
+    select_managed_tables,
+)
 from dejima.errors import ConfigurationError
 from dejima.sql.catalog import Catalog, Trigger
 from dejima.sql.plpgsql import list_assigned_columns, list_returned_values
@@ -80,6 +85,10 @@ class MemberSchema:
             )
             for oid, relation in roots.items()
         }
+        self.shared_names = self._find_view_relations(
+            [sql for share in config.shares for sql in list_view_queries(share)]
+        )
+        """The relations that the views of shares name, also through other views."""
         deferrable = ", ".join(row.sql_name for oid in roots for row in constraints[oid] if row.condeferrable)
         self.deferred_sql = f"SET CONSTRAINTS {deferrable} IMMEDIATE" if deferrable else ""
         """Runs the deferred checks and triggers of managed tables, but not those of the capture."""
@@ -105,6 +114,14 @@ class MemberSchema:
                 if self._graph.may_notify_uncaptured(function_names)
             ),
         )
+
+    def _find_view_relations(self, view_queries: list[str]) -> set[str]:
+        found: set[str] = set()
+        while view_queries:
+            names = self._graph.find_relations(remove_column_names(view_queries.pop(), "postgres")) - found
+            found |= names
+            view_queries += [self._views[name] for name in names & self._views.keys()]
+        return found
 
     def _build_table_graph(
         self,

@@ -15,7 +15,8 @@ from typing import Any
 from dejima.database.backend import Operation
 from dejima.database.interface import Accepted, Step, StepResult
 from dejima.database.postgresql.connection import Connection
-from dejima.database.postgresql.errors import ServerError
+from dejima.database.postgresql.errors import STORED_KEY_MESSAGE, ServerError
+from dejima.database.postgresql.queries import OWN_SCHEMA
 from dejima.database.postgresql.tables import StoredTable
 from dejima.errors import StorageError
 from dejima.sql.text import quote_name, quote_text
@@ -43,14 +44,26 @@ SELECT max(key) FILTER (WHERE is_stored), min(key) FROM taken"""
 _DUPLICATE_KEY_PATTERN = re.compile(r'\("?([^()"]+)"?\)=\((-?[0-9]{1,19})\)')
 _SEQUENCES_SQL = """
 SELECT format('%s.%I', relnamespace::regnamespace, relname), lower(relname),
-    seqstart, seqincrement, seqmax, seqcycle
+    seqstart, seqincrement, seqmax, seqmin, seqrelid::bigint, seqcycle
 FROM pg_sequence JOIN pg_class ON oid = seqrelid
 WHERE relpersistence <> 't' AND has_schema_privilege(relnamespace, 'USAGE')
     AND has_sequence_privilege(seqrelid, 'UPDATE') AND has_sequence_privilege(seqrelid, 'USAGE, SELECT')"""
-_CALLERS_SQL = """SELECT 1 FROM pg_proc
-WHERE oid >= 16384 AND coalesce(pg_get_function_sqlbody(oid), prosrc) ~* 'nextval|setval' LIMIT 1"""
-_ADVANCE_SQL = """SELECT setval(seqrelid, $2) FROM pg_sequence WHERE seqrelid = to_regclass($1)
-AND coalesce(sign($2::bigint - pg_sequence_last_value(seqrelid)::numeric) = sign(seqincrement), true)"""
+_CALLERS_SQL = f"""SELECT 1 FROM pg_proc
+WHERE oid >= 16384 AND pronamespace::regnamespace::text <> '{OWN_SCHEMA}'
+AND coalesce(pg_get_function_sqlbody(oid), prosrc) ~* 'nextval|setval' LIMIT 1"""
+_IS_SEQUENCE_SQL = "seqrelid = coalesce(to_regclass($1)::oid, $3::oid)"
+"""The OID finds a sequence that another connection has renamed."""
+_ADVANCE_SQL = f"""SELECT setval(seqrelid, $2) FROM pg_sequence
+WHERE {_IS_SEQUENCE_SQL} AND CASE WHEN {_IS_SEQUENCE_SQL}
+THEN ($2::bigint - coalesce(pg_sequence_last_value(seqrelid), nextval(seqrelid))::numeric) * seqincrement > 0
+END"""
+"""After RESTART, a sequence has no last value, and only `nextval` shows its position."""
+_ADVANCE_IN_CYCLE_SQL = f"""SELECT setval(seqrelid, $2)
+FROM pg_sequence, LATERAL (SELECT seqmax::numeric - seqmin + 1) AS cycle (size)
+WHERE {_IS_SEQUENCE_SQL} AND coalesce(size / 2 >=
+    (($2::bigint - pg_sequence_last_value(seqrelid)::numeric) * sign(seqincrement::numeric) + size) % size,
+    true)"""
+"""In a cycle, a value is ahead of another if it follows within half of the cycle."""
 
 
 class SequenceTracker:
@@ -59,10 +72,15 @@ class SequenceTracker:
         rows = connection.fetch_rows(_SEQUENCES_SQL)
         self._unqualified_names = {row[0]: row[1] for row in rows}
         self._generated_values = {
-            name: range(start, end + 1, step) for name, _, start, step, end, _ in rows if step > 0
+            name: range(start, end + 1, step) for name, _, start, step, end, *_ in rows if step > 0
         }
-        self._cyclic_names = {name for name, *_, is_cyclic in rows if is_cyclic}
-        """These are never searched: the keys ahead of them are their own, from the previous cycle."""
+        self._oids = {name: oid for name, *_, oid, _ in rows}
+        self._cycles = {
+            name: (1 if step > 0 else -1, maximum - minimum + 1)
+            for name, _, _, step, maximum, minimum, _, is_cyclic in rows
+            if is_cyclic
+        }
+        """The direction and size of each. They are not searched, as the keys ahead of them are their own."""
         self._key_columns = {name: self._list_key_columns(table) for name, table in self._tables.items()}
         self._key_queries: dict[str, tuple[str, str]] = {}
         """By sequence, the name of its key column in a shared table, and its `_LAST_TAKEN_KEY_SQL`."""
@@ -87,10 +105,7 @@ class SequenceTracker:
         for table in (table for name, table in self._tables.items() if name in table_names):
             for name, index, _ in self._key_columns[table.name]:
                 column, values = table.definition.columns[index], self._generated_values[name]
-                if (
-                    column.declared_type in ("smallint", "integer", "bigint")
-                    and name not in self._cyclic_names
-                ):
+                if column.declared_type in ("smallint", "integer", "bigint") and name not in self._cycles:
                     self._key_queries[name] = (
                         column.name,
                         _LAST_TAKEN_KEY_SQL.format(
@@ -129,9 +144,9 @@ class SequenceTracker:
             skipped_keys += [new for _, _, new in skips]
             result.operations = result.operations + logged_operations + skips
             self.record_values(result.operations)
-        if skipped_keys:  # `advance_sequences` would return a cyclic sequence to its previous cycle.
+        if skipped_keys:
             with use_connection() as connection:
-                _advance_to_values(connection, skipped_keys)
+                self._advance_to_values(connection, skipped_keys)
 
     def _list_advanced_sequences(self, operations: Iterable[Any]) -> list[str]:
         """Return the sequences for which a search is due after `operations`, and count it as done."""
@@ -166,14 +181,14 @@ class SequenceTracker:
         if match is None or detail in tried_details or len(tried_details) >= _MAX_DUPLICATE_COUNT:
             return False
         tried_details.add(detail)
-        may_be_generated = False
+        may_be_generated = STORED_KEY_MESSAGE in detail
         for name, sql in (
             (name, sql) for name, (column, sql) in self._key_queries.items() if column == match[1]
         ):
             with suppress(StorageError), use_connection() as connection:
                 [(key, last_value)] = connection.fetch_rows(sql, name)
                 if key is not None:
-                    connection.fetch_rows(_ADVANCE_SQL, name, key)
+                    self._advance_to_values(connection, [(name, key)])
                 may_be_generated |= last_value is not None and int(match[2]) <= last_value
         return may_be_generated
 
@@ -207,26 +222,45 @@ class SequenceTracker:
                 self.logged_names.update(self._unqualified_names.keys() & table.sequences)
 
     def _read_operations(self, connection: Connection) -> list[Operation]:
-        """Return an operation for each used sequence of `logged_names`."""
-        names = ", ".join(map(quote_text, sorted(self.logged_names)))
-        sql = f"SELECT name, pg_sequence_last_value(to_regclass(name)) FROM unnest(ARRAY[{names}]) AS name"
+        """Return an operation for each used sequence of `logged_names`, under its old and its new name."""
+        rows = ", ".join(
+            f"({quote_text(name)}, {self._oids.get(name, 0)}::oid)" for name in sorted(self.logged_names)
+        )
+        sql = f"""SELECT alias, pg_sequence_last_value(oid) FROM (VALUES {rows}) AS logged (name, first_oid)
+            JOIN pg_class ON oid = coalesce(to_regclass(name)::oid, first_oid), LATERAL (
+                SELECT name UNION SELECT format('%s.%I', relnamespace::regnamespace, relname)
+            ) AS aliases (alias) ORDER BY alias"""
         return [(SEQUENCE_TABLE, None, row) for row in connection.fetch_rows(sql) if row[1] is not None]
 
-    def record_values(self, operations: Iterable[Any]) -> bool:
-        """Remember the sequence values of `operations` for `advance_sequences`. Return whether it has any."""
-        has_values, ranges = False, self._value_ranges
+    def _list_values(self, operations: Iterable[Any]) -> list[tuple[str, int]]:
+        pairs: list[Any] = []
         for table_name, old, new in operations:
             if table_name == SEQUENCE_TABLE:
-                pairs: Iterable[Any] = [new]
+                pairs.append(new)
             elif old is None and (table := self._tables.get(table_name)):
-                pairs = zip(table.sequences, new[len(table.columns) :], strict=False)
+                pairs += zip(table.sequences, new[len(table.columns) :], strict=False)
+        return [pair for pair in pairs if pair[1] is not None]
+
+    def record_values(self, operations: Iterable[Any]) -> None:
+        """Remember the sequence values of `operations` for `advance_sequences`."""
+        for name, value in self._list_values(operations):
+            minimum, maximum = self._value_ranges.get(name, (value, value))
+            if name in self._cycles:
+                direction, size = self._cycles[name]
+                if (value - maximum) * direction % size <= size // 2:
+                    self._value_ranges[name] = value, value
             else:
-                continue
-            for name, value in pairs:
-                if value is not None:
-                    minimum, maximum = ranges.get(name, (value, value))
-                    ranges[name], has_values = (min(minimum, value), max(maximum, value)), True
-        return has_values
+                self._value_ranges[name] = min(minimum, value), max(maximum, value)
+
+    def replay_values(self, operations: Collection[Any], connection: Connection) -> None:
+        """Advance the sequences past logged `operations`, which may span several cycles."""
+        if values := self._list_values(operations):
+            self.record_values(operations)
+            cyclic_values = [each for each in values if each[0] in self._cycles]
+            self._advance_to_values(connection, cyclic_values + self._list_recorded_values())
+
+    def _list_recorded_values(self) -> list[tuple[str, int]]:
+        return [(name, value) for name, values in list(self._value_ranges.items()) for value in set(values)]
 
     def take_new_values(self) -> list[Operation]:
         """Return operations that give another tracker the values recorded since the last call."""
@@ -235,12 +269,11 @@ class SequenceTracker:
         return [(SEQUENCE_TABLE, None, (name, value)) for name, values in changed for value in values]
 
     def advance_sequences(self, connection: Connection) -> None:
-        ranges = list(self._value_ranges.items())
-        _advance_to_values(connection, ((name, value) for name, values in ranges for value in set(values)))
+        self._advance_to_values(connection, self._list_recorded_values())
 
-
-def _advance_to_values(connection: Connection, last_values: Iterable[tuple[str, int]]) -> None:
-    """Set each named sequence to its value in `last_values`, unless it is already past that value."""
-    for name, value in last_values:
-        connection.queue.append(connection.bind_values(_ADVANCE_SQL, name, value))
-    connection.execute_queue()
+    def _advance_to_values(self, connection: Connection, last_values: Iterable[tuple[str, int]]) -> None:
+        """Set each named sequence to its value in `last_values`, unless it is already past that value."""
+        for name, value in last_values:
+            sql = _ADVANCE_IN_CYCLE_SQL if name in self._cycles else _ADVANCE_SQL
+            connection.queue.append(connection.bind_values(sql, name, value, self._oids.get(name, 0)))
+        connection.execute_queue()

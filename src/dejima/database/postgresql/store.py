@@ -401,8 +401,7 @@ class PostgresqlStore:
         return [table.definition for table in self._tables.values()]
 
     def reserve_keys(self, operations: Operations) -> None:
-        if self.sequences.record_values(operations):
-            self.sequences.advance_sequences(self.connection)
+        self.sequences.replay_values(operations, self.connection)
 
     def close(self) -> None:
         self.connection.close()

@@ -6,6 +6,7 @@ cannot commit while an event is pending. `CONFIRMATION_SQL` fires the events, an
 second notice. journal/postgresql-capture.md compares the alternatives.
 """
 
+import json
 import secrets
 import zlib
 from collections.abc import Iterator
@@ -17,6 +18,12 @@ import psycopg
 from dejima.database.postgresql.connection import Session
 from dejima.database.postgresql.queries import CLOCK_PATTERN, OWN_SCHEMA
 from dejima.database.postgresql.schema import MemberSchema
+from dejima.database.postgresql.stored_keys import (
+    KEY_FUNCTION_HEADER,
+    KEY_FUNCTION_NAME,
+    build_key_function_body,
+    list_generated_keys,
+)
 from dejima.database.postgresql.tables import StoredTable
 from dejima.errors import DejimaError
 from dejima.sql.text import quote_text
@@ -41,8 +48,10 @@ _IMAGE_SETTINGS = (
 _IS_CAPTURING = "current_setting('dejima.is_trial', true) = 'on'"
 _IS_NOT_REPLAY = f"current_setting('{REPLAY_FLAG}', true) IS DISTINCT FROM 'on'"
 _REFUSE_FUNCTION, _GUARD_FUNCTION = f"{OWN_SCHEMA}.dejima_refuse_write()", f"{OWN_SCHEMA}.dejima_guard_row()"
+_TRIGGER_FUNCTIONS = [_REFUSE_FUNCTION, _GUARD_FUNCTION, f"{KEY_FUNCTION_NAME}()"]
 _LAST_VALUE_SQL = (
-    "CASE WHEN current_user = session_user THEN pg_sequence_last_value(to_regclass({0})) "
+    "CASE WHEN current_user = session_user AND to_regclass({0}) IS NOT NULL "
+    "THEN pg_sequence_last_value(to_regclass({0})) "
     f"ELSE {OWN_SCHEMA}.dejima_get_last_value({{0}}::text) END"
 )
 """A client's own role needs no privilege on the sequence of an identity column.
@@ -174,7 +183,15 @@ def _list_definitions(schema: MemberSchema) -> Iterator[TriggerDefinition]:
         if table.oid not in foreign_roots:
             sql = f"AFTER INSERT OR UPDATE OR DELETE ON {table.sql_name} FOR EACH ROW {_REFUSAL}"
             yield TriggerDefinition(table.oid, table.sql_name, sql, "REPLICA")
+    keyed_tables = {
+        table.oid: name for name, table in schema.tables.items() if any(list_generated_keys(table))
+    }
     for relation in schema.guarded_relations:
+        if name := keyed_tables.get(relation.root):
+            action = f"EXECUTE FUNCTION {KEY_FUNCTION_NAME}({quote_text(name)})"
+            for level in ("STATEMENT", "ROW") if relation.oid == relation.root else ("STATEMENT",):
+                sql = f"BEFORE INSERT ON {relation.sql_name} FOR EACH {level} {action}"
+                yield TriggerDefinition(relation.oid, relation.sql_name, sql)
         yield define_truncate_trigger(relation.oid, relation.sql_name, is_owned=relation.is_owned)
 
 
@@ -184,13 +201,13 @@ def install_triggers(session: Session, schema: MemberSchema, peer: str) -> None:
         (each.relation_oid, each.get_name(), each.firing_mode[:1] or "O"): each
         for each in _list_definitions(schema)
     }
-    _create_functions(session, peer)
+    _create_functions(session, schema, peer)
     installed = set(
         session.execute(
             "SELECT tgrelid, tgname, tgenabled::text FROM pg_trigger AS own "
-            "WHERE tgfoid IN (%s::regprocedure, %s::regprocedure) AND tgname <> 'deferrals' AND NOT EXISTS "
+            "WHERE tgfoid = ANY (%s::regprocedure[]) AND tgname <> 'deferrals' AND NOT EXISTS "
             "(SELECT FROM pg_trigger WHERE oid = own.tgparentid AND tgenabled = own.tgenabled)",
-            (_REFUSE_FUNCTION, _GUARD_FUNCTION),
+            (_TRIGGER_FUNCTIONS,),
         )
     )
     if not installed or not installed <= expected.keys():
@@ -198,10 +215,8 @@ def install_triggers(session: Session, schema: MemberSchema, peer: str) -> None:
         old_functions = (
             f"{OWN_SCHEMA}.dejima_capture_row(text, text), {OWN_SCHEMA}.dejima_get_last_value(regclass)"
         )
-        session.execute(
-            f"DROP FUNCTION IF EXISTS {_REFUSE_FUNCTION}, {_GUARD_FUNCTION}, {old_functions} CASCADE"
-        )
-        _create_functions(session, peer)
+        session.execute(f"DROP FUNCTION IF EXISTS {', '.join(_TRIGGER_FUNCTIONS)}, {old_functions} CASCADE")
+        _create_functions(session, schema, peer)
         session.execute(_DEFERRALS_SQL)
         installed.clear()
         _check_encoding(session, schema)
@@ -223,7 +238,7 @@ def _check_encoding(session: Session, schema: MemberSchema) -> None:
                 ) from None
 
 
-def _create_functions(session: Session, peer: str) -> None:
+def _create_functions(session: Session, schema: MemberSchema, peer: str) -> None:
     message = quote_text(
         f"table % is managed by the dejima peer {peer}: "
         "send writes to that peer's HTTP API (POST /v1/transactions) or its PostgreSQL port"
@@ -235,7 +250,12 @@ def _create_functions(session: Session, peer: str) -> None:
         "sha256(current_setting('dejima.secret', true)::bytea) "
         f"= decode('{sha256(CONFIRMATION_SECRET).hexdigest()}', 'hex')"
     )
+    columns = (column for table in schema.tables.values() for column in table.columns.values())
+    sequence_oids = {column.sequence_name: column.sequence_oid for column in columns if column.sequence_name}
     bodies = {
+        KEY_FUNCTION_HEADER: build_key_function_body(
+            table for name, table in schema.tables.items() if name in schema.shared_names
+        ),
         f"{_REFUSE_FUNCTION} RETURNS trigger": f"DECLARE name text := TG_TABLE_NAME; BEGIN {refuse}; END",
         f"""{OWN_SCHEMA}.dejima_capture_row(name text, event text, relation oid, location tid, writer xid,
             first_image anyelement, second_image anycompatible) RETURNS boolean {utf8_settings}""": f"""BEGIN
@@ -282,9 +302,10 @@ def _create_functions(session: Session, peer: str) -> None:
             secret := set_config('dejima.secret', '', true);
         END""",
         f"{OWN_SCHEMA}.dejima_get_last_value(name text) RETURNS bigint "
-        "SECURITY DEFINER SET search_path = pg_catalog, pg_temp": """BEGIN
-            RETURN CASE WHEN pg_has_role(session_user, current_user, 'MEMBER')
-                THEN pg_sequence_last_value(to_regclass(name)) END;
+        "SECURITY DEFINER SET search_path = pg_catalog, pg_temp": f"""BEGIN
+            RETURN (SELECT pg_sequence_last_value(seqrelid) FROM pg_sequence
+                WHERE pg_has_role(session_user, current_user, 'MEMBER') AND seqrelid = coalesce(
+                    to_regclass(name)::oid, ({quote_text(json.dumps(sequence_oids))}::jsonb ->> name)::oid));
         END""",
         f"{OWN_SCHEMA}.dejima_report_planning() RETURNS boolean IMMUTABLE": f"""BEGIN
             IF {_IS_NOT_REPLAY} THEN

@@ -22,7 +22,7 @@ from dejima.database.postgresql.sessions.guard import build_unsupported_error
 from dejima.database.postgresql.sessions.runner import PREPARE_REFUSED
 from dejima.protocol.interface import Captured, ReplyCallback
 from dejima.sql import wire
-from dejima.transactions import Outcome, Refusal
+from dejima.transactions import Outcome, Refusal, Status
 
 _REPETITION_MESSAGE = (
     "the idempotency key has already committed this transaction, so its session settings, LISTEN commands, "
@@ -32,6 +32,8 @@ _REPLAY_MESSAGE = (
     "the transaction's rows are committed, but its notifications, settings, held cursors and temporary "
     "tables were rolled back"
 )
+_DISCARD_SEQUENCES = wire.build_call(b"DISCARD SEQUENCES")
+"""After a repeated idempotency key, `currval` would return a key that the first run did not generate."""
 _FIND_TRANSACTION_ID = wire.build_call(
     b"SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL"
 )
@@ -109,7 +111,7 @@ class Committer:
     async def _commit_repetition(self, transaction: Transaction) -> None:
         """Commit the commands of a repetition that only change the session. No other has run."""
         transaction.transcript.check_requests()
-        await self._channel.run_calls(calls.COMMIT)
+        await self._channel.run_calls(_DISCARD_SEQUENCES, calls.COMMIT)
         if transaction.has_session_effect:
             raise SqlError(errors.TRANSACTION_RESOLUTION_UNKNOWN, _REPETITION_MESSAGE, "status=committed")
 
@@ -127,6 +129,10 @@ class Committer:
             if (await transaction.get_modes()).has_one_snapshot:
                 work.snapshot_position = locks.snapshot_position
         work.operations = await transaction.finish_capture(rolls_back=not stays_open)
+        if key and (has_unmanaged_rows or any(old is None for _, old, _ in work.operations)):
+            earlier = await self._context.service.get_outcome(key)
+            if earlier is not None and earlier.status in (Status.COMMITTED, Status.PENDING):
+                await self._channel.run_calls(_DISCARD_SEQUENCES)
         if stays_open:
             await acquire_commit_locks(transaction, self._state, work.operations)
         if locks.error is not None:

@@ -26,6 +26,7 @@ from dejima.api.postgres.relay.idempotency import RepeatedKeyError, get_response
 from dejima.api.postgres.relay.state import SessionState, is_neutral_setting
 from dejima.api.postgres.relay.transaction import Transaction
 from dejima.api.tokens import WRITE_ACCESS
+from dejima.database.postgresql.errors import STORED_KEY_MESSAGE
 from dejima.database.postgresql.sessions import calls, guard
 from dejima.database.postgresql.sessions.database import SessionDatabase
 from dejima.database.postgresql.sessions.roles import RoleLoginError
@@ -325,9 +326,12 @@ class RelaySession:
     async def _skip_duplicate_key(self, error: SqlError, tried_details: set[str]) -> bool:
         """Return whether `error` may be due to a sequence that has reached another member's keys."""
         database = self._state.database
-        if not (isinstance(error, RelayedError) and error.sqlstate == "23505") or database.is_closed:
+        if not isinstance(error, RelayedError) or database.is_closed:
             return False
-        detail = error.fields.get(b"D", b"").decode(self._backend.codec, "replace")
+        text = b": ".join(error.fields.get(field, b"") for field in (b"M", b"D"))
+        detail = text.decode(self._backend.codec, "replace")
+        if error.sqlstate != "23505" and not detail.startswith(STORED_KEY_MESSAGE):
+            return False
         return await self._channel.run_in_lane(partial(database.skip_duplicate_key, detail, tried_details))
 
     async def _restart_transaction(
