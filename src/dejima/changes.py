@@ -42,7 +42,10 @@ class RowUpdate(Struct, frozen=True, array_like=True, gc=False):
 
 
 class SideEffect(NamedTuple):
-    """A kind of shared change that a trigger or a putback of `author` added to another member's write."""
+    """A kind of shared change that a trigger or a putback of `author` added to another member's write.
+
+    If `author` is the origin, its write has contributed to another member's side effect in these columns.
+    """
 
     group: str
     table: str

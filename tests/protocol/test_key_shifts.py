@@ -19,7 +19,7 @@ AMENDING_TRIGGER = f"CREATE TRIGGER amend AFTER UPDATE ON item BEGIN {AMENDMENT}
 TRIANGLE = {"ab": "x", "bc": "z", "ac": "z"}
 
 
-def create_scenario(layout, seed, max_delay=0.01, amender=None, settings=None, prefix=""):
+def create_scenario(layout, seed, max_delay=0.01, amender=None, settings=None, prefix="", filters=None):
     """`layout` maps each group, whose name lists its members, to its columns beside the key."""
     groups = {
         name: Group(
@@ -41,7 +41,7 @@ def create_scenario(layout, seed, max_delay=0.01, amender=None, settings=None, p
             Share(
                 name,
                 "entry",
-                f"SELECT {prefix} id, {', '.join(columns)} FROM item",
+                f"SELECT {prefix} id, {', '.join(columns)} FROM item {(filters or {}).get(name, '')}",
                 amends=("z",) if peer == amender and "z" in columns else (),
             )
             for name, columns in layout.items()
@@ -117,3 +117,9 @@ def test_other_forms_of_a_shift(sql, layout, prefix):
 @pytest.mark.xfail(strict=True, reason="a queried view may mask values, so c forwards neither of two inputs")
 def test_key_update_commits_in_a_cycle_of_queried_views():
     check_shift_commits(TRIANGLE, "b", "abc", "UPDATE item SET id = id + 10, z = 3", prefix="DISTINCT")
+
+
+@pytest.mark.xfail(strict=True, reason="the receiver deletes a row that the other input moves")
+def test_shift_commits_if_one_group_has_only_some_of_its_rows():
+    filters = {"ab": "WHERE id > 1"}
+    check_shift_commits({"ab": "z", "ba": "xyz"}, "b", "ab", filters=filters)

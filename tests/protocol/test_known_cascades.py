@@ -22,10 +22,14 @@ def test_returning_shows_the_amended_row():
     assert outcome.results[0].rows == scenario.select_rows("a", "SELECT value FROM entry WHERE id = 1")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only reject rules see a side effect's author")
-def test_trigger_sees_the_author_of_a_side_effect():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one putback writes both members' columns")
+def test_trigger_sees_the_author_of_a_side_effect_in_the_row_of_the_origin():
+    own_row_update = "UPDATE entry SET value = 1 WHERE id = 1"
     scenario = create_scenario(
-        "ab bc", b=define_peer(define_trigger(OTHER_UPDATE)), c=define_peer(AUDIT_TRIGGER)
+        "ab bc",
+        views={(name, "ab"): "SELECT id, 0 AS value, note, stamp FROM entry" for name in "ab"},
+        b=define_peer(define_trigger(own_row_update)),
+        c=define_peer(AUDIT_TRIGGER),
     )
 
     run_write(scenario, "UPDATE entry SET note = 7 WHERE id = 1")

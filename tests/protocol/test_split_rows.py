@@ -5,7 +5,16 @@ from random import Random
 
 import pytest
 
-from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Settings, Share, SharedTable
+from dejima.config.model import (
+    Alliance,
+    ColumnType,
+    Group,
+    PeerConfig,
+    RejectRule,
+    Settings,
+    Share,
+    SharedTable,
+)
 from dejima.protocol.messages import Delta
 from dejima.simulation.database import ReusableDatabase
 from dejima.simulation.network import Conditions
@@ -15,7 +24,10 @@ from tests.protocol.test_amendments import run_write
 
 CHECK = ", CHECK (x >= 0));"
 TRIGGER = "); CREATE TRIGGER refuse AFTER UPDATE ON cell WHEN NEW.x < 0 BEGIN SELECT RAISE(ABORT, 'x'); END;"
-"""Each ends the definition of table cell, and refuses a negative x."""
+FOREIGN_KEY = """, FOREIGN KEY (x) REFERENCES level);
+CREATE TABLE level (x INTEGER PRIMARY KEY); INSERT INTO level VALUES (0);"""
+REJECT_RULE = ");"
+"""Each ends the definition of table cell. With the last, a rule of each share refuses a negative x."""
 
 
 def generate_groups(random, peers, columns):
@@ -34,9 +46,10 @@ def create_scenario(peers, columns, groups, checking_peer, seed, view_filters, s
         definitions[f"g{index}"] = Group(members, {"entry": table})
         for member in members:
             view = f"SELECT {', '.join(table.columns)} FROM cell {view_filters.get(index, '')}"
-            shares[member].append(
-                Share(f"g{index}", "entry", view, "reject", None, "DELETE FROM cell WHERE id = old.id")
-            )
+            has_rule = member == checking_peer and rule == REJECT_RULE and "x" in shared_columns
+            rules = (RejectRule("new.x < 0", "x is negative"),) if has_rule else ()
+            on_delete = "DELETE FROM cell WHERE id = old.id"
+            shares[member].append(Share(f"g{index}", "entry", view, "reject", None, on_delete, reject=rules))
     witnesses = {"main": ("w1", "w2", "w3")}
     alliance = Alliance(
         "test", dict.fromkeys(peers, "main"), witnesses, definitions, settings=settings or Settings()
@@ -110,16 +123,16 @@ def test_subset_of_contradicting_inputs_sends_no_row_that_another_input_hides(se
 
 
 @pytest.mark.parametrize(
-    "rule",
+    ("rule", "expected_code"),
     [
-        CHECK,
-        pytest.param(
-            TRIGGER, marks=pytest.mark.xfail(strict=True, reason="only constraints keep their code")
-        ),
+        (CHECK, "check_violation"),
+        (TRIGGER, "constraint_violation"),
+        (FOREIGN_KEY, "foreign_key_violation"),
+        (REJECT_RULE, "rule_rejected"),
     ],
-    ids=["check", "trigger"],
+    ids=["check", "trigger", "foreign_key", "reject_rule"],
 )
-def test_invalid_write_of_a_split_row_gets_the_code_of_its_constraint(rule):
+def test_invalid_write_of_a_split_row_gets_the_code_of_its_constraint(rule, expected_code):
     cases = [
         ("ab:uv bc:x bc:u ab:v bc:z bc:vz ac:uvxyz", "abc", "xyzuv", "a", 37),
         ("ab:z ac:z bd:xyz de:xyz abd:z ace:y ade:xz bde:y", "abcde", "xyz", "a", 35),
@@ -132,4 +145,4 @@ def test_invalid_write_of_a_split_row_gets_the_code_of_its_constraint(rule):
         assignments = ", ".join(f"{column} = -1" for column in columns)
         codes.add(run_write(scenario, f"UPDATE cell SET {assignments}", "b").error.code)
 
-    assert codes == {"check_violation" if rule == CHECK else "constraint_violation"}
+    assert codes == {expected_code}

@@ -9,6 +9,14 @@ from dejima.transactions import Refusal, Status
 NON_CONVERGENT = "non_convergent"
 ROW_CONSTRAINT_CODES = ("check_violation", "not_null_violation")
 """Contradicting deltas do not cause these by themselves, so they take precedence over `NON_CONVERGENT`."""
+RULE_CODES = (
+    *ROW_CONSTRAINT_CODES,
+    "rule_rejected",
+    "constraint_violation",
+    "unique_violation",
+    "foreign_key_violation",
+)
+"""These take precedence too, if the refusing member has no contradiction or refuses one delta by itself."""
 
 
 def create_non_convergence_refusal(peer: str, groups: Iterable[str]) -> Refusal:

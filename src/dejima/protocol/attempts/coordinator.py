@@ -60,7 +60,7 @@ from dejima.protocol.messages import (
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.refusals import (
     NON_CONVERGENT,
-    ROW_CONSTRAINT_CODES,
+    RULE_CODES,
     create_non_convergence_refusal,
     create_unreachable_refusal,
     create_witness_refusal,
@@ -509,4 +509,4 @@ def _explain_non_convergence(attempt: CoordinatorState, refusal: Refusal) -> Ref
     others = (
         each for peer in sorted(attempt.votes) for each in (attempt.votes[peer].refusals or {}).values()
     )
-    return next((each for each in others if each.code in ROW_CONSTRAINT_CODES), refusal)
+    return next((each for each in others if each.code in RULE_CODES), refusal)

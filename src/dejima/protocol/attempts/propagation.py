@@ -19,11 +19,23 @@ from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Delta, VoteType
 from dejima.protocol.outbox import Outbox
-from dejima.protocol.refusals import ROW_CONSTRAINT_CODES, create_non_convergence_refusal
+from dejima.protocol.refusals import ROW_CONSTRAINT_CODES, RULE_CODES, create_non_convergence_refusal
 from dejima.protocol.trial_runner import Evaluation
+from dejima.rules.putbacks.form import RULE_REJECTED
+from dejima.transactions import Refusal
 
 MAX_OUTPUT_COUNT = 32
 """A cascade that makes one peer send this many times is treated as endless."""
+
+
+def _find_own_refusal(refusal: Refusal, trials: dict[frozenset[int], Results]) -> Refusal | None:
+    """Return a refusal that needs no contradiction. `refusal` is of all deltas, and `trials` of subsets."""
+    if refusal.code in ROW_CONSTRAINT_CODES:
+        return refusal
+    # A `reject` rule sees only the last of contradicting values, whereas each one meets the triggers.
+    codes = {RULE_REJECTED, refusal.code}.intersection(RULE_CODES)
+    single_refusals = (results[0].refusal for subset, results in trials.items() if len(subset) == 1)
+    return next((each for each in single_refusals if each and each.code in codes), None)
 
 
 @dataclass(eq=False)
@@ -65,9 +77,12 @@ class Propagator:
                 and self._retract_partial_outputs(participation)
             ):
                 execution.vote_type = VoteType.RETRACTED
+            trials: dict[frozenset[int], Results] = {}
             if (is_contradicted or is_mismatch) and has_alternatives:
-                yield from self._forward_alternatives(participation, execution, {})
-            if is_contradicted and execution.refusals[first_index].code not in ROW_CONSTRAINT_CODES:
+                yield from self._forward_alternatives(participation, execution, trials)
+            if own_refusal := _find_own_refusal(execution.refusals[first_index], trials):
+                execution.refusals[first_index] = own_refusal
+            elif is_contradicted:
                 refusal = create_non_convergence_refusal(self._roster.name, cascade.checksums)
                 execution.refusals[first_index] = refusal
         self.propagate_changes(participation, execution, results)
