@@ -6,6 +6,7 @@ import pytest
 
 from dejima.database.interface import Commit
 from dejima.database.sqlite.snapshots import open_snapshot
+from tests.database import members
 from tests.database.test_migration_replay import Member, migrate_members
 
 SCHEMA = """CREATE TABLE memo (id INTEGER PRIMARY KEY);
@@ -68,3 +69,11 @@ def test_script_may_have_the_pragmas_of_a_table_rebuild(tmp_path):
     PRAGMA foreign_key_check(card); PRAGMA main.user_version = 7; COMMIT; PRAGMA page_count"""
     migrate_members(*members, script)
     assert [each.query_rows("PRAGMA user_version") for each in members] == [[(7,)]] * 2
+
+
+@pytest.mark.xfail(strict=True, reason="schema.sql runs on the peer's connection")
+@pytest.mark.parametrize("pragma", ["case_sensitive_like", "ignore_check_constraints", "query_only"])
+def test_pragma_of_the_initial_schema_does_not_affect_writes(tmp_path, pragma):
+    schema = f"CREATE TABLE cab (id INTEGER PRIMARY KEY CHECK (id > 0)); PRAGMA {pragma} = ON"
+    with closing(members.Member(f"sqlite:///{tmp_path}/a.db", schema)) as member:
+        assert member.get_refusal("INSERT INTO cab SELECT 0 WHERE 'a' LIKE 'A'").code == "check_violation"

@@ -1,5 +1,6 @@
 """A backup within the log's retention can be replayed after the loss of one log copy, and on a full disk."""
 
+import gzip
 import os
 from contextlib import suppress
 from pathlib import Path
@@ -94,6 +95,27 @@ def test_backup_is_replayed_after_one_log_copy_was_lost(
         cluster.stop_node("a")
 
     assert restore_and_list_notes(cluster, backup) == [(BODY,)]
+
+
+@pytest.mark.xfail(strict=True, reason="a replay reads only one archive")
+@pytest.mark.parametrize("postgresql_peers", [("a",)], indirect=True)
+@pytest.mark.parametrize(("mirror", "is_deleted"), [("directory", True), ("process", False)])
+def test_backup_is_replayed_from_two_damaged_archives(
+    start_alliance, tmp_path, postgresql_peers, mirror, is_deleted
+):
+    cluster, backup = start_and_release_note(start_alliance, tmp_path, mirror)
+    cluster.start_node("a")
+    commit_and_release_note(cluster, 2)
+    paths = [
+        path
+        for path in cluster.directory.rglob("log/*.gz")
+        if BODY.encode() in gzip.decompress(path.read_bytes())
+    ]
+    first, _, _, last = sorted(paths)  # Each archive loses another note.
+    for path in (first, last):
+        path.unlink() if is_deleted else path.write_bytes(path.read_bytes()[:-20])
+
+    assert restore_and_list_notes(cluster, backup) == [(BODY,), (BODY,)]
 
 
 @ON_EACH_KIND_OF_MIRROR

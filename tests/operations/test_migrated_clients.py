@@ -1,5 +1,7 @@
 """What clients and operators see of a migration.sql."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
 
 import psycopg
@@ -123,3 +125,74 @@ def test_migration_is_refused_with_files_that_manage_a_locked_table(start_allian
         connection.execute("COMMIT")
     assert run_migration(cluster, "DELETE FROM note").returncode == 0
     assert cluster.query_rows("a", "SELECT name, body FROM login LEFT JOIN note ON true") == [("ann", None)]
+
+
+@pytest.mark.xfail(reason="the migration's check is the victim of a deadlock")
+@pytest.mark.parametrize("postgresql_peers", [("a",)], indirect=True)
+def test_migration_does_not_deadlock_with_queries(start_alliance, postgresql_peers):
+    alliance = create_note_alliance("ab")
+    alliance.schemas["a"] += "CREATE TABLE zone (id INTEGER PRIMARY KEY);"
+    cluster = start_alliance(alliance)
+    script = """ALTER TABLE note ADD title TEXT; SELECT pg_sleep(1.2) WHERE to_regclass('pg_temp.dejima_internal') > 0;
+    ALTER TABLE zone ADD title TEXT"""  # Only the recorded run has that table, and is slow.
+    with ThreadPoolExecutor() as pool:
+        migration = pool.submit(run_migration, cluster, script)
+        while not migration.done():
+            assert cluster.query_rows("a", "SELECT count(*) FROM zone, note") == [(0,)]
+            time.sleep(0.01)
+    assert migration.result().returncode == 0, migration.result()
+
+
+@both_databases
+def test_migration_with_analyze_stores_statistics(start_alliance, postgresql_peers, tmp_path):
+    cluster = start_alliance(create_note_alliance("ab"))
+    cluster.commit_transaction("a", "INSERT INTO note VALUES (1, 'a'), (2, 'b')")
+    cluster.stop_node("a")
+    database = list_storage_parts(cluster, "a")["database"]
+    backup = database.save_copy(tmp_path / "backup")
+    cluster.start_node("a")
+    query = "SELECT reltuples FROM pg_class WHERE relname = 'note'"
+    if not postgresql_peers:
+        query = "SELECT stat + 0 FROM sqlite_stat1 WHERE tbl = 'note' AND stat + 0 > 0"
+
+    assert run_migration(cluster, "INSERT INTO note VALUES (3, 'c'); ANALYZE note").returncode == 0
+    assert cluster.query_database("a", query) == [(3,)]
+    cluster.commit_transaction("a", "INSERT INTO note VALUES (4, 'd')")
+    assert run_migration(cluster, "ANALYZE").returncode == 0
+    cluster.stop_node("a")
+    database.restore_copy(backup)
+    cluster.start_node("a")
+    assert cluster.query_database("a", query) == [(4,)]
+
+
+@pytest.mark.parametrize("postgresql_peers", [("a",)], indirect=True)
+def test_committed_migration_waits_for_a_lock_that_followed_its_check(start_alliance, postgresql_peers):
+    alliance = create_note_alliance("ab", exempt_tables=["login"])
+    alliance.schemas["a"] += "CREATE TABLE login (name TEXT); INSERT INTO note VALUES (1, 'private');"
+    cluster = start_alliance(alliance)
+    del alliance.peers["a"]["exempt_tables"]
+    alliance.write_directory(cluster.directory)
+
+    def list_waits(table):
+        query = (
+            f"SELECT waitstart FROM pg_locks WHERE relation = '{table}'::regclass AND waitstart IS NOT NULL"
+        )
+        return cluster.query_database("a", query)
+
+    with (
+        ThreadPoolExecutor() as pool,
+        cluster.connect_database("a") as blocker,
+        cluster.connect_database("a") as writer,
+    ):
+        blocker.execute("BEGIN; INSERT INTO dejima_internal.metadata VALUES ('feed_schemas', '')")
+        migration = pool.submit(run_migration, cluster, "DELETE FROM note")
+        query = f"SELECT FROM pg_locks WHERE {blocker.info.backend_pid} = ANY (pg_blocking_pids(pid))"
+        wait_until(lambda: cluster.query_database("a", query))  # Only the apply writes that row.
+        writer.execute("BEGIN; INSERT INTO login VALUES ('ann')")
+        blocker.execute("ROLLBACK")
+        first_waits = wait_until(lambda: list_waits("login"))
+        wait_until(lambda: list_waits("login") not in ([], first_waits))
+        writer.execute("COMMIT")
+    assert migration.result().returncode == 0, migration.result()
+    cluster.commit_when_available("a", "INSERT INTO note SELECT 2, name FROM login")
+    assert cluster.query_rows("a", "SELECT body FROM note") == [("ann",)]

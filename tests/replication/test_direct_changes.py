@@ -1,5 +1,8 @@
 """A standby that is in sync has everything that was written directly to the primary's SQLite file."""
 
+import sqlite3
+from contextlib import closing
+
 import pytest
 
 from tests.support.clusters import wait_until
@@ -7,6 +10,7 @@ from tests.support.deployments import invoke_command
 from tests.support.replicas import (
     REPLICAS,
     create_replicated_alliance,
+    find_primary,
     wait_until_in_sync,
     write_continuously,
 )
@@ -120,3 +124,26 @@ def test_standby_that_was_down_gets_the_rows_of_a_newly_managed_table(cluster, a
 
     wait_until(lambda: cluster.query_database(standby, "SELECT 1 FROM note WHERE id = 2"))
     assert cluster.query_database(standby, "SELECT body FROM note ORDER BY id") == [("direct",), ("logged",)]
+
+
+@pytest.mark.xfail(strict=True, reason="only unmanaged tables are compared")
+def test_former_primary_keeps_its_file_only_with_uncopied_index_rows(start_alliance):
+    alliance = create_replicated_alliance()
+    alliance.schemas["a"] += """CREATE VIRTUAL TABLE search USING fts5 (body);
+    CREATE TRIGGER index_note AFTER INSERT ON note BEGIN INSERT INTO search VALUES (new.body); END;"""
+    cluster = start_alliance(alliance)
+    primary = wait_until_in_sync(cluster)
+    for note_id in range(3):
+        cluster.commit_when_available(primary, f"INSERT INTO note VALUES ({note_id}, 'logged')")
+    primary = switch_primary(cluster)
+    assert not list(cluster.directory.rglob("*.replaced"))
+
+    cluster.kill_node(primary)
+    cluster.query_database(primary, "INSERT INTO search VALUES ('uncopied')")
+    cluster.commit_when_available(find_primary(cluster), "INSERT INTO note VALUES (3, 'logged')")
+    cluster.start_node(primary)
+    wait_until_in_sync(cluster)
+
+    [path] = cluster.directory.rglob("*.replaced")
+    with closing(sqlite3.connect(path)) as connection:
+        assert connection.execute("SELECT * FROM search('uncopied')").fetchall() == [("uncopied",)]
