@@ -19,6 +19,11 @@ Each way out removes a documented function:
 | A trigger that waits for the standbys | It runs before the commit, and its function would have to be registered in every connection of the application. |
 | No takeover while the primary's file may have such a commit | That is always, so there would be no failover. |
 | Merge the file when the former primary returns | The new primary may have given the same keys to other rows. The former primary keeps its file as `.replaced` instead. |
+| Merge only tables that the new primary has not written | An unchanged table may still have been read. A client that found no row may have repeated its work elsewhere, so the merged state fits no serial order. It also does nothing before the return, or after a disk loss. |
+
+So the takeover cannot have the commit, and what remains is not to destroy it. The returning primary did destroy
+[rows of a full-text index](bug-former-primary-overwrites-index-rows.md), which is fixed. It compares its file only once: direct writes
+to a replica that is already a standby are overwritten.
 
 ## A private write, after database, log and mirror are rolled back
 
@@ -30,7 +35,18 @@ avoids that, and purely local writes must continue while other members are unrea
 | Option for the time in which other nodes are reachable | Why not |
 |---|---|
 | Report the position after each private write | Witnesses could count a member's private writes. |
-| Delay each reply until a periodic report is stored | Up to 0.4 s for every private write. |
+| Delay each reply until a periodic report is stored | This is possible, and would close the window only while witnesses answer. It adds up to 0.4 s to every private write, and a slow witness would delay writes that do not need it. It was not built. |
+| Fence a peer whose files have new inodes or change times | A block-level snapshot keeps both, and a harmless move of the directory changes them. |
 | Make a mirror process the default of `cluster up` | On one machine it is rolled back with the peer. On several, `remote_mirrors` does that, and private writes then stop with that host. `peer run` has no default. |
 
 A mirror process on another machine stores each write before the reply, and so prevents the loss.
+
+## A direct read, after the database is rolled back
+
+Take a run in which the peer stops, its database is copied, and it is read directly. The read must succeed, because direct reads need no
+peer. In a second run, the peer commits a write after the copy and stops, and the copy is restored. The reader then runs the same
+code on the same bytes, with no process of the peer, so it gets the same rows. Only a lease in every read could tell them apart, and it
+would end direct reads whenever the peer is down. SQLite also has no hook for another connection's reads.
+
+The write is not lost: the next start replays it. A crash or power loss alone causes no such read, because the peer syncs the database
+before its reply. The test is in `tests/protocol/test_known_availability.py`.

@@ -330,7 +330,6 @@ def reserve_tables(database, verdict):
     return database.run_job(jobs.ReserveTables(list(verdict.unmanaged_oids), verdict.logged_sql))
 
 
-@pytest.mark.xfail(reason="SQLite's unmanaged tables are not reserved")
 @pytest.mark.parametrize("dialect", ["sqlite", "postgres"])
 def test_unmanaged_rows_stay_as_checked_until_the_apply(create_members, dialect):
     member, _ = create_members(dialect)
@@ -356,7 +355,6 @@ def test_unmanaged_rows_stay_as_checked_until_the_apply(create_members, dialect)
         assert database.get_applied_position() == 1
 
 
-@pytest.mark.xfail(strict=True, reason="the copy has the rows of the check")
 @pytest.mark.parametrize("dialect", ["sqlite", "postgres"])
 @pytest.mark.parametrize(
     "script",

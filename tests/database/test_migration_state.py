@@ -71,7 +71,6 @@ def test_script_may_have_the_pragmas_of_a_table_rebuild(tmp_path):
     assert [each.query_rows("PRAGMA user_version") for each in members] == [[(7,)]] * 2
 
 
-@pytest.mark.xfail(strict=True, reason="schema.sql runs on the peer's connection")
 @pytest.mark.parametrize("pragma", ["case_sensitive_like", "ignore_check_constraints", "query_only"])
 def test_pragma_of_the_initial_schema_does_not_affect_writes(tmp_path, pragma):
     schema = f"CREATE TABLE cab (id INTEGER PRIMARY KEY CHECK (id > 0)); PRAGMA {pragma} = ON"

@@ -127,13 +127,13 @@ def test_migration_is_refused_with_files_that_manage_a_locked_table(start_allian
     assert cluster.query_rows("a", "SELECT name, body FROM login LEFT JOIN note ON true") == [("ann", None)]
 
 
-@pytest.mark.xfail(reason="the migration's check is the victim of a deadlock")
 @pytest.mark.parametrize("postgresql_peers", [("a",)], indirect=True)
 def test_migration_does_not_deadlock_with_queries(start_alliance, postgresql_peers):
     alliance = create_note_alliance("ab")
     alliance.schemas["a"] += "CREATE TABLE zone (id INTEGER PRIMARY KEY);"
     cluster = start_alliance(alliance)
-    script = """ALTER TABLE note ADD title TEXT; SELECT pg_sleep(1.2) WHERE to_regclass('pg_temp.dejima_internal') > 0;
+    script = """ALTER TABLE note ADD title TEXT;
+    SELECT pg_sleep(1.2) WHERE to_regclass('pg_temp.dejima_internal') > 0;
     ALTER TABLE zone ADD title TEXT"""  # Only the recorded run has that table, and is slow.
     with ThreadPoolExecutor() as pool:
         migration = pool.submit(run_migration, cluster, script)
@@ -196,3 +196,21 @@ def test_committed_migration_waits_for_a_lock_that_followed_its_check(start_alli
     assert migration.result().returncode == 0, migration.result()
     cluster.commit_when_available("a", "INSERT INTO note SELECT 2, name FROM login")
     assert cluster.query_rows("a", "SELECT body FROM note") == [("ann",)]
+
+
+@both_databases
+def test_migration_copies_each_row_that_it_marks_despite_direct_writes(start_alliance, postgresql_peers):
+    alliance = create_note_alliance("ab", exempt_tables=["inbox"])
+    alliance.schemas["a"] += "CREATE TABLE inbox (id INTEGER, is_copied INTEGER);"
+    cluster = start_alliance(alliance)
+    script = "UPDATE inbox SET is_copied = 1; INSERT INTO note (id) SELECT id FROM inbox"
+    with ThreadPoolExecutor() as pool, cluster.connect_database("a") as connection:
+        migration = pool.submit(run_migration, cluster, script)
+        while not migration.done():
+            connection.execute("INSERT INTO inbox SELECT count(*), 0 FROM inbox")
+            time.sleep(0.002)
+    cluster.commit_when_available("b", "UPDATE item SET value = 1")
+    assert run_migration(cluster, script).returncode == 0
+    marked_rows = cluster.query_rows("a", "SELECT id FROM inbox WHERE is_copied = 1 ORDER BY id")
+    assert cluster.query_rows("a", "SELECT id FROM note ORDER BY id") == marked_rows != []
+    cluster.assert_copies_equal()

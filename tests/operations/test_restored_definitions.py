@@ -12,11 +12,11 @@ from tests.support.storage import SQLITE_PREFIX, list_storage_parts
 
 SCHEMA = """ALTER TABLE note ADD title TEXT; CREATE VIEW summary AS SELECT title FROM note;
 CREATE VIEW inbox AS SELECT body FROM note;
-CREATE TRIGGER add_note INSTEAD OF INSERT ON inbox BEGIN INSERT INTO note (body) SELECT title FROM note; END;"""
+CREATE TRIGGER add_note INSTEAD OF INSERT ON inbox
+BEGIN INSERT INTO note (body) SELECT title FROM note; END;"""
 DIRECT_SQL = "DROP TRIGGER add_note; DROP VIEW summary; CREATE VIEW summary AS SELECT body FROM note"
 
 
-@pytest.mark.xfail(strict=True, reason="a running peer does not copy direct DDL to its mirror")
 @pytest.mark.parametrize("has_process", [False, True])
 def test_mirror_has_a_dropped_trigger_and_a_redefined_view(start_alliance, has_process):
     alliance = create_note_alliance("ab", mirror=allocate_address() if has_process else "directory")

@@ -126,7 +126,6 @@ def test_standby_that_was_down_gets_the_rows_of_a_newly_managed_table(cluster, a
     assert cluster.query_database(standby, "SELECT body FROM note ORDER BY id") == [("direct",), ("logged",)]
 
 
-@pytest.mark.xfail(strict=True, reason="only unmanaged tables are compared")
 def test_former_primary_keeps_its_file_only_with_uncopied_index_rows(start_alliance):
     alliance = create_replicated_alliance()
     alliance.schemas["a"] += """CREATE VIRTUAL TABLE search USING fts5 (body);

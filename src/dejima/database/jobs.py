@@ -123,7 +123,10 @@ class ReserveKeys(Struct, gc=False):
 
 
 class ReserveTables(Struct, gc=False):
-    """Lock unmanaged tables until the `Apply` of `script`. Result: why the script fails, if it does."""
+    """Lock unmanaged tables until the `Apply` of `script`. Result: why the script fails, if it does.
+
+    It may remove the shares, as that `Apply` does.
+    """
 
     table_oids: list[int]
     script: str
@@ -174,7 +177,9 @@ Procedure = Generator[Job, Any, Result]
 
 def is_exclusive(job: Job) -> bool:
     """Return whether `job` reopens the database, so that no other job may overlap it."""
-    return type(job) is InstallShares or (type(job) is Apply and bool(job.commits[0].migration))
+    return type(job) in (InstallShares, ReserveTables) or (
+        type(job) is Apply and bool(job.commits[0].migration)
+    )
 
 
 class LockEstimator(Protocol):

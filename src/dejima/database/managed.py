@@ -23,6 +23,7 @@ from dejima.database.interface import (
     apply_in_order,
 )
 from dejima.database.large_steps import capture_step, run_large_step
+from dejima.database.migration_sources import has_sources
 from dejima.database.refusals import StepError
 from dejima.database.table_images import (
     TableImage,
@@ -43,6 +44,7 @@ from dejima.transactions import RefusalError, Statement
 if TYPE_CHECKING:
     from dejima.database.postgresql.connection import Connection
     from dejima.database.postgresql.database import PostgresqlDatabase
+    from dejima.database.sqlite.database import SqliteDatabase
 
 
 def _describe_rules(alliance: Alliance, config: PeerConfig) -> object:
@@ -254,11 +256,19 @@ class ManagedDatabase:
                 result = self.run_job(procedure.send(result))
 
     def _reserve_tables(self, job: jobs.ReserveTables) -> str:
-        from dejima.database.postgresql.reservation import reserve_tables
-
         config = replace(self.config, shares=(), keeps_managed_tables=True)
-        reserve = partial(reserve_tables, self.url, config, job.table_oids, job.script)
+        is_sqlite = get_dialect(self.url) == "sqlite"
+        # SQLite cannot reopen under the lock. PostgreSQL's reservation omits the tables that this guards.
+        if is_sqlite or has_sources(job.script):
+            self.install_shares(self._alliance, config)
         try:
+            if is_sqlite:
+                update_unlogged_tables(self, parse_unlogged_marker(job.script), ())
+                cast("SqliteDatabase", self.adapter).reserve_migration(job.script)
+                return ""
+            from dejima.database.postgresql.reservation import reserve_tables
+
+            reserve = partial(reserve_tables, self.url, config, job.table_oids, job.script)
             self._reservation = waiting.run_in_thread(reserve)
         except DejimaError as error:
             return str(error)

@@ -82,6 +82,8 @@ class Recording:
     final_ids: set[int] = field(default_factory=set)
     """The permanent tables that exist after it."""
     final_managed_ids: set[int] = field(default_factory=set)
+    source_ids: set[int] = field(default_factory=set)
+    """Set by `list_statements`: the unmanaged sources of logged rows, if the script changes one."""
 
     @property
     def old_ids(self) -> Set[int]:
@@ -107,9 +109,9 @@ class Recording:
         return (written_ids & self.old_managed_ids) | (self.final_managed_ids - self.old_ids)
 
     def list_unmanaged_ids(self) -> set[int]:
-        """Return the existing unmanaged tables that were altered or written."""
+        """Return the existing unmanaged tables that were altered or written, and `source_ids`."""
         changed_ids = {table_id for step in self.steps for table_id in (*step.altered_ids, *step.rows)}
-        return changed_ids & (self.old_ids - self.old_managed_ids)
+        return changed_ids & (self.old_ids - self.old_managed_ids) | self.source_ids
 
     def list_adopted_ids(self) -> set[int]:
         """Return the existing unmanaged tables that become managed, whatever their new names."""
@@ -144,6 +146,8 @@ class Recording:
                 "or drops that table, which would lose direct writes that commit meanwhile; stop its "
                 "writers, copy the rows in one migration, and change the table afterwards"
             )
+        if not logged_source_ids.isdisjoint(self.list_unmanaged_ids()):
+            self.source_ids = logged_source_ids
 
     def _convert_steps(self, logged_ids: set[int]) -> Iterator[tuple[str, Requirement]]:
         """Every copy has the rows of the tables with `logged_ids`."""

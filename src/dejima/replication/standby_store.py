@@ -21,6 +21,8 @@ from dejima.database.sqlite.direct_changes import (
     SchemaVersion,
     export_unmanaged_tables,
     get_digest_path,
+    has_logged_indexes,
+    has_other_index_rows,
     import_tables,
     read_schema_version,
 )
@@ -178,14 +180,17 @@ class StandbyStore:
                     raise StorageError(f"the managed tables may have changed since {position=}")
                 if is_exact and position != self._database.position:
                     raise StorageError(f"this standby has applied commits after {position=}")
-                self._keep_uncopied_rows()
+                self._keep_uncopied_rows(is_exact=is_exact)
                 import_tables(self.snapshot_path, self.staging_path)
         finally:
             self.max_position = None
             self.staging_path.unlink()
 
-    def _keep_uncopied_rows(self) -> None:
-        """The file of a former primary may have unmanaged rows that no standby has received."""
+    def _keep_uncopied_rows(self, *, is_exact: bool = False) -> None:
+        """The file of a former primary may have unmanaged rows that no standby has received.
+
+        With `is_exact`, the staged file is an export at this database's position.
+        """
         digest_path, export_path = get_digest_path(self.snapshot_path), Path(f"{self._path}.exempt")
         if not digest_path.exists():
             return
@@ -193,8 +198,12 @@ class StandbyStore:
             digest = export_unmanaged_tables(self.snapshot_path, export_path).digest
         finally:
             export_path.unlink(missing_ok=True)
-        if digest and digest != digest_path.read_bytes():
-            cause = f"it has direct changes that no standby received; see {keep_database(self.snapshot_path)}"
+        path = self.snapshot_path
+        has_index_rows = (
+            has_other_index_rows(path, self.staging_path) if is_exact else has_logged_indexes(path)
+        )
+        if has_index_rows or (digest and digest != digest_path.read_bytes()):
+            cause = f"it may have direct changes that no standby received; see {keep_database(path)}"
             logger.warning("database_replaced", extra={"cause": cause})
         digest_path.unlink()
 

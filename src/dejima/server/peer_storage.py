@@ -30,7 +30,7 @@ from dejima.runtime.mirror_client import RemoteMirror
 from dejima.runtime.tls import TlsIdentity
 from dejima.runtime.writer import LogWriter
 from dejima.server.process import get_directory_owner
-from dejima.server.snapshot_refreshes import run_snapshot_refreshes
+from dejima.server.snapshot_refreshes import SnapshotRefresher
 from dejima.storage.directory import LogDirectory
 from dejima.storage.files import lock_database_file
 from dejima.storage.follower import LogFollower
@@ -210,7 +210,12 @@ class PeerStorage:
 
     async def refresh_snapshots(self) -> None:
         if self.mirror is not None and self._database_path is not None:
-            await run_snapshot_refreshes(self._launch, self.mirror, self._identity, self._database_path)
+            refresher = SnapshotRefresher(self._launch, self.mirror, self._identity, self._database_path)
+            self.open_listeners.append(refresher.detect_direct_ddl)
+            await asyncio.gather(
+                refresher.refresh_after_direct_ddl(self.managed_database),
+                refresher.refresh_once_per_retention(),
+            )
 
     async def start_writer(self, recovery: Recovery, replicator: Replicator[Any] | None = None) -> LogWriter:
         """Begin a timeline in the log and then in the database, whose state thus stays one of the log."""

@@ -1,7 +1,8 @@
 """Checks of a migration, each in a transaction that runs it and never commits."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from contextlib import closing, contextmanager
+from functools import partial
 from typing import Any, cast
 
 import psycopg
@@ -9,10 +10,12 @@ import psycopg
 from dejima.changes import Row
 from dejima.config.model import Alliance, PeerConfig
 from dejima.database.backend import Backend
+from dejima.database.migration_sources import build_source_marker
 from dejima.database.migration_steps import RecordedMigration, Recording
 from dejima.database.postgresql.connection import Connection, Session, build_call
 from dejima.database.postgresql.errors import ServerError, translate_error
 from dejima.database.postgresql.migration_recording import Recorder
+from dejima.database.postgresql.reservation import lock_tables, summarize_table
 from dejima.database.postgresql.scans import open_scan_transaction, prepare_trial_run
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.statements import Query, build_query, build_shared_view_sql, describe_query
@@ -90,12 +93,22 @@ def check_current_rules(url: str, alliance: Alliance, config: PeerConfig) -> Non
         compile_shares(cast(Backend, _CompilingBackend(connection, schema)), alliance, config)
 
 
-def record_migration(url: str, alliance: Alliance, config: PeerConfig) -> RecordedMigration:
-    """Raise an error if the result violates a constraint or breaks a rule."""
+def record_migration(
+    url: str, alliance: Alliance, config: PeerConfig, source_oids: Set[int] = frozenset()
+) -> RecordedMigration:
+    """Raise an error if the result violates a constraint or breaks a rule.
+
+    `source_oids` are the `Recording.source_ids` of an earlier run. They are locked before this one.
+    """
     script = config.migration_sql or ""
     with closing(Connection(url)) as connection:
         with connection.open_session() as session:
             session.execute("BEGIN")
+            session.execute(f"SET LOCAL lock_timeout = '{_GUARD_LOCK_TIMEOUT}'")
+            source_marker = build_source_marker(
+                lock_tables(session, source_oids), partial(summarize_table, session)
+            )
+            session.execute("SET LOCAL lock_timeout = 0")
             prepare_trial_run(session, script)
             old_layout = _RowLayout(session)
             recorder = Recorder(session, script)
@@ -106,7 +119,9 @@ def record_migration(url: str, alliance: Alliance, config: PeerConfig) -> Record
             _check_guard_locks(session, recorder.recording, {each.oid for each in schema.guarded_relations})
         compile_shares(cast(Backend, _CompilingBackend(connection, schema)), alliance, config)
     roots = {relation.oid: relation.root for relation in schema.guarded_relations}
-    logged_sql = recorder.build_script(roots.keys())
+    logged_sql = recorder.build_script(roots.keys()) + source_marker
+    if not recorder.recording.source_ids <= source_oids:
+        return record_migration(url, alliance, config, source_oids | recorder.recording.source_ids)
     changed_oids = set(map(roots.get, recorder.recording.list_changed_ids() | redefined_oids))
     adopted_oids = set(map(roots.get, recorder.recording.list_adopted_ids()))
     return RecordedMigration(

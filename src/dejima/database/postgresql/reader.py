@@ -1,11 +1,12 @@
 """Queries and the change feed, on a read-only connection."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import lru_cache
 from itertools import islice, takewhile
-from typing import Any, NamedTuple
+from time import monotonic
+from typing import Any, NamedTuple, TypeVar
 
 from dejima.changes import Row
 from dejima.database.feed import MAX_PAGE_BYTES, decode_batches, list_schemas
@@ -13,6 +14,7 @@ from dejima.database.interface import CommittedChanges
 from dejima.database.metadata import FEED_SCHEMAS
 from dejima.database.postgresql.connection import Connection, build_call
 from dejima.database.postgresql.errors import (
+    LOCK_NOT_AVAILABLE,
     READ_ONLY_TRANSACTION,
     STALE_RESULT_TYPE,
     ServerError,
@@ -44,9 +46,16 @@ from dejima.transactions import RefusalError, Statement, StatementResult, Status
 
 SharedViews = dict[str, tuple[list[str], str]]
 """The columns and the SELECT of each shared table."""
+_Result = TypeVar("_Result")
 
 CACHE_SIZE = 256
-_SETTINGS = {"default_transaction_read_only": "on", "synchronous_commit": "off"}
+_LOCK_TIMEOUT_SECONDS = 0.25
+"""A query then releases its locks and starts again, before a migration would detect a deadlock with it."""
+_SETTINGS = {
+    "default_transaction_read_only": "on",
+    "lock_timeout": f"{_LOCK_TIMEOUT_SECONDS}s",
+    "synchronous_commit": "off",
+}
 BEGIN_QUERY = build_call("BEGIN ISOLATION LEVEL REPEATABLE READ")
 """At READ COMMITTED, each query of a volatile function would take a new snapshot."""
 END_QUERY = ROLLBACK, build_call("SELECT pg_advisory_unlock_all()")
@@ -86,6 +95,8 @@ class PostgresqlReader:
         self.connection: Connection | None = None
         self._undefined_views: SharedViews = {}
         self._timeout_seconds = math.inf
+        self._spent_seconds = 0.0
+        """In earlier attempts of the current read."""
         self._feed_schemas: list[Any] = []
         self._is_interrupted = False
         self._cancellation: StepError | None = None
@@ -109,6 +120,7 @@ class PostgresqlReader:
     @contextmanager
     def use_connection(self, timeout_seconds: float = math.inf) -> Iterator[Connection]:
         self._timeout_seconds, self._is_interrupted, self._cancellation = timeout_seconds, False, None
+        self._spent_seconds = 0.0
         try:
             connection = self.connection or self._connect()
             connection.trim_commands(CACHE_SIZE)
@@ -133,7 +145,7 @@ class PostgresqlReader:
         return self._cancellation or translate_error(error, is_client_sql=True)
 
     def _cancel_if_due(self, elapsed_seconds: float) -> None:
-        is_due = self._is_interrupted or elapsed_seconds > self._timeout_seconds
+        is_due = self._is_interrupted or self._spent_seconds + elapsed_seconds > self._timeout_seconds
         if is_due and self.connection is not None:
             code, message = "query_timeout", f"the query exceeds timeout_seconds={self._timeout_seconds:g}"
             if self._is_interrupted:
@@ -171,14 +183,24 @@ class PostgresqlReader:
         )
 
     def execute_query(self, statement: Statement, timeout_seconds: float) -> StatementResult:
+        return self._run_read(lambda connection: self._execute_query(connection, statement), timeout_seconds)
+
+    def _run_read(self, read: Callable[[Connection], _Result], timeout_seconds: float = math.inf) -> _Result:
+        """Repeat `read` after a lock timeout, and once after DDL has changed its result's columns."""
+        first_start_time = monotonic()
         with self.use_connection(timeout_seconds) as connection:
-            try:
-                return self._execute_query(connection, statement)
-            except ServerError as error:
-                if error.sqlstate != STALE_RESULT_TYPE:
-                    raise
-            self.close()  # Direct DDL has changed the columns of the prepared statement.
-            return self._execute_query(self._connect(), statement)
+            while True:
+                start_time = monotonic()
+                try:
+                    return read(connection)
+                except ServerError as error:
+                    has_waited = monotonic() - start_time >= _LOCK_TIMEOUT_SECONDS  # Unlike NOWAIT.
+                    is_blocked = error.sqlstate == LOCK_NOT_AVAILABLE and has_waited
+                    if not (is_blocked or (error.sqlstate == STALE_RESULT_TYPE and not self._spent_seconds)):
+                        raise
+                self.close()
+                connection = self._connect()
+                self._spent_seconds = monotonic() - first_start_time
 
     def _execute_query(self, connection: Connection, statement: Statement) -> StatementResult:
         query, literals = self.get_query(connection, statement.sql, True)
@@ -196,13 +218,15 @@ class PostgresqlReader:
                 connection.send_queue()
 
     def describe_statement(self, sql: str) -> StatementResult:
-        with self.use_connection() as connection:
-            return build_result(describe_query(connection, self.get_query(connection, sql, False)[0]), [], 0)
+        command = self._run_read(
+            lambda connection: describe_query(connection, self.get_query(connection, sql, False)[0])
+        )
+        return build_result(command, [], 0)
 
     def read_changes(
         self, after_position: int, limit: int, tables: frozenset[str] = frozenset()
     ) -> list[CommittedChanges]:
-        with self.use_connection() as connection:
+        def read_page(connection: Connection) -> list[CommittedChanges]:
             if not self._feed_schemas:
                 rows = connection.fetch_rows(
                     f"SELECT value FROM {OWN_SCHEMA}.metadata WHERE name = $1", FEED_SCHEMAS
@@ -212,6 +236,8 @@ class PostgresqlReader:
                 )
             batches = takewhile(self._is_reported, _read_batches(connection, after_position))
             return list(islice(decode_batches(batches, after_position, self._feed_schemas, tables), limit))
+
+        return self._run_read(read_page)
 
     def _is_reported(self, batch: Row) -> bool:
         """A cursor must not pass the peer's position, which advances only after the server's commit."""

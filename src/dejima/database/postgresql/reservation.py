@@ -1,11 +1,14 @@
 """Keeps other connections from changing the unmanaged tables of a migration until it is applied."""
 
+from collections.abc import Collection
 from contextlib import ExitStack, suppress
+from functools import partial
 
 import psycopg
 
 from dejima.config.model import PeerConfig
-from dejima.database.postgresql.connection import Connection
+from dejima.database.migration_sources import check_sources
+from dejima.database.postgresql.connection import Connection, Session
 from dejima.database.postgresql.scans import build_execution, prepare_trial_run
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.errors import ConfigurationError, DejimaError
@@ -13,6 +16,21 @@ from dejima.errors import ConfigurationError, DejimaError
 _LOCK_TIMEOUT = "5s"
 _TABLES_SQL = """SELECT oid::regclass::text FROM pg_class WHERE oid = ANY (%s::oid[])
 AND relkind IN ('p', 'r') AND has_table_privilege(oid, 'DELETE, TRUNCATE, UPDATE') ORDER BY oid"""
+
+
+def lock_tables(session: Session, table_oids: Collection[int]) -> list[str]:
+    """Block other writers of the tables that the peer may write, and return their names."""
+    names = [name for (name,) in session.execute(_TABLES_SQL, (list(table_oids),))]
+    for name in names:
+        session.execute(f"LOCK TABLE {name} IN SHARE ROW EXCLUSIVE MODE")
+    return names
+
+
+def summarize_table(session: Session, sql_name: str) -> list[object]:
+    """A `RowReader` that hashes the rows at the server."""
+    return list(
+        session.execute(f"SELECT sum(hashtextextended(ROW(t.*)::text, 0))::text FROM {sql_name} AS t")
+    )
 
 
 def reserve_tables(url: str, config: PeerConfig, table_oids: list[int], script: str) -> Connection:
@@ -30,8 +48,8 @@ def reserve_tables(url: str, config: PeerConfig, table_oids: list[int], script: 
                 oids = set(table_oids)
                 with suppress(ConfigurationError):
                     oids -= {relation.oid for relation in MemberSchema(session, config).guarded_relations}
-                for (name,) in session.execute(_TABLES_SQL, (list(oids),)):
-                    session.execute(f"LOCK TABLE {name} IN SHARE ROW EXCLUSIVE MODE")
+                lock_tables(session, oids)
+                check_sources(script, partial(summarize_table, session))
                 session.execute("SAVEPOINT trial")
                 prepare_trial_run(session, script)
                 session.execute(build_execution(script))

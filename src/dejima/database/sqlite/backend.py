@@ -211,7 +211,7 @@ class SqliteBackend:
         self._savepoints.clear()
         self._uses_sql_savepoints = self.has_forgotten_operations = False
         self.operations.clear()
-        if self.connection.in_transaction:
+        if self.connection.in_transaction and not self.store.is_reserved:
             self._execute_command("ROLLBACK")
 
     def forget_operations(self) -> None:

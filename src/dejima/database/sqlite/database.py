@@ -43,6 +43,7 @@ class SqliteDatabase(Engine):
         super().__init__(backend, alliance, config)
         self.connection = connection
         self.define_named_views = backend.define_named_views
+        self.reserve_migration = backend.store.reserve_migration
         self._sqlite = backend
         self._timestamp_formats = TimestampFormatTracker(self.views.values(), backend)
         self._apply_problem = ""
@@ -111,6 +112,8 @@ class SqliteDatabase(Engine):
 
     def check_server(self) -> None:
         """Also checkpoint what other connections wrote, and stop if a reader has met corruption."""
+        if self._sqlite.store.is_reserved:
+            return
         with suppress(StepError):  # `get_problem` reports the cause.
             self._sqlite.begin_trial(())
         self._sqlite.end_trial()

@@ -92,6 +92,27 @@ def has_logged_indexes(path: Path) -> bool:
         return bool(_list_written_virtual_tables(connection, list_guarded_tables(connection)))
 
 
+def has_other_index_rows(path: Path, source: Path) -> bool:
+    """Return whether a logged index may differ from that in `source`, an export at the same position."""
+    with _open_file(path, source) as connection:
+        for index in _list_written_virtual_tables(connection, list_guarded_tables(connection)):
+            # Unlike these shadow tables, the segments depend on how commits were batched.
+            copies = [
+                each
+                for each in _list_copies(connection, {index})
+                if each[1].endswith(('_content"', '_docsize"'))
+            ]
+            if not copies:
+                return True
+            for copy, table, columns, _ in copies:
+                own, other = f"SELECT {columns} FROM {table}", f"SELECT * FROM {copy}"
+                if connection.execute(
+                    f"SELECT EXISTS ({own} EXCEPT {other}) OR EXISTS ({other} EXCEPT {own})"
+                ).get:
+                    return True
+    return False
+
+
 def export_unguarded_tables(path: Path, destination: Path) -> int:
     """Export the unmanaged tables and the logged indexes. Return the only position that the export fits."""
     destination.write_bytes(b"")

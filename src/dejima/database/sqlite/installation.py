@@ -13,6 +13,7 @@ from dejima.database.sqlite.access import Inspector
 from dejima.database.sqlite.connection import run_script
 from dejima.database.sqlite.guards import list_guarded_tables
 from dejima.database.sqlite.schema import StoredTable, list_table_names, read_catalog
+from dejima.database.sqlite.script_state import discard_script_state
 from dejima.database.sqlite.triggers import create_trigger_copies
 from dejima.database.table_selection import TableGraph, remove_column_names, select_managed_tables
 from dejima.errors import ConfigurationError
@@ -34,7 +35,8 @@ def create_schema(connection: apsw.Connection, config: PeerConfig) -> None:
         # After an error the caller closes the connection. A ROLLBACK could fail and hide that error.
         connection.execute("BEGIN")
         connection.pragma("defer_foreign_keys", True)
-        run_script(connection, _remove_internal_tables(config.schema_sql))
+        with discard_script_state(connection):
+            run_script(connection, _remove_internal_tables(config.schema_sql))
         connection.execute("COMMIT")
         connection.pragma("writable_schema", "RESET")  # A dump inserts virtual tables into sqlite_schema.
     except (apsw.SQLError, apsw.ConstraintError, apsw.MismatchError, apsw.BindingsError, ValueError) as error:

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from dejima.changes import Row
 from dejima.config.model import Alliance, PeerConfig
 from dejima.database.connect import MEMORY_URL, open_database
+from dejima.database.migration_sources import build_source_marker
 from dejima.database.migration_steps import (
     MAX_ROW_COUNT,
     MAX_ROWS_LENGTH,
@@ -56,7 +57,7 @@ _TEMPORARY_TRIGGERS_SQL = "SELECT name FROM temp.sqlite_schema WHERE type = 'tri
 def record_migration(path: Path, alliance: Alliance, config: PeerConfig) -> RecordedMigration:
     """Raise an error if the result violates a foreign key or breaks a rule."""
     with closing(open_connection(str(path), apsw.SQLITE_OPEN_READWRITE)) as connection:
-        connection.execute("BEGIN IMMEDIATE")
+        connection.execute("BEGIN IMMEDIATE; SAVEPOINT dejima_check")
         managed_names = set(list_guarded_tables(connection))
         script = config.migration_sql or ""
         reads_counters = not _COUNTER_FUNCTIONS.isdisjoint(split_words(script, "sqlite"))
@@ -66,17 +67,24 @@ def record_migration(path: Path, alliance: Alliance, config: PeerConfig) -> Reco
         for table, *_ in connection.execute("PRAGMA foreign_key_check"):
             raise DejimaError(f"it would violate a foreign key of table {table}")
         schema_sql = "\n;".join(str(sql) for (sql,) in connection.execute(DEFINITIONS_SQL))
-    migrated_config = replace(config, schema_sql=schema_sql)
-    with closing(open_database(alliance, migrated_config, MEMORY_URL, durable=False)) as database:
-        catalog = database.get_catalog()
-    recording = recorder.finish_recording(managed_names.union(catalog.management_reasons))
+        migrated_config = replace(config, schema_sql=schema_sql)
+        with closing(open_database(alliance, migrated_config, MEMORY_URL, durable=False)) as database:
+            catalog = database.get_catalog()
+        recording = recorder.finish_recording(managed_names.union(catalog.management_reasons))
+        logged_sql = "".join(f"{mark_statement(*each)}\n;" for each in recording.list_statements()) or ";"
+        connection.execute("ROLLBACK TO dejima_check")
+        logged_sql += build_source_marker(
+            (f"main.{quote_name(recording.old_names[table_id])}" for table_id in recording.source_ids),
+            lambda name: connection.execute(f"SELECT * FROM {name}"),
+        )
     changed_ids = recording.list_changed_ids() | (recorder.redefined_ids & recording.old_managed_ids)
     names = {recording.names[table_id] for table_id in changed_ids & recording.final_ids}
     return RecordedMigration(
-        "".join(f"{mark_statement(*each)}\n;" for each in recording.list_statements()) or ";",
+        logged_sql,
         catalog,
         [table for name, table in catalog.tables.items() if name in names],
-        unlogged_tables=[recording.names[table_id] for table_id in recording.list_adopted_ids()],
+        list(recording.list_unmanaged_ids()),
+        [recording.names[table_id] for table_id in recording.list_adopted_ids()],
     )
 
 

@@ -12,6 +12,7 @@ from dejima.config.model import Retention
 from dejima.database.feed import add_feed_schema, encode_batch
 from dejima.database.interface import Commit, Operations
 from dejima.database.metadata import FEED_SCHEMAS, INSTALLATION_ID, MIGRATION_RECORDS
+from dejima.database.migration_sources import check_sources
 from dejima.database.migration_steps import NewMigration
 from dejima.database.refusals import MAX_RESULT_BYTES
 from dejima.database.sqlite import triggers
@@ -25,7 +26,7 @@ from dejima.database.sqlite.rowids import RowidAllocator
 from dejima.database.sqlite.schema import read_tables
 from dejima.database.sqlite.script_state import discard_script_state
 from dejima.database.sqlite.wal_syncs import WalSyncer
-from dejima.errors import FormatVersionError, StorageError
+from dejima.errors import DejimaError, FormatVersionError, StorageError
 from dejima.sql.catalog import Table
 
 FORMAT_VERSION = 1
@@ -91,6 +92,8 @@ class SqliteStore:
         """A statement waits in a callback while the event loop runs."""
         self.is_locked = False
         """Another connection has outlasted the busy timeout, so no write waits for it again."""
+        self.is_reserved = False
+        """The open transaction belongs to the next migration."""
         connection.set_busy_handler(self._wait_while_busy)
         self._execute = connection.cursor().execute
         self._expiry = RowExpiry(connection)
@@ -120,17 +123,37 @@ class SqliteStore:
             raise self._build_error(f"applying commits up to {position=}", error) from error
         self.advance_checkpoint()
 
-    def apply_migration(self, commit: Commit, position: int, now: float) -> None:
+    def reserve_migration(self, script: str) -> None:
+        """Hold the write lock until `apply_migration`. Raise `DejimaError` if `script` fails now."""
         connection = self._connection
         connection.config(apsw.SQLITE_DBCONFIG_ENABLE_FKEY, 0)
         try:
-            with self._lift_length_limit(), self._open_transaction():
+            self.begin_transaction()
+            with self._lift_length_limit():
+                check_sources(script, lambda name: connection.execute(f"SELECT * FROM {name}"))
+                connection.execute("SAVEPOINT dejima_reservation")
+                self._run_script(script, is_first_apply=True)
+                connection.execute("ROLLBACK TO dejima_reservation; RELEASE dejima_reservation")
+            self.is_reserved = True
+        except apsw.Error as error:
+            raise DejimaError(f"the database refuses it\n  {error}") from None
+        finally:
+            if connection.in_transaction and not self.is_reserved:
+                connection.execute("ROLLBACK")
+            connection.config(apsw.SQLITE_DBCONFIG_ENABLE_FKEY, 1)
+
+    def _run_script(self, script: str, *, is_first_apply: bool) -> None:
+        triggers.drop_copies(self._connection)
+        with discard_script_state(self._connection):
+            run_migration(self._connection, script, is_first_apply=is_first_apply)
+
+    def apply_migration(self, commit: Commit, position: int, now: float) -> None:
+        connection, is_reserved, self.is_reserved = self._connection, self.is_reserved, False
+        connection.config(apsw.SQLITE_DBCONFIG_ENABLE_FKEY, 0)
+        try:
+            with self._lift_length_limit(), self._open_transaction(is_open=is_reserved):
                 self._index_results()
-                triggers.drop_copies(connection)
-                with discard_script_state(connection):
-                    run_migration(
-                        connection, commit.migration, is_first_apply=isinstance(commit, NewMigration)
-                    )
+                self._run_script(commit.migration, is_first_apply=isinstance(commit, NewMigration))
                 schemas = add_feed_schema(self.get_metadata(FEED_SCHEMAS), position, self.list_tables())
                 connection.execute(_SET_METADATA_SQL, (FEED_SCHEMAS, schemas))
                 connection.execute(_SET_METADATA_SQL, (MIGRATION_RECORDS, commit.configuration))
@@ -202,6 +225,8 @@ class SqliteStore:
 
     def begin_transaction(self) -> None:
         """Take the write lock, or raise `apsw.BusyError`."""
+        if self.is_reserved:
+            raise apsw.BusyError("a migration holds the write lock")
         attempt_count = 0
         while self._checkpointer and not self._checkpointer.prepare_write():
             if not self._wait_while_busy(attempt_count):
@@ -217,8 +242,9 @@ class SqliteStore:
         return not self.is_locked
 
     @contextmanager
-    def _open_transaction(self) -> Iterator[None]:
-        self.begin_transaction()
+    def _open_transaction(self, *, is_open: bool = False) -> Iterator[None]:
+        if not is_open:
+            self.begin_transaction()
         try:
             yield
             self._execute("COMMIT")

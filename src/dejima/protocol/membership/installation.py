@@ -323,6 +323,8 @@ class Installer:
             refusal = yield from self._log_partitions()
         if verdict.unmanaged_oids and not (refusal or request.is_dry_run):
             refusal = yield ReserveTables(list(verdict.unmanaged_oids), verdict.logged_sql)
+            if refusal:
+                yield from self.reinstall_files()
         check.close()
         if refusal or request.is_dry_run:
             error = refusal and f"migration.sql was not applied: {refusal}"
