@@ -8,10 +8,10 @@
 **Cause.** The writes before the first DDL statement are a fixed prefix of the script, so any earlier savepoint was
 refused, even a released one. The transaction's time replaced only a `now()` or `CURRENT_TIMESTAMP` right after `DEFAULT`.
 
-**Fix.** Only an open savepoint is refused, because only that can undo the prefix. The time replaces `now()` and the
+**Fix.** Only a rollback to a savepoint that precedes that statement is refused, because only that can undo the prefix. The time replaces `now()` and the
 five SQL keywords for the date and time anywhere in the default of an added column.
 
-**Open.** After a write, the first DDL statement still cannot run in an open savepoint.
+**Open.** Such a rollback fails the whole transaction.
 
 **Cost.** None.
 

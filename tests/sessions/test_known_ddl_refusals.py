@@ -7,9 +7,10 @@ import pytest
 @pytest.mark.xfail(
     strict=True, raises=psycopg.Error, reason="The recording begins at the first DDL statement."
 )
-def test_ddl_follows_a_write_in_an_open_savepoint(connect):
+def test_write_commits_after_a_rollback_of_the_first_ddl_statement(connect):
     connection = connect()
-    with connection.transaction(), connection.transaction():
+    with connection.transaction():
         connection.execute("INSERT INTO job VALUES (1, 1)")
-        connection.execute("CREATE TABLE later (id int)")
+        with connection.transaction(force_rollback=True):
+            connection.execute("CREATE TABLE later (id int)")
     assert connection.execute("TABLE job").fetchall() == [(1, 1)]

@@ -61,3 +61,29 @@ def test_ddl_follows_writes_in_released_savepoints(connect):
         with connection.transaction(force_rollback=True):
             connection.execute("DELETE FROM job")
     assert get_result(connection, "TABLE job") == [(1, 1, 5)]
+
+
+def test_ddl_follows_writes_in_open_savepoints(cluster, connect):
+    connection = connect()
+    connection.execute("CREATE TABLE parcel (id int PRIMARY KEY)")
+    with connection.transaction():
+        connection.execute("INSERT INTO parcel (id) VALUES (1)")
+        with connection.transaction(), connection.transaction():
+            connection.execute("INSERT INTO parcel (id) VALUES (2)")
+            connection.execute("ALTER TABLE parcel ADD weight int DEFAULT 5")
+            with connection.transaction(force_rollback=True):
+                connection.execute("DELETE FROM parcel")
+        connection.execute("INSERT INTO parcel (id, weight) VALUES (3, 6)")
+    assert cluster.query_database("a", "SELECT id, weight FROM parcel ORDER BY 1") == [(1, 5), (2, 5), (3, 6)]
+
+
+@pytest.mark.parametrize("is_one_shot", [False, True])
+@pytest.mark.parametrize("ending", ["COMMIT", "RELEASE s; COMMIT"])
+def test_rollback_of_the_first_ddl_statement_commits_no_undone_write(cluster, connect, is_one_shot, ending):
+    script = (
+        f"BEGIN; SAVEPOINT s; INSERT INTO note VALUES (1); CREATE TABLE draft (); ROLLBACK TO s; {ending}"
+    )
+    connection = connect()
+    results = [get_result(connection, sql) for sql in ([script] if is_one_shot else script.split(";"))]
+    assert (results[-1], cluster.query_database("a", "TABLE note")) == ("0A000", [])
+    assert get_result(connection, "INSERT INTO note VALUES (1)") == "INSERT 0 1"

@@ -7,7 +7,7 @@ from typing import Any, cast
 from msgspec.structs import replace
 
 from dejima.api.postgres.analysis import analyze_text
-from dejima.api.postgres.errors import SqlError
+from dejima.api.postgres.errors import SqlError, convert_refusal
 from dejima.api.postgres.relay.channel import Channel, RelayedError
 from dejima.api.postgres.relay.claims import ClaimRun, add_claim_locks, add_recheck_locks
 from dejima.api.postgres.relay.commands import MAX_NAME_BYTES, split_arguments
@@ -88,6 +88,8 @@ class Transaction:
         self._savepoints: list[tuple[str, int]] = []
         """The name of each open savepoint, and the number of those that were created before it."""
         self._savepoint_count = 0
+        self._first_usable_savepoint = 0
+        """A rollback to a lower number could not remove the first writes from the migration's script."""
         self._has_nested_modes = self._assumes_new_snapshots = False
         self._has_temporary_writes = self._drops_at_commit = False
         self._may_have_new_key = True
@@ -177,6 +179,11 @@ class Transaction:
         while savepoints and savepoints[-1][0] != name:
             savepoints.pop()
         if statement.kind is Kind.ROLLBACK_TO:
+            if savepoints and savepoints[-1][1] < self._first_usable_savepoint:
+                message = "after a write, ROLLBACK TO cannot undo the first DDL statement; use ROLLBACK"
+                self.abort(
+                    convert_refusal(build_unsupported_error(message).build_refusal(self._service.name))
+                )
             self.transcript.add_request(
                 "rollback to", repr(savepoints[-1][1] if savepoints else name).encode()
             )
@@ -350,10 +357,8 @@ class Transaction:
         return False
 
     async def _start_migration(self) -> Migration:
-        if self._operations and self._savepoints:  # ROLLBACK TO could not remove them from the script.
-            raise build_unsupported_error(
-                "after a write, the first DDL statement cannot run inside a savepoint; release it first"
-            )
+        if self._operations:
+            self._first_usable_savepoint = self._savepoint_count
         self._needs_confirmation = self.may_write = True
         operations = await self.finish_capture(rolls_back=False)
         self.migration = Migration(self._channel, self._database, self._statements, self.locks, operations)
