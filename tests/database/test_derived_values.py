@@ -1,4 +1,4 @@
-"""A deleted value leaves the full-text indexes and the planner statistics of a SQLite file."""
+"""A deleted value leaves the full-text indexes and the planner statistics."""
 
 from contextlib import closing
 
@@ -8,6 +8,7 @@ import pytest
 from dejima.database.sqlite import erasure
 from tests.database.members import Member
 from tests.database.test_feed_space import expire_all_rows
+from tests.support.clusters import wait_until
 
 ERASED_WORD = "quarrington"
 SEARCH_SCHEMA = """CREATE TABLE post (id INTEGER PRIMARY KEY, body TEXT); CREATE INDEX by_body ON post (body);
@@ -39,3 +40,17 @@ def test_sweep_removes_a_deleted_word(tmp_path, monkeypatch, query):
         member.commit_statements("INSERT INTO post VALUES (1, 'other')")
         assert reader.execute("SELECT count(*) FROM search('other')").get == 9
         reader.execute("INSERT INTO search (search, rank) VALUES ('integrity-check', 1)")
+
+
+def test_sweep_replaces_the_samples_of_a_postgresql_table(postgresql_url, connect_directly):
+    schema = f"""CREATE TABLE post (id int PRIMARY KEY, body text);
+        INSERT INTO post VALUES (1, '{ERASED_WORD}'), (2, 'other'); ANALYZE post"""
+    with closing(Member(postgresql_url, schema)) as member:
+        connection, query = connect_directly(), "SELECT s::text FROM pg_stats AS s WHERE tablename = 'post'"
+        member.commit_statements("DELETE FROM post WHERE id = 1")
+        assert ERASED_WORD in str(connection.execute(query).fetchall())
+
+        for seconds in (0, member.config.log_retention_seconds):
+            expire_all_rows(member, member.database.get_applied_time() + seconds)
+
+        wait_until(lambda: ERASED_WORD not in str(connection.execute(query).fetchall()))

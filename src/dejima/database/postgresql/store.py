@@ -30,6 +30,7 @@ from dejima.database.postgresql.queries import COMMITS_TABLE, OWN_SCHEMA, RESULT
 from dejima.database.postgresql.replay import ROW_COUNT_MISMATCH, Replayer
 from dejima.database.postgresql.scans import build_script_command
 from dejima.database.postgresql.sequences import SequenceTracker
+from dejima.database.postgresql.statistics import StatisticsRefresher
 from dejima.database.postgresql.tables import StoredTable
 from dejima.database.postgresql.triggers import REPLAY_SETTINGS
 from dejima.database.postgresql.values import encode_parameters
@@ -128,6 +129,7 @@ class PostgresqlStore:
         self._url = url
         self._tables = tables
         self._expiry = RowExpiry()
+        self._statistics = StatisticsRefresher(url)
         self.load_state()
 
     def load_state(self) -> None:
@@ -220,6 +222,7 @@ class PostgresqlStore:
         return self._try_statements(statements + replay)
 
     def expire_rows(self, now: float, retention: Retention) -> bool:
+        self._statistics.start_refresh(now // retention.sweep_seconds)
         try:
             return self._expiry.expire_rows(self.connection, now, retention)
         except StorageError:  # The next step repeats it, and a lasting failure also stops the applies.
