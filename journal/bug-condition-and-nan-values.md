@@ -11,7 +11,9 @@ committed NULL.
 
 **Cost.** A statement whose result columns contain a comparison or a logical operator is parsed once more.
 
-**Open.** A condition that passes through a view, a derived table, CASE or a function is still a `bigint`.
+**Second fix.** A condition that passed through a view, a derived table, CASE, COALESCE or NULLIF was still a `bigint`. The type
+resolver now follows these. That parses such a statement in the event loop, if a computed column has only 0, 1 or NULL.
+Beyond 8,192 characters it is skipped, and the column stays a `bigint` unless the driver describes the statement first.
 
-**Test.** `tests/api/test_value_meaning.py::test_condition_is_a_boolean_column`, `test_nan_is_not_stored_as_null`, and the
-expected failure `test_nested_condition_is_a_boolean_column`
+**Test.** `tests/api/test_value_meaning.py::test_condition_is_a_boolean_column`, `test_nan_is_not_stored_as_null`, and
+`test_nested_condition_is_a_boolean_column`

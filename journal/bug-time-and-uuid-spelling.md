@@ -16,10 +16,12 @@ took 0.55 ms and one by integer 0.34 ms, or 0.34 and 0.29 ms if prepared (median
 **Failed attempt.** With the peer's own collation in every negated comparison, `NOT IN` with 2,000 UUIDs over 200,000 rows took
 14 s instead of 0.3 s.
 
-**Open.** A comparison misses a UUID in another format beyond the sample, unless it is negated and only the case differs.
-The port writes none, but a literal, HTTP or a direct
-connection can. A collation on every UUID would make each key lookup scan its table. Rewriting `=` into a list of all
-spellings would keep the index, and was not tried.
+**Second fix.** `column = $1` and IN lists missed a UUID in another format beyond the sample. They now list all eight spellings,
+which keeps the index and row locks. Each UUID takes eight key locks, so a list of over 128 locks its table.
 
-**Test.** `tests/api/test_value_meaning.py::test_time_compares_by_value`, `test_uuid_compares_by_value`, and the expected
-failure `test_equality_finds_a_uuid_beyond_the_sample`
+**Open.** Other comparisons, such as `>` and `$1 = column`, and statements with over 1,000 UUIDs still rely on the sample, and so
+does a value in mixed case. The port writes none, but a literal, HTTP or a direct connection can. A collation there would make
+each page of a keyset pagination scan its table, and disagree with its `ORDER BY`.
+
+**Test.** `tests/api/test_value_meaning.py::test_time_compares_by_value`, `test_uuid_compares_by_value`,
+`test_equality_finds_a_uuid_beyond_the_sample`, and the expected failure `test_other_comparison_finds_a_uuid_beyond_the_sample`

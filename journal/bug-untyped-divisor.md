@@ -9,9 +9,8 @@ divided as an integer.
 was bound as an integer.
 
 **Fix.** A quotient has the type that a product would have, counting the declared types of other parameters. A decimal in a
-division is bound as a float. Next to an operand of unknown type, the parameter is an integer or a float as its text says.
+division is bound as a float.
 
-**Cost.** SQLite's `sum` of integers is an integer, so `sum(x) / $1` truncates, as with a literal. PostgreSQL does so for `integer`
-but not for `bigint`. A decimal quotient has the precision of a float.
+**Cost.** It made [sums of bigints truncate](bug-sum-of-bigints-truncates.md), which is fixed. A decimal quotient has the precision of a float.
 
 **Test.** `tests/api/test_value_meaning.py::test_division_has_the_type_of_its_operands`

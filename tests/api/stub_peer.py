@@ -52,6 +52,9 @@ class StubReader:
                 raise RefusalError(Refusal(Status.INVALID, "query_timeout", "timeout", "fleet"))
         return echo_parameters(statement)
 
+    def get_views(self):
+        return {}
+
     def describe_statement(self, sql):
         return StatementResult([], [], 0)
 

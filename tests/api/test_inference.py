@@ -47,7 +47,7 @@ def reader(tmp_path_factory):
         ),
         (
             "WITH t AS (SELECT id * 2 AS n FROM cab) SELECT n, n > 1 FROM t WHERE n < :a",
-            "bigint",
+            "integer",
             "bigint boolean",
         ),
         (

@@ -91,7 +91,7 @@ def cluster(start_module_alliance, create_postgresql_database):
         alliance.peers[peer]["managed_tables"] = "all"
     alliance.schemas["a"] += """CREATE TABLE event (id INTEGER PRIMARY KEY, wide INTEGER, price TEXT,
         created_at DATETIME DEFAULT CURRENT_TIMESTAMP, seen_at DATETIME);
-        CREATE VIEW doubled AS SELECT id, 2 * id AS total FROM sample;
+        CREATE VIEW doubled AS SELECT id, 2 * id AS total, a_json ->> 'a' AS field FROM sample;
         CREATE TABLE trip (day DATE, at TIMESTAMP, amount DECIMAL(10, 2), label TEXT);
         CREATE TABLE ping (at TIMESTAMP);
         INSERT INTO ping VALUES ('2027-01-08T11:00:00.123456Z'), ('2027-01-08T10:00:00Z');
@@ -253,6 +253,7 @@ def test_jdbc_reads_rows_in_the_types_of_its_first_description(cluster, connecti
         ),
         ("SELECT id FROM sample WHERE printf('%%.2f', a_decimal) = %s", [Decimal("12.50")], [(2,)]),
         ("SELECT id FROM sample WHERE a_json ->> 'a' = %s::bigint", ["2"], [(2,)]),
+        ("SELECT id FROM doubled WHERE total = %s", ["4"], [(2,)]),
     ],
 )
 def test_parameter_takes_the_type_of_its_context(connection, sql, parameters, expected_rows):
@@ -264,7 +265,7 @@ def test_parameter_takes_the_type_of_its_context(connection, sql, parameters, ex
     [
         ("SELECT id FROM sample WHERE a_json ->> 'a' = %(p)s", "2", r"\$1::bigint"),
         ("SELECT id FROM sample WHERE a_date = %(p)s", "January 9", "invalid input for type date"),
-        ("SELECT id FROM doubled WHERE total > %(p)s", "3", r"\$1::bigint"),
+        ("SELECT id FROM doubled WHERE field > %(p)s", "3", r"\$1::bigint"),
     ],
 )
 def test_parameter_of_unknown_meaning_is_refused(connection, sql, value, message):

@@ -15,7 +15,10 @@ from tests.support.alliances import create_item_alliance
 KEY = UUID("e621e1f8-c36c-495a-93fc-0c247a3e6e5f")
 OTHER_KEY = UUID("f621e1f8-c36c-495a-93fc-0c247a3e6e5f")
 SCHEMA = """CREATE TABLE entry (id INTEGER PRIMARY KEY, quantity INTEGER, price DECIMAL(10, 2),
-    weight DOUBLE PRECISION, created_at TIMESTAMPTZ, local_at TIMESTAMP, starts_at TIME, device UUID UNIQUE);
+    weight DOUBLE PRECISION, created_at TIMESTAMPTZ, local_at TIMESTAMP, starts_at TIME, device UUID UNIQUE,
+    cents BIGINT);
+CREATE VIEW summary AS SELECT sum(cents) AS cents, sum(quantity) AS quantity, count(*) > 1 AS has_many
+    FROM entry;
 CREATE VIEW doubled AS SELECT id, 2 * quantity + 1 AS total FROM entry;
 CREATE TABLE receipt (id {} PRIMARY KEY, amount INTEGER);"""
 
@@ -99,6 +102,42 @@ def test_division_has_the_type_of_its_operands(connection, expression, parameter
     assert connection.execute(sql, parameters).fetchone() == (expected_value,)
 
 
+@pytest.mark.parametrize("divisor", ["2", 2])
+@pytest.mark.parametrize(
+    ("query", "expected_value"),
+    [
+        ("sum(cents) / %s FROM entry", 2.5),
+        ("sum(quantity) / %s FROM entry", 2),
+        ("sum(quantity * 3) / %s FROM entry", 7),
+        ("sum(DISTINCT quantity * cents) / %s FROM entry", 12.5),
+        ("sum(CASE WHEN id > 0 THEN 1 ELSE 0 END) / %s FROM entry", 0),
+        ("coalesce(sum(cents) FILTER (WHERE id > 0), 0) / nullif(%s, 0) FROM entry", 2.5),
+        ("sum(cents) OVER () / %s FROM entry", 2.5),
+        ("%s / sum(cents) FROM entry", 0.4),
+        ("max(cents) / %s FROM entry", 2),
+        ("count(*) / %s FROM entry", 0),
+        ("sum(price) / %s FROM entry", 2.5),
+        ("total / %s FROM (SELECT sum(cents) AS total FROM entry) AS totals", 2.5),
+        ("cents / %s FROM summary", 2.5),
+        ("quantity / %s FROM summary", 2),
+    ],
+)
+def test_only_a_sum_of_narrow_integers_divides_as_an_integer(connection, query, expected_value, divisor):
+    connection.execute("INSERT INTO entry (id, quantity, price, cents) VALUES (1, 5, 5, 5)")
+    assert float(connection.execute(f"SELECT {query}", [divisor]).fetchone()[0]) == expected_value
+
+
+@pytest.mark.parametrize("url", ["a"], indirect=True)
+def test_division_of_an_unknown_type_needs_a_cast(connection):
+    sql = "SELECT value / %s{} FROM json_each('[5]')"
+    with pytest.raises(psycopg.errors.IndeterminateDatatype, match=r"\$1::bigint or \$1::float8"):
+        connection.execute(sql.format(""), ["2"])
+    with pytest.raises(psycopg.errors.IndeterminateDatatype):
+        connection.execute("SELECT json_extract('[5]', '$[0]') / %s", ["2"])
+    for cast, text, expected_value in [("::bigint", "2", 2), ("::numeric", "2", 2.5), ("", "2.0", 2.5)]:
+        assert connection.execute(sql.format(cast), [text]).fetchone() == (expected_value,)
+
+
 @pytest.mark.parametrize("value", [time(9, 30), "09:30", "09:30:00.000"])
 def test_time_compares_by_value(connection, value):
     for row in enumerate(["09:29:59.5", "09:30", "09:30:00", "09:30:00.000000", "09:30:00.5"]):
@@ -154,10 +193,20 @@ def test_condition_is_a_boolean_column(connection, sql, expected_row):
     assert repr(connection.execute(sql).fetchone()) == repr(expected_row)
 
 
-@pytest.mark.xfail(strict=True, reason="the column of a derived table has the type of its values")
-@pytest.mark.parametrize("url", ["a"], indirect=True)
-def test_nested_condition_is_a_boolean_column(connection):
-    assert connection.execute("SELECT found FROM (SELECT 1 > 2 AS found) AS result").fetchone()[0] is False
+@pytest.mark.parametrize(
+    ("sql", "expected_row"),
+    [
+        ("SELECT found FROM (SELECT 1 > 2 AS found) AS result", (False,)),
+        ("WITH result AS (SELECT id, id = 1 AS found FROM entry) SELECT * FROM result", (1, True)),
+        ("SELECT has_many, quantity FROM summary", (False, 1)),
+        ("SELECT coalesce(price > 0, false), CASE WHEN id = 1 THEN id > 0 END FROM entry", (False, True)),
+        ("SELECT coalesce(sum(CASE WHEN id = 1 THEN 1 ELSE 0 END), 0) FROM entry", (1,)),
+        ("SELECT CAST(has_many AS INTEGER) FROM summary", (0,)),
+    ],
+)
+def test_nested_condition_is_a_boolean_column(connection, sql, expected_row):
+    connection.execute("INSERT INTO entry (id, quantity) VALUES (1, 1)")
+    assert repr(connection.execute(sql).fetchone()) == repr(expected_row)
 
 
 @pytest.mark.parametrize("value", ["NaN", math.nan])
@@ -195,11 +244,22 @@ def test_negated_comparison_excludes_a_uuid_beyond_the_sample(connection):
     assert select_ids(connection, "CASE WHEN device <> %s THEN 'A' END = 'a'", KEY) == []
 
 
-@pytest.mark.xfail(strict=True, reason="only the first 32 values determine the format of a UUID column")
-@pytest.mark.parametrize("url", ["a"], indirect=True)
 def test_equality_finds_a_uuid_beyond_the_sample(connection):
     insert_late_upper_case_key(connection)
     assert select_ids(connection, "device = %s", KEY) == [100]
+    assert select_ids(connection, "device=%s OR device IN (%s, %s)", None, str(KEY), UUID(int=10)) == [0, 100]
+    assert (
+        connection.execute("UPDATE entry SET device = %s WHERE device = %s", [OTHER_KEY, KEY]).rowcount == 1
+    )
+    assert select_ids(connection, f"device = '{OTHER_KEY}'::uuid") == [100]
+
+
+@pytest.mark.xfail(strict=True, reason="only the first 32 values determine the format of a UUID column")
+@pytest.mark.parametrize("url", ["a"], indirect=True)
+@pytest.mark.parametrize("condition", ["device >= %s", "%s = device"])
+def test_other_comparison_finds_a_uuid_beyond_the_sample(connection, condition):
+    insert_late_upper_case_key(connection)
+    assert select_ids(connection, condition, KEY) == [100]
 
 
 @pytest.mark.parametrize(("column", "value"), [("device", KEY), ("starts_at", time(9, 30))])

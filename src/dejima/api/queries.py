@@ -277,6 +277,10 @@ class QueryExecutor:
                 return reader
             reader.close()
 
+    def read_inline(self, read: Callable[[Reader], T]) -> T | Refusal:
+        """Call `read` in the event loop. It may use only the schema of a SQLite database."""
+        return self._call_reader(read)
+
     def _call_reader(self, read: Callable[[Reader], T]) -> T | Refusal:
         """Call `read` with a reader that no other thread is using."""
         try:

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Callable, Iterable
+from itertools import product
 from typing import NamedTuple
 
 from dejima.changes import Row
@@ -23,6 +24,11 @@ class UuidFormat(NamedTuple):
         text = f"{{{text}}}" if self.has_braces else text
         # A column declared UUID has numeric affinity, so it would round such a text.
         return canonical_text if _NUMBER_PATTERN.fullmatch(text) else text
+
+
+def list_uuid_spellings(canonical_text: str) -> list[str]:
+    """Return `canonical_text` in each format."""
+    return [UuidFormat(*flags).format_value(canonical_text) for flags in product((False, True), repeat=3)]
 
 
 def sample_uuid_formats(

@@ -174,8 +174,9 @@ class SqliteReader:
         except (StepError, *STATEMENT_ERRORS) as error:
             raise self._build_error(error) from None
 
-    def is_view(self, name: str) -> bool:
-        return name in self._catalog.views
+    def get_views(self) -> dict[str, str]:
+        """Return the query of each view."""
+        return self._catalog.views
 
     def _fetch_rows(self, sql: str) -> list[Any]:
         return self._connection.execute(self._get_statement(sql).sql).fetchall()

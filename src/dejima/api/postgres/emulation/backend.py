@@ -201,7 +201,12 @@ class Backend:
         else:
             self._transactions.queue_execution(execution)
         portal.is_started = True
-        response = portal.encode_response(max_row_count, has_description=has_description, is_simple=is_simple)
+        response = portal.encode_response(
+            max_row_count,
+            self._transactions.context.queries,
+            has_description=has_description,
+            is_simple=is_simple,
+        )
         self._output.add_deferred_messages(execution, response)
 
     async def _execute_command(self, command: Command, parameters: dict[str, Any]) -> StatementResult:

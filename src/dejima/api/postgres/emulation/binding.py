@@ -4,6 +4,7 @@ SQLite has no decimal, date, time, timestamp or UUID type. It orders all text af
 the other types as text.
 """
 
+import re
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 from decimal import Decimal
@@ -20,8 +21,8 @@ from dejima.database.interface import Reader
 from dejima.database.sqlite.collations import TIME_COLLATION, UUID_COLLATION
 from dejima.database.timestamp_comparisons import rewrite_timestamp_comparisons
 from dejima.database.timestamp_formats import NATIVE_FORMAT, TimestampFormat
-from dejima.database.uuid_formats import UuidFormat
-from dejima.sql.tokens import replace_parameters
+from dejima.database.uuid_formats import UuidFormat, list_uuid_spellings
+from dejima.sql.tokens import Tokens, replace_parameters
 from dejima.transactions import RefusalError, Statement, attach_original
 from dejima.values import InvalidValueError, canonicalize_value, get_collation_name
 
@@ -30,6 +31,9 @@ if TYPE_CHECKING:
 
 TEMPORAL_TYPES = ("date", "timestamp", "timestamptz")
 _COLLATION = get_collation_name(ColumnType.TIMESTAMP)
+_MAX_EXPANDED_UUID_COUNT = 1000
+"""Per statement. Each of them becomes eight parameters."""
+_FIRST_SPELLING_PATTERN = re.compile(r":\w+_spelling_0")
 _MIDNIGHT_SUFFIX = "T00:00:00+00:00"
 
 
@@ -57,6 +61,9 @@ class Use(NamedTuple):
     is_in_division: bool = False
     uuid_formats: frozenset[UuidFormat] | None = None
     """Those of the UUID columns that the parameter is used with, if there is such a column."""
+    is_in_untyped_division: bool = False
+    is_listed: bool = False
+    is_in_equality: bool = False
 
     def get_collation(self, type_name: str) -> str | None:
         """Return the collation that a value of `type_name` needs here. No index serves it."""
@@ -70,6 +77,8 @@ class Use(NamedTuple):
 
     def convert_value(self, value: Any, type_name: str) -> Any:
         """Return what to bind for `value`, which has `type_name`."""
+        if type_name == "integer":
+            return float(value) if self.is_in_division and type(value) is int else value
         if type(value) is not str or type_name == "time":
             return value
         if type_name == "uuid":
@@ -79,7 +88,8 @@ class Use(NamedTuple):
             if self.type_name in ("text", "varchar"):
                 return value
             number = convert_numeric(value)
-            return float(number) if self.is_in_division and type(number) is int else number
+            is_fractional = self.is_in_division or self.is_in_untyped_division
+            return float(number) if is_fractional and type(number) is int else number
         with suppress(InvalidValueError):
             instant: str = canonicalize_value(value, ColumnType.TIMESTAMP)
             if self.type_name == "date" and (instant.endswith(_MIDNIGHT_SUFFIX) or not self.is_compared):
@@ -106,6 +116,7 @@ class ParameterBinder(Struct, frozen=True):
         """Return `statement` with its parameters of `type_names` converted for each of their uses."""
         parameters, texts = statement.parameters.copy(), dict[str, list[str]]()
         collations = set[str]()
+        uuid_count = sum(len(self.uses.get(name, ())) for name in type_names if type_names[name] == "uuid")
         for name, type_name in type_names.items():
             uses = self.uses.get(name) or [Use()]
             values = [use.convert_value(statement.parameters[name], type_name) for use in uses]
@@ -113,7 +124,18 @@ class ParameterBinder(Struct, frozen=True):
             for index, (use, value) in enumerate(zip(uses, values, strict=True)):
                 own_name = name if repr(value) == repr(values[0]) else _get_use_name(name, index)
                 parameters[own_name] = value
-                if collation := use.get_collation(type_name):
+                collation = use.get_collation(type_name)
+                is_uuid_lookup = type_name == use.type_name == "uuid" and (
+                    use.is_listed or use.is_in_equality
+                )
+                if is_uuid_lookup and value and not collation and uuid_count <= _MAX_EXPANDED_UUID_COUNT:
+                    spellings = list_uuid_spellings(statement.parameters[name])
+                    names = [f"{name}_spelling_{number}" for number in range(len(spellings))]
+                    parameters.update(zip(names, spellings, strict=True))
+                    text = ", ".join(f":{each}" for each in names)
+                    texts.setdefault(name, []).append(text if use.is_listed else f"({text})")
+                    continue
+                if collation:
                     collations.add(collation)
                 texts.setdefault(name, []).append(
                     f"(:{own_name} COLLATE {collation})" if collation else f":{own_name}"
@@ -124,9 +146,20 @@ class ParameterBinder(Struct, frozen=True):
             sql = replace_parameters(
                 sql, "sqlite", lambda name: next(remaining.get(name, iter(())), f":{name}")
             )
+            sql = _replace_list_equalities(sql) if uuid_count else sql
             for collation in sorted(collations):
                 sql = rewrite_timestamp_comparisons(sql, collation)
         return Statement(sql, parameters, statement.expected_row_count)
+
+
+def _replace_list_equalities(sql: str) -> str:
+    """Return `sql` with IN in place of each `=` that precedes a list of UUID spellings."""
+    tokens, pieces, offset = Tokens(sql), [], 0
+    for index, (text, start, end) in enumerate(tokens.items):
+        if text == "=" and tokens[index + 1] == "(" and _FIRST_SPELLING_PATTERN.fullmatch(tokens[index + 2]):
+            pieces += [sql[offset:start].removesuffix("="), " IN "]
+            offset = end
+    return "".join(pieces) + sql[offset:]
 
 
 def _get_use_name(name: str, index: int) -> str:
@@ -175,6 +208,9 @@ def create_binder(
             negation_collation if name in split.negated_parameters else None,
             name in split.division_parameters,
             frozenset(chain.from_iterable(map(find_uuid_formats, uuid_columns))) if uuid_columns else None,
+            name in split.untyped_division_parameters,
+            name in split.listed_parameters,
+            name in split.equality_parameters,
         )
 
     uses = {
@@ -189,7 +225,7 @@ def create_binder(
     ambiguous_names = description.ambiguous_parameters | {
         name
         for name in description.compared_parameters
-        if any(sqlite_reader.is_view(each.table) for each in description.parameter_columns[name])
+        if any(each.table in sqlite_reader.get_views() for each in description.parameter_columns[name])
     }
     return ParameterBinder(description, uses, ambiguous_names - description.parameter_types.keys())
 

@@ -2,12 +2,14 @@
 
 from contextlib import suppress
 from functools import lru_cache
+from typing import TYPE_CHECKING, cast
 
 from msgspec import Struct
 
 from dejima.api.postgres.emulation.type_resolver import (
     Columns,
     ParameterTypes,
+    Relation,
     StoredColumn,
     TypeResolver,
     find_predicate,
@@ -17,9 +19,13 @@ from dejima.sql.catalog import Catalog
 from dejima.sql.errors import StatementError
 from dejima.sql.names import get_table_name
 from dejima.sql.parsing import parse_sql
+from dejima.sql.tokens import split_words
 from dejima.sql.tree import exp
 from dejima.sql.types import translate_calls
 from dejima.transactions import RefusalError
+
+if TYPE_CHECKING:
+    from dejima.database.sqlite.reader import SqliteReader
 
 CACHED_STATEMENT_COUNT = 512
 MAX_CACHED_SQL_LENGTH = 8192
@@ -42,18 +48,50 @@ class Description(Struct, frozen=True):
     """Those in a comparison of a WHERE clause that no index serves, such as `<>` or NOT IN."""
     division_parameters: set[str] = set()
     """Those in a division of decimals."""
+    untyped_division_parameters: set[str] = set()
+    """Those in a division with an operand of unknown type."""
+    listed_parameters: set[str] = set()
+    """Those that are an element of an IN list."""
+    equality_parameters: set[str] = set()
+    """Those that are the right operand of a comparison with `=`."""
+    condition_indexes: list[int] = []
+    """Of the result columns whose values are those of conditions."""
 
 
 def describe_statement(reader: Reader, sql: str, parameter_types: ParameterTypes = ()) -> Description:
     """The inference is cached by all that it uses of the schema, so no change of that outdates it."""
     is_cached = len(sql) <= MAX_CACHED_SQL_LENGTH
-    columns, tables = _read_columns(reader, sql), []
-    for name, query in (_list_table_queries if is_cached else _list_table_queries.__wrapped__)(sql):
-        with suppress(RefusalError):  # A common table expression or a table-valued function.
-            tables.append((name, _read_columns(reader, query)))
+    columns, relations = _read_columns(reader, sql), dict[str, Relation]()
+    views = cast("SqliteReader", reader).get_views()
+    pending = list((_list_table_queries if is_cached else _list_table_queries.__wrapped__)(sql))
+    while pending:
+        name, query = pending.pop()
+        if name not in relations:
+            with suppress(RefusalError):  # A common table expression or a table-valued function.
+                own_columns = _read_columns(reader, query)
+                view_sql = "" if all(declared for _, declared in own_columns) else views.get(name, "")
+                relations[name] = Relation(name, own_columns, view_sql)
+                pending += _list_table_queries(view_sql) if view_sql else ()
     return (_infer_types if is_cached else _infer_types.__wrapped__)(
-        sql, columns, tuple(tables), parameter_types
+        sql, columns, tuple(relations.values()), parameter_types
     )
+
+
+def find_nested_conditions(reader: Reader, sql: str) -> list[int]:
+    """Return the `condition_indexes` of `sql`, which is parsed only if it has a form that can nest one."""
+    words = split_words(sql, "sqlite")
+    nesting_words = {
+        "case",
+        "coalesce",
+        "if",
+        "ifnull",
+        "iif",
+        "nullif",
+        *cast("SqliteReader", reader).get_views(),
+    }
+    if words.count("select") < 2 and nesting_words.isdisjoint(words):
+        return []
+    return describe_statement(reader, sql).condition_indexes
 
 
 def _read_columns(reader: Reader, sql: str) -> Columns:
@@ -78,7 +116,7 @@ def _list_table_queries(sql: str) -> list[tuple[str, str]]:
 
 @lru_cache(CACHED_STATEMENT_COUNT)
 def _infer_types(
-    sql: str, columns: Columns, tables: tuple[tuple[str, Columns], ...], parameter_types: ParameterTypes
+    sql: str, columns: Columns, tables: tuple[Relation, ...], parameter_types: ParameterTypes
 ) -> Description:
     column_types = [declared_type for _, declared_type in columns]
     description = Description({}, [name for name, _ in columns], [])
@@ -92,6 +130,9 @@ def _infer_types(
             _describe_parameter(placeholder, context_resolver if is_typed else resolver, description)
             if resolver.is_in_decimal_division(placeholder):
                 description.division_parameters.add(placeholder.name)
+            if resolver.is_in_untyped_division(placeholder):
+                description.untyped_division_parameters.add(placeholder.name)
+        description.condition_indexes.extend(resolver.list_condition_indexes(statement))
         outputs = _get_outputs(statement)
         if len(outputs) == len(column_types):
             column_types = [
@@ -100,7 +141,10 @@ def _infer_types(
             ]
     # INTEGER is also SQLite's own name for 64 bits, and no value is known yet.
     description.column_types.extend(
-        "bigint" if name == "integer" else name or "text" for name in column_types
+        "bigint"
+        if name == "integer"
+        else name or ("boolean" if index in description.condition_indexes else "text")
+        for index, name in enumerate(column_types)
     )
     return description
 
@@ -114,6 +158,14 @@ def _describe_parameter(placeholder: exp.Expr, resolver: TypeResolver, descripti
     description.parameter_columns.setdefault(name, set()).update(resolver.find_columns(placeholder))
     if predicate := find_predicate(placeholder):
         description.compared_parameters.add(name)
+        if (
+            placeholder.parent is predicate
+            and placeholder.arg_key == "expressions"
+            and isinstance(predicate, exp.In)
+        ):
+            description.listed_parameters.add(name)
+        elif isinstance(predicate, exp.EQ) and predicate.expression is placeholder:
+            description.equality_parameters.add(name)
         if _is_negated_filter(predicate):
             description.negated_parameters.add(name)
     elif not description.parameter_columns[name] and placeholder.find_ancestor(exp.CTE, exp.From, exp.Join):

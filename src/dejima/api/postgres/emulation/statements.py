@@ -18,10 +18,12 @@ from dejima.api.postgres.emulation.inference import (
     CACHED_STATEMENT_COUNT,
     MAX_CACHED_SQL_LENGTH,
     Description,
+    find_nested_conditions,
 )
 from dejima.api.postgres.emulation.transaction import Execution, TransactionManager
 from dejima.api.postgres.errors import SqlError
-from dejima.transactions import Statement, StatementResult, attach_original
+from dejima.api.queries import QueryExecutor
+from dejima.transactions import Refusal, Statement, StatementResult, attach_original
 
 WRITE_TAGS = {
     "INSERT": "INSERT 0",
@@ -31,6 +33,9 @@ WRITE_TAGS = {
     "COPY": "COPY",
 }
 FRACTIONAL_TYPES = {700: "float", 701: "float", values.NUMERIC_OID: "decimal"}
+DIVISION_TYPES = values.CONVERTED_TYPES | {
+    values.get_type_oid(name): "integer" for name in ("smallint", "integer", "bigint")
+}
 INDETERMINATE_DATATYPE = "42P18"
 NO_DATA = messages.NoData().to_wire()
 
@@ -94,10 +99,11 @@ class PreparedStatement:
 
     def _find_converted_types(self) -> dict[str, str]:
         """Return the type of each parameter and constant whose bound form depends on its context."""
+        type_names = DIVISION_TYPES if "/" in self.source else values.CONVERTED_TYPES
         return self.translation.temporal_constants | {
-            syntax.get_parameter_name(index): values.CONVERTED_TYPES[oid]
+            syntax.get_parameter_name(index): type_names[oid]
             for index, oid in enumerate(self._list_effective_oids())
-            if oid in values.CONVERTED_TYPES
+            if oid in type_names
         }
 
     def _find_temporal_names(self) -> set[str]:
@@ -127,6 +133,7 @@ class PreparedStatement:
         if self._binder is None:
             return statement
         self._check_untyped_values(parameters, self._binder.ambiguous_names)
+        self._check_untyped_divisions(parameters, self._binder.description.untyped_division_parameters)
         types = self._find_converted_types()
         converted = self._binder.convert_statement(statement, types)
         # A stored key's fingerprint has a decimal as it was bound, which depends only on the schema.
@@ -142,17 +149,39 @@ class PreparedStatement:
                 and (text := parameters[name])
                 and (values.NUMBER_PATTERN.fullmatch(text) or text in ("true", "false"))
             ):
-                casts = " or ".join(
-                    f"${index + 1}::{each}" for each in ("bigint", "float8", "boolean", "text")
-                )
-                message = f"could not determine the type of parameter ${index + 1}: write {casts}"
-                raise SqlError(INDETERMINATE_DATATYPE, message)
+                raise _build_type_error(index, ("bigint", "float8", "boolean", "text"))
+
+    def _check_untyped_divisions(self, parameters: dict[str, Any], names: set[str]) -> None:
+        """Refuse a whole number if an operand's unknown type decides whether a division truncates."""
+        for index in self._untyped_indexes:
+            name = syntax.get_parameter_name(index)
+            if name in names and str(parameters[name]).lstrip("+-").isdigit():
+                raise _build_type_error(index, ("bigint", "float8"))
+
+    def find_boolean_indexes(self, result: StatementResult, queries: QueryExecutor) -> set[int]:
+        """Return the columns of `result` that are conditions, also through views and other expressions."""
+        indexes = {index % len(result.columns) for index in self.boolean_columns}
+        candidates = {
+            index
+            for index, declared_type in enumerate(result.column_types)
+            if not declared_type and all(row[index] in (0, 1, None) for row in result.rows)
+        } - indexes
+        if candidates and len(self.source) <= MAX_CACHED_SQL_LENGTH:
+            found = queries.read_inline(partial(find_nested_conditions, sql=self.translation.sql))
+            indexes |= set() if isinstance(found, Refusal) else candidates.intersection(found)
+        return indexes
 
     def encode_description(
         self, columns: list[str], column_types: list[str], format_codes: Sequence[int]
     ) -> bytes:
         self.sent_columns = columns, column_types
         return encode_row_description(columns, column_types, format_codes)
+
+
+def _build_type_error(index: int, type_names: Sequence[str]) -> SqlError:
+    casts = " or ".join(f"${index + 1}::{name}" for name in type_names)
+    message = f"could not determine the type of parameter ${index + 1}: write {casts}"
+    return SqlError(INDETERMINATE_DATATYPE, message)
 
 
 class StatementCache:
@@ -185,14 +214,14 @@ class Portal:
         self._row_offset = 0
 
     def encode_response(
-        self, max_row_count: int, *, has_description: bool, is_simple: bool
+        self, max_row_count: int, queries: QueryExecutor, *, has_description: bool, is_simple: bool
     ) -> Iterator[bytes]:
         """Yield the response to one Execute. Iterate only when the execution has its result."""
         result = self.execution.result
         assert result is not None
         if result.columns:
             column_types = self._column_types = self._column_types or self._get_column_types(
-                result, has_description
+                result, queries, has_description
             )
             if has_description:
                 yield self.prepared.encode_description(result.columns, column_types, self.format_codes)
@@ -216,13 +245,15 @@ class Portal:
             self.tag if self.prepared.command else f"{self.tag} {result.row_count}"
         )
 
-    def _get_column_types(self, result: StatementResult, has_description: bool) -> list[str]:
+    def _get_column_types(
+        self, result: StatementResult, queries: QueryExecutor, has_description: bool
+    ) -> list[str]:
         """Without a description in this response, the rows conform to the one that the client got last."""
         if has_description or self.prepared.sent_columns is None:
             columns = zip_longest(
                 result.column_types, _expand_formats(self.format_codes, len(result.columns))
             )
-            boolean_indexes = {index % len(result.columns) for index in self.prepared.boolean_columns}
+            boolean_indexes = self.prepared.find_boolean_indexes(result, queries)
             return [
                 values.select_result_type(
                     "boolean" if index in boolean_indexes else declared_type,

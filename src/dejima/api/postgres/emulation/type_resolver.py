@@ -1,17 +1,23 @@
 """Relates an expression of a SQLite statement to the types and the stored columns that it meets."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from functools import cached_property
 from itertools import chain
 from typing import NamedTuple
 
+from dejima.api.postgres.emulation.conditions import CONDITION_NODES
 from dejima.sql.catalog import Catalog, Column, Table
+from dejima.sql.errors import StatementError
 from dejima.sql.names import NameResolver, Reference
+from dejima.sql.parsing import parse_sql
 from dejima.sql.tokens import fold_name
 from dejima.sql.tree import exp, get_target
-from dejima.sql.types import infer_type_name
+from dejima.sql.types import infer_type_name, translate_calls
 
 DATA_TYPE_NAMES = {
-    "bigint": ("BIGINT", "INT", "SMALLINT", "TINYINT"),
+    "bigint": ("BIGINT",),
+    "integer": ("INT", "SMALLINT", "TINYINT"),
     "float": ("DOUBLE", "FLOAT"),
     "decimal": ("DECIMAL",),
     "text": ("TEXT", "VARCHAR", "CHAR"),
@@ -30,6 +36,7 @@ TYPE_PRESERVING_NODES = (
     *(exp.Coalesce, exp.Nullif, exp.Max, exp.Min, exp.Greatest, exp.Least),
 )
 """Nodes whose operands have the type of their result."""
+_AGGREGATE_NODES = (exp.Count, exp.Sum, exp.Filter, exp.Window)
 FUNCTION_TYPES = {"julianday": "float", "total": "float", "unixepoch": "decimal", "printf": "text"}
 """Of SQLite's functions that sqlglot lacks. With `subsec`, `unixepoch` has a fraction."""
 
@@ -37,6 +44,13 @@ Columns = tuple[tuple[str, str | None], ...]
 """The name and the declared type of each."""
 ParameterTypes = tuple[tuple[str, str], ...]
 """The name and the type of each parameter whose type can widen that of an expression."""
+
+
+class Relation(NamedTuple):
+    name: str
+    columns: Columns
+    view_sql: str
+    """The query of a view that has computed columns, or else empty."""
 
 
 class StoredColumn(NamedTuple):
@@ -52,10 +66,19 @@ _Counterpart = exp.Expr | StoredColumn | str
 
 
 class TypeResolver:
-    def __init__(self, tables: Iterable[tuple[str, Columns]], parameter_types: ParameterTypes = ()) -> None:
+    def __init__(
+        self, tables: Sequence[Relation], parameter_types: ParameterTypes = (), *, widens_sums: bool = False
+    ) -> None:
+        """With `widens_sums`, a sum of bigints is a decimal, as in PostgreSQL."""
+        self._relations, self._widens_sums = tables, widens_sums
+        self._views: dict[str, exp.Expr] = {}
         self._parameter_types = dict(parameter_types)
         catalog = Catalog("sqlite", {})
-        for table, columns in tables:
+        for table, columns, view_sql in tables:
+            if view_sql:
+                with suppress(StatementError):
+                    self._views[table] = parse_sql(view_sql, "sqlite")
+                    translate_calls(self._views[table], "sqlite")
             definitions = (Column(fold_name(name), declared_type or "") for name, declared_type in columns)
             catalog.tables[table] = Table(table, tuple(definitions), ())
         self._tables = catalog.tables
@@ -75,7 +98,26 @@ class TypeResolver:
                 self._types[id(node)] = value and self._get_counterpart_type(value)
         return self._types[id(node)]
 
+    @cached_property
+    def _division_resolver(self) -> "TypeResolver":
+        """A sum is widened only where that selects the type of a parameter's division."""
+        if self._widens_sums:
+            return self
+        return TypeResolver(self._relations, tuple(self._parameter_types.items()), widens_sums=True)
+
     def _infer_type(self, node: exp.Expr) -> str | None:
+        if not self._widens_sums and any(each.find(exp.Placeholder) for each in node.find_all(exp.Div)):
+            return self._division_resolver.get_type(node)
+        if isinstance(node, exp.Sum):
+            is_distinct = isinstance(node.this, exp.Distinct)
+            term_type = self.get_type(node.this.expressions[0] if is_distinct else node.this)
+            if term_type == "bigint" and self._widens_sums:
+                return "decimal"
+            return "bigint" if term_type in ("boolean", "smallint", "int", "integer") else term_type
+        if isinstance(node, exp.Window | exp.Filter):
+            return self.get_type(node.this)
+        if isinstance(node, exp.Count):
+            return "bigint"
         if isinstance(node, exp.Anonymous) and node.name.lower() in FUNCTION_TYPES:
             return FUNCTION_TYPES[node.name.lower()]
         copy = exp.paren(node)
@@ -90,9 +132,8 @@ class TypeResolver:
                 if operand_type
                 else exp.null()
             )
-        if not self._has_unknown_type(node):  # sqlglot makes a quotient with an untyped parameter a float.
-            for division in reversed(list(copy.find_all(exp.Div))):
-                division.replace(exp.Mul(this=division.this, expression=division.expression))
+        for division in reversed(list(copy.find_all(exp.Div))):  # With NULL, sqlglot would make it a float.
+            division.replace(exp.Mul(this=division.this, expression=division.expression))
         return COLUMN_TYPES.get(infer_type_name(copy, "sqlite"))
 
     def get_expected_type(self, node: exp.Expr) -> str | None:
@@ -102,16 +143,49 @@ class TypeResolver:
 
     def is_in_decimal_division(self, node: exp.Expr) -> bool:
         """Return whether `node` is a decimal that SQLite, given two integers, would divide as an integer."""
-        while isinstance(node.parent, TYPE_PRESERVING_NODES):
-            node = node.parent
-            if isinstance(node, exp.Div):
-                return self.get_type(node) == "decimal"
-        return False
+        division = _find_division(node)
+        return division is not None and self.get_type(division) == "decimal"
 
-    def _has_unknown_type(self, node: exp.Expr) -> bool:
+    def is_in_untyped_division(self, node: exp.Expr) -> bool:
+        """Return whether `node` is in a division for which an unknown type decides whether it truncates."""
+        division = _find_division(node)
+        operands = list(division.iter_expressions()) if division else []
+        if any(self.get_type(each) in ("float", "decimal") for each in operands):
+            return False
         return any(
-            not isinstance(each, exp.Placeholder) and not self.get_type(each) for each in _find_operands(node)
+            not isinstance(each, (*TYPE_PRESERVING_NODES, exp.Placeholder, exp.Null))
+            and self.get_type(each) in (None, "json")
+            for operand in operands
+            for each in operand.walk(prune=lambda each: not isinstance(each, TYPE_PRESERVING_NODES))
         )
+
+    def list_condition_indexes(self, statement: exp.Expr) -> list[int]:
+        """Return the indexes of the result columns of `statement` whose values are those of conditions."""
+        if isinstance(statement, exp.SetOperation):
+            others = self.list_condition_indexes(statement.expression)
+            return [index for index in self.list_condition_indexes(statement.this) if index in others]
+        values: list[exp.Expr | Reference] = []
+        if isinstance(statement, exp.Select):
+            values = [output.value for output in self._names.list_outputs(statement) or ()]
+        elif returning := statement.args.get("returning"):
+            values = returning.expressions
+        return [index for index, value in enumerate(values) if self._is_condition(value)]
+
+    def _is_condition(self, node: exp.Expr | Reference) -> bool:
+        match value := self._resolve_output(node):
+            case StoredColumn():
+                return self._get_counterpart_type(value) == "boolean"
+            case exp.Paren() | exp.Escape() | exp.Nullif():
+                return self._is_condition(value.this)
+            case exp.Case() | exp.If() | exp.Coalesce():
+                results = [
+                    each
+                    for each in value.iter_expressions()
+                    if (each.arg_key != "this" or isinstance(value, exp.Coalesce))
+                    and not isinstance(each, exp.Null)
+                ]
+                return bool(results) and all(map(self._is_condition, results))
+        return isinstance(value, CONDITION_NODES)
 
     def find_columns(self, node: exp.Expr) -> Iterator[StoredColumn]:
         """Yield the columns in which `node` is stored, or with whose values it is compared."""
@@ -135,8 +209,8 @@ class TypeResolver:
         elif isinstance(parent, exp.Case) and node.arg_key == "this":
             yield from (branch.this for branch in parent.args["ifs"])
         elif isinstance(parent, (*TYPE_PRESERVING_NODES, exp.If, exp.Case)):
-            if isinstance(parent, exp.Div) and self._has_unknown_type(parent):
-                yield "decimal"  # It is bound as an integer or a float, as SQLite reads the same literal.
+            if isinstance(parent, exp.Div) and self.is_in_untyped_division(node):
+                yield "decimal"
             if not isinstance(parent, exp.Paren | exp.Alias):
                 yield case or parent
             yield from self._list_counterparts(case or parent)
@@ -174,9 +248,21 @@ class TypeResolver:
     def _get_counterpart_type(self, counterpart: _Counterpart) -> str | None:
         if isinstance(counterpart, StoredColumn):
             table = self._tables.get(counterpart.table)
-            columns = (each for each in (table.columns if table else ()) if each.name == counterpart.name)
-            return next((each.declared_type for each in columns), None) or None
+            for index, column in enumerate(table.columns if table else ()):
+                if column.name == counterpart.name:
+                    return column.declared_type or self._get_computed_type(counterpart.table, index)
+            return None
         return counterpart if isinstance(counterpart, str) else self.get_type(counterpart)
+
+    def _get_computed_type(self, view: str, column_index: int) -> str | None:
+        """Return the type of a view's column, if it is a condition or a number."""
+        if (output := self._find_output(self._views.get(view), column_index)) is None:
+            return None
+        if self._is_condition(output):
+            return "boolean"
+        value = self._resolve_output(output)
+        found = None if value is None else self._get_counterpart_type(value)
+        return found if found in ("integer", "bigint", "float", "decimal") else None
 
     def _find_source(self, counterpart: _Counterpart) -> StoredColumn | None:
         if not isinstance(counterpart, exp.Expr):
@@ -217,12 +303,25 @@ class TypeResolver:
             if isinstance(definition := self._names.resolve_table(source), str):
                 return StoredColumn(definition, reference.name or "")
             source = definition
-        while isinstance(source, exp.CTE | exp.SetOperation | exp.Subquery):
-            source = source.this
-        if not isinstance(source, exp.Select) or not (outputs := self._names.list_outputs(source)):
-            return None
-        value = outputs[reference.column_index].value
+        output = self._find_output(source, reference.column_index)
+        return None if output is None else self._resolve_output(output)
+
+    def _find_output(self, query: exp.Expr | None, index: int) -> exp.Expr | Reference | None:
+        while isinstance(query, exp.CTE | exp.SetOperation | exp.Subquery):
+            query = query.this
+        outputs = (self._names.list_outputs(query) if isinstance(query, exp.Select) else None) or []
+        return outputs[index].value if index < len(outputs) else None
+
+    def _resolve_output(self, value: exp.Expr | Reference) -> _Counterpart | None:
         return self._resolve_reference(value) if isinstance(value, Reference) else self._resolve_value(value)
+
+
+def _find_division(node: exp.Expr) -> exp.Div | None:
+    while isinstance(node.parent, TYPE_PRESERVING_NODES):
+        node = node.parent
+        if isinstance(node, exp.Div):
+            return node
+    return None
 
 
 def _list_other_operands(predicate: exp.Expr, operand: exp.Expr) -> list[exp.Expr]:
@@ -255,7 +354,7 @@ def find_predicate(node: exp.Expr) -> exp.Expr | None:
 def _find_operands(node: exp.Expr) -> Iterator[exp.Expr]:
     """Yield the outermost nodes whose type depends on the rest of the statement."""
     is_typed_call = isinstance(node, exp.Anonymous) and node.name.lower() in FUNCTION_TYPES
-    if is_typed_call or isinstance(node, exp.Column | exp.Subquery | exp.Placeholder):
+    if is_typed_call or isinstance(node, (exp.Column, exp.Subquery, exp.Placeholder, *_AGGREGATE_NODES)):
         yield node
     else:
         for child in node.iter_expressions():
