@@ -18,6 +18,17 @@ def start_with_empty_disk(cluster, name):
     wait_until((data_directory / "published-alliance.toml").exists)
 
 
+def restart_alone(cluster, witness, *, loses_disk):
+    """Peer b must be down."""
+    for name in ("a", *cluster.manifest.witnesses):
+        cluster.stop_node(name)
+    if loses_disk:
+        shutil.rmtree(cluster.get_private_directory(witness) / "data")
+    log_size = len(cluster.read_log(witness))
+    cluster.start_node(witness, wait=False)
+    wait_until(lambda: any(entry["event"] == "started" for entry in cluster.read_log(witness)[log_size:]))
+
+
 def test_witness_that_loses_its_disk_keeps_its_evictions(start_alliance):
     cluster = start_alliance(create_item_alliance("abcd"), deployed=True)
     document, witnesses = cluster.alliance.document, list(cluster.manifest.witnesses)
@@ -91,9 +102,19 @@ def test_revocation_reaches_a_node_that_lacks_its_publication(start_alliance, lo
         cluster.start_node(witness)
 
     wait_until(lambda: list_accepted_peers() == ["a"], 20)
-    for name in ("a", *cluster.manifest.witnesses):
-        cluster.stop_node(name)
-    log_size = len(cluster.read_log(witness))
-    cluster.start_node(witness, wait=False)
-    wait_until(lambda: any(entry["event"] == "started" for entry in cluster.read_log(witness)[log_size:]))
+    restart_alone(cluster, witness, loses_disk=False)
     assert list_accepted_peers() == ["a"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only other nodes have the publication")
+def test_isolated_node_with_an_empty_disk_refuses_a_key_that_a_publication_has_revoked(start_alliance):
+    cluster = start_alliance(create_item_alliance("ab"), deployed=True)
+    document, witness = cluster.alliance.document, next(iter(cluster.manifest.witnesses))
+    cluster.stop_node("b")
+    document["peers"]["b"]["generation"] = 2
+    publish(cluster)
+
+    restart_alone(cluster, witness, loses_disk=True)
+
+    key_file = cluster.get_private_directory("b") / "node.pem"
+    assert not accepts_key(cluster, document["witnesses"][witness]["address"], key_file)

@@ -429,6 +429,17 @@ def test_read_only_token_cannot_commit_a_hidden_notification_with_a_setting(
     assert receive_payloads(administrator) == []
 
 
+def test_read_only_token_cannot_commit_the_notification_of_an_operator(administrator, connect, read_token):
+    reader = connect(password=read_token)
+    administrator.execute("CREATE OPERATOR !# (FUNCTION = run_command, RIGHTARG = text)")
+    try:
+        wait_until(lambda: get_result(reader, "SET app.team = 'day'; SELECT !# 'NOTIFY jobs'") == "25006", 20)
+        assert get_result(reader, "SET app.team = 'day'; SET app.zone = 'open'") == "SET"
+    finally:
+        administrator.execute("DROP OPERATOR !# (NONE, text)")
+        wait_until(lambda: get_result(reader, "SET app.team = 'day'; SELECT 1") == "SET")
+
+
 def test_role_lacks_a_privileged_default_of_the_peers_role(connect, create_role):
     login = create_role("ALTER ROLE {peer} SET deadlock_timeout = '7s'")
     with pytest.raises(psycopg.OperationalError, match="GRANT SET ON PARAMETER deadlock_timeout"):

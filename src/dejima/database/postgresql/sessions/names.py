@@ -118,7 +118,10 @@ class MemberNames:
         """The functions and views that may change the session beyond the end of a transaction."""
         self.write_token_names = add_referrers(write_token_names, [references])
         """Those that lead to NOTIFY or LOCK, which the server permits in a read-only transaction."""
-        self.possible_notifier_names = add_referrers(notifier_names | write_token_names, [references])
+        implicit_references = {";": table_references.get(";", set())}
+        self.possible_notifier_names = add_referrers(
+            notifier_names | write_token_names, [references, implicit_references]
+        )
         """Also those that lead to a command which is computed at run time."""
         self.session_names = add_referrers(
             {*_SESSION_WORDS, *self.opaque_names, *dynamic_names}, self.references

@@ -268,7 +268,9 @@ class StatementClassifier:
         statement.calls_writer = not names.isdisjoint(self._names.writer_names)
         if not names.isdisjoint(writer_names := self._names.possible_writer_names):
             statement.has_write |= any(word in writer_names and text == "(" for word, text in pairwise(words))
-        statement.may_notify = not names.isdisjoint(self._names.possible_notifier_names)
+        statement.may_notify = statement.kind is Kind.DATA and not names.isdisjoint(
+            self._names.possible_notifier_names
+        )
         statement.may_change_session = not names.isdisjoint(self._names.setter_names)
         if not names.isdisjoint(restricted_names := self._names.write_token_names):
             statement.needs_write_token |= any(
