@@ -45,6 +45,41 @@ def kill_after_vote(cluster):
             cluster.resume_node(name)
 
 
+@pytest.mark.xfail(strict=True, reason="the commands erase the log")
+def test_commands_keep_the_log_if_the_database_lacks_only_a_column_change(start_alliance, tmp_path):
+    cluster = start_alliance(create_note_alliance("ab", mirror="none"))
+    cluster.commit_transaction("a", INSERT_NOTE)
+    cluster.stop_node("a")
+    database = list_storage_parts(cluster, "a")["database"]
+    backup = database.save_copy(tmp_path / "backup")
+    execute_directly(cluster, ADD_COLUMN)
+    cluster.start_node("a")
+    cluster.stop_node("a")
+    database.restore_copy(backup)
+
+    for verb in ("resynchronize", "uninstall"):
+        with pytest.raises(DejimaError, match=r"has every commit.* other columns in table note"):
+            run_peer_command(cluster, verb)
+    assert "Lost: " not in run_peer_command(cluster, "resynchronize", "--discard-log")
+
+
+@pytest.mark.xfail(strict=True, reason="the replay refuses the newer columns")
+def test_peer_starts_with_a_log_that_lacks_only_a_column_change(start_alliance, tmp_path):
+    cluster = start_alliance(create_note_alliance("ab", mirror="none"))
+    cluster.commit_transaction("a", INSERT_NOTE)
+    cluster.stop_node("a")
+    log = list_storage_parts(cluster, "a")["log"]
+    old_log = log.save_copy(tmp_path / "log")
+    execute_directly(cluster, ADD_COLUMN)
+    cluster.start_node("a")
+    cluster.stop_node("a")
+    log.restore_copy(old_log)
+
+    cluster.start_node("a")
+
+    assert cluster.query_rows("a", "SELECT body FROM note") == [("private",)]
+
+
 def test_commands_keep_a_log_that_a_corrected_database_can_replay(start_alliance, postgresql_url, tmp_path):
     cluster = start_alliance(create_note_alliance("ab", database=postgresql_url))
     database = list_storage_parts(cluster, "a")["database"]
