@@ -3,12 +3,9 @@
 import subprocess
 import sys
 
-import pytest
-
 from tests.support.replicas import REPLICAS, create_replicated_alliance, find_primary, wait_until_in_sync
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="the request has no timeout")
 def test_verification_skips_a_silent_replica(start_alliance):
     cluster = start_alliance(create_replicated_alliance())
     wait_until_in_sync(cluster)

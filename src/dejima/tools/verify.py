@@ -1,25 +1,29 @@
 """Has running peers compare their shared tables with the other members of their groups."""
 
+import time
 from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from multiprocessing.pool import ThreadPool
 from pathlib import Path
 
 import msgspec
 
 from dejima.config.model import Group
 from dejima.database.comparison import TableReport
-from dejima.server.verification.responder import MAX_SESSION_COUNT
+from dejima.protocol.interface import PeerStatus
+from dejima.server.verification.responder import MAX_SESSION_COUNT, SILENCE_TIMEOUT_SECONDS
 from dejima.tools.alliance_cache import load_cached_alliance
 from dejima.tools.credentials import is_deployment
 from dejima.tools.endpoints import find_endpoints
 from dejima.tools.manifest import ClusterError, read_manifest
 from dejima.tools.progress import ProgressLog
 from dejima.tools.replicas import is_peer_stopped
-from dejima.tools.status import Endpoints, fetch_body
+from dejima.tools.status import Endpoint, Endpoints, fetch_body
 
 CONCURRENT_INITIATOR_COUNT = 8
+STATUS_INTERVAL_SECONDS = 1.0
 
 
 class Report(msgspec.Struct):
@@ -80,10 +84,29 @@ def _verify_groups(
 
 def verify_peer(endpoints: Endpoints, peer: str, groups: list[str]) -> Report:
     """Verify `groups` of `peer`, or all its groups if the list is empty."""
-    report = fetch_body("/v1/verify", Report, endpoints[peer], params={"group": groups}, timeout=None)
-    if isinstance(report, str):
-        raise ClusterError(f"{peer} cannot verify its groups: {report}")
-    return report
+    endpoint, causes = endpoints[peer], []
+    for url in (endpoint.url, *endpoint.standby_urls):
+        report = _fetch_report(endpoint._replace(url=url, standby_urls=()), groups)
+        if isinstance(report, Report):
+            return report
+        causes.append(report)
+    raise ClusterError(f"{peer} cannot verify its groups: {'; '.join(causes)}")
+
+
+def _fetch_report(replica: Endpoint, groups: list[str]) -> Report | str:
+    """Scans can take any time, so wait for as long as `replica` answers status requests."""
+    options = {"params": {"group": groups}, "timeout": None}
+    with ThreadPool(1) as pool:  # Unlike an executor, it does not wait for its thread.
+        request = pool.apply_async(fetch_body, ("/v1/verify", Report, replica), options)
+        contact_time = time.monotonic()
+        while True:
+            request.wait(STATUS_INTERVAL_SECONDS)
+            if request.ready():
+                return request.get()
+            if isinstance(status := fetch_body("/v1/status", PeerStatus, replica), PeerStatus):
+                contact_time = time.monotonic()
+            elif time.monotonic() - contact_time > SILENCE_TIMEOUT_SECONDS:
+                return f"{replica.url} gives no status: {status}"
 
 
 def _list_stopped_peers(directory: Path) -> list[str]:
