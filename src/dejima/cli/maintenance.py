@@ -69,7 +69,11 @@ def resynchronize_peer(
     )
     applied_time = datetime.fromtimestamp(state.applied_time, UTC).isoformat(timespec="seconds")
     start = f"position {state.position} ({applied_time})" if state.applied_time else "its first start"
-    if not state.is_complete:
+    if state.has_logged_commits:
+        typer.echo(
+            f"The database has every commit of the log. If that was outdated, writes after {start} are lost."
+        )
+    elif not state.is_complete:
         typer.echo(f"Lost: the private writes of {name} from {start} until the failure.")
     typer.echo(f"Start {name}. It is ready once its shared tables equal those of its neighbors.")
 

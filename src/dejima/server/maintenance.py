@@ -38,7 +38,7 @@ from dejima.storage.files import create_directory, get_lock_path, lock_database_
 from dejima.storage.interface import LogCopy
 from dejima.storage.mirror import read_definitions
 from dejima.storage.replacement import list_replaced_databases
-from dejima.storage.replay import read_current_records
+from dejima.storage.replay import ColumnChangeError, read_current_records
 from dejima.storage.segments import CorruptLogError
 from dejima.storage.unmanaged_tables import has_unmanaged_tables
 
@@ -56,6 +56,8 @@ class SurvivingState(NamedTuple):
     """0.0 if the database has no commit."""
     is_complete: bool
     """The peer has lost no commit, but its copies differ from those of a group."""
+    has_logged_commits: bool
+    """The database lacks only a column change. No witness has confirmed that the log is current."""
 
 
 class Uninstallation(NamedTuple):
@@ -84,13 +86,13 @@ def prepare_resynchronization(
     """Replace the log of a stopped peer that has lost data, so that its next start repairs its copies."""
     with ExitStack() as resources:
         storage = resources.enter_context(closing(PeerStorage(launch, TlsIdentity(launch))))
-        database, is_complete, state = _open_surviving_database(launch, storage, resources, discards_log)
+        database, surviving, state = _open_surviving_database(launch, storage, resources, discards_log)
         installed = state.installed
         migration_digests = _list_applied_migrations(database, installed)
         # The launch is that of the last start, and keeps a script whose file was removed since.
         if installed is None and Path(get_migration_file(launch.peer)).exists():
             check_no_new_migration(Files(launch.alliance, launch.peer), migration_digests)
-        position, applied_time = database.get_applied_position(), database.get_applied_time()
+        position, applied_time, is_complete, _ = surviving
         storage.history = read_history(database).begin_timeline(position)
         write_history(database, storage.history)
         next_position = max(position + MIN_POSITION_GAP, int(time.time() * MAX_COMMITS_PER_SECOND))
@@ -114,25 +116,24 @@ def prepare_resynchronization(
         for copy in copies:
             copy.retain_segments([])
             copy.install_segment(first_sequence, [msgpack.encode([records])])
-        return SurvivingState(
-            position, applied_time and applied_time + storage.history.clock_offset, is_complete
-        )
+        return surviving._replace(applied_time=applied_time and applied_time + storage.history.clock_offset)
 
 
 def _open_surviving_database(
     launch: PeerLaunch, storage: PeerStorage, resources: ExitStack, discards_log: bool
-) -> tuple[CommitStore, bool, RecoveredState]:
-    """Return the recovered database, whether it has all commits, and what the new log takes over.
+) -> tuple[CommitStore, SurvivingState, RecoveredState]:
+    """Return the recovered database, its state, and what the new log takes over.
 
     Refuse a peer that needs no repair.
     """
     resources.callback(storage.managed_database.close)
-    cause, is_complete = _OTHER_HISTORY_CAUSE, False
+    cause, is_complete, has_logged_commits = _OTHER_HISTORY_CAUSE, False, False
     kept_state = RecoveredState(key_digest_gaps=KeyDigestGaps(loss_time=time.time()))
     try:
         state = storage.recover_database().state
     except (LogGapError, CorruptLogError) as error:
-        cause = str(error)
+        _check_no_column_change(error, discards_log)
+        cause, has_logged_commits = str(error), _find_column_change(error) is not None
     else:
         is_complete = not (state.identity.fence_reason or state.is_log_stale)
         kept_state = state if is_complete else kept_state
@@ -148,7 +149,9 @@ def _open_surviving_database(
     if coverage > Coverage.TOO_OLD and not discards_log:
         raise _create_unapplied_error(launch, cause)
     database = storage.managed_database
-    return database if database.is_open else database.open_handle(), is_complete, kept_state
+    database = database if database.is_open else database.open_handle()
+    position, applied_time = database.get_applied_position(), database.get_applied_time()
+    return database, SurvivingState(position, applied_time, is_complete, has_logged_commits), kept_state
 
 
 def _list_applied_migrations(database: CommitStore, installed: Installed | None) -> tuple[bytes, ...]:
@@ -216,6 +219,7 @@ def _apply_log(launch: PeerLaunch, storage: PeerStorage, copies: list[LogCopy], 
         if not discards_log:
             _check_no_votes(launch, state)
     except (LogGapError, CorruptLogError, ConfigurationError) as error:
+        _check_no_column_change(error, discards_log)
         cause = str(error)
     try:
         coverage = compute_coverage(copies, _open_installed_database(launch, storage))
@@ -244,6 +248,16 @@ def _open_installed_database(launch: PeerLaunch, storage: PeerStorage) -> Commit
         return database
     is_empty = path is not None and not read_definitions(path)
     return None if is_empty or storage.is_uninstalled() else database.open_handle()
+
+
+def _find_column_change(error: Exception) -> ColumnChangeError | None:
+    """The lack of a snapshot is reported while the error of the replay is handled."""
+    return next((each for each in (error, error.__context__) if isinstance(each, ColumnChangeError)), None)
+
+
+def _check_no_column_change(error: Exception, discards_log: bool) -> None:
+    if (change := _find_column_change(error)) and not discards_log:
+        raise DejimaError(f"{change}, and start the peer. To give that change up, pass --discard-log.")
 
 
 def _check_no_votes(launch: PeerLaunch, state: RecoveredState) -> None:

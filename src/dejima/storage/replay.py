@@ -17,6 +17,10 @@ from dejima.storage.interface import LogCopy
 from dejima.storage.log import decode_records, list_segments
 
 
+class ColumnChangeError(LogGapError):
+    """The database has every commit of the log, but lacks a later change of its columns."""
+
+
 def read_current_records(copy: LogCopy) -> list[Record]:
     """Return the last checkpoint and the records after it."""
     segments = list_segments(copy)
@@ -86,11 +90,23 @@ def adopt_header(database: CommitStore, header: LogHeader, commits: Sequence[Com
     """Move `database` to the timeline of `header`, under whose schema `commits` were captured.
 
     A database that is on that timeline already may differ in tables that `commits` do not write: its member
-    has altered those since. Any other difference raises `LogGapError`.
+    has altered those since. So may a table whose last change `header` precedes.
+    Any other difference raises `LogGapError`.
     """
     versions = compute_table_versions(database)
-    is_new_timeline = read_history(database) != header.history
-    conflicts = set(list_altered_tables(header.table_versions, versions) if is_new_timeline else ())
+    history = read_history(database)
+    is_new_timeline = history != header.history
+    conflicts = {
+        name
+        for name in list_altered_tables(header.table_versions, versions)
+        if is_new_timeline
+        and history.schema_positions.get(name, -1) <= header.history.schema_positions.get(name, -1)
+    }
+    if conflicts and not commits:
+        raise ColumnChangeError(
+            f"the database has every commit of the log, but the peer last ran with other columns in table "
+            f"{', '.join(sorted(conflicts))}; give the database those columns"
+        )
     if differing := {name for name, _ in header.table_versions.items() - versions.items()}:
         for commit in commits:
             for operations in iterate_operations(commit):
