@@ -5,30 +5,24 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from tests.operations.test_outside_changes import DELETE_WITHOUT_TRIGGERS
 from tests.sessions.member import get_result, pause_witnesses
 from tests.support.alliances import create_item_alliance, create_note_alliance
 from tests.support.clusters import wait_until
 from tests.support.deployments import allocate_address
 
 INCREMENT = "UPDATE item SET value = value + 1 WHERE id = 1"
-SELECT_ITEMS = "SELECT id, value FROM item ORDER BY id"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the hourly comparison finds the change")
-def test_group_commits_nothing_on_copies_that_differ_after_a_write_to_a_stopped_peers_file(start_alliance):
-    cluster = start_alliance(create_item_alliance("ab"))
-    cluster.stop_node("a")
-    cluster.corrupt_database("a", "DELETE FROM item WHERE id = 7")
-    cluster.start_node("a")
+def test_group_commits_nothing_on_copies_that_differ_after_a_write_with_disabled_triggers(start_alliance):
+    alliance = create_item_alliance("ab")
+    alliance.peers["b"]["database"] = "postgresql"
+    cluster = start_alliance(alliance)
+    with cluster.connect_database("b") as connection:
+        connection.execute(DELETE_WITHOUT_TRIGGERS)
 
-    def is_write_answered():
-        error = cluster.submit_transaction("a", INCREMENT).get("error")
-        return not error or "(id=7)" in cluster.get_status("a")["groups"]["ab"]
-
-    wait_until(is_write_answered)
-
-    rows = cluster.query_all_peers(SELECT_ITEMS)
-    assert rows["b"][0] == (1, 0) or rows["a"] == rows["b"]
+    assert cluster.submit_transaction("a", INCREMENT)["status"] != "committed"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="every write needs the mirror")

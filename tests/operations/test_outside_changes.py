@@ -1,7 +1,9 @@
 """A change of shared rows that no guard can refuse is found without an operator, and stops its group."""
 
+from contextlib import suppress
 from pathlib import Path
 
+import httpx
 import pytest
 
 from tests.support.alliances import create_item_alliance
@@ -11,9 +13,13 @@ INCREMENT = "UPDATE item SET value = value + 1 WHERE id = 1"
 PARTITIONED_SCHEMA = """CREATE TABLE item (id int PRIMARY KEY, value bigint) PARTITION BY LIST (id);
 CREATE TABLE item_7 PARTITION OF item FOR VALUES IN (7); CREATE TABLE others PARTITION OF item DEFAULT;
 INSERT INTO item SELECT generate_series(1, 10), 0; CREATE TABLE note (id int)"""
+DELETE_WITHOUT_TRIGGERS = """CREATE TEMP TABLE saved AS SELECT oid, tgenabled FROM pg_trigger;
+ALTER TABLE item DISABLE TRIGGER USER; DELETE FROM item WHERE id = 7;
+UPDATE pg_trigger SET tgenabled = saved.tgenabled FROM saved WHERE saved.oid = pg_trigger.oid"""
 
 
 def wait_until_stopped(cluster, peer):
+    wait_until(lambda: any(entry["event"] == "copies_differ" for entry in cluster.read_log(peer)))
     wait_until(lambda: "(id=7)" in cluster.get_status(peer)["groups"]["ab"])
     for origin in "ab":
         assert cluster.submit_transaction(origin, INCREMENT)["error"]["code"] == "group_not_started"
@@ -40,11 +46,55 @@ def test_own_migration_starts_no_comparison(start_alliance):
     assert version_file.stat().st_mtime == pytest.approx(verified_time, abs=0.01)
 
 
-def test_periodic_comparison_finds_a_write_to_the_file_of_a_stopped_peer(start_alliance):
-    cluster = start_alliance(create_item_alliance("ab", verify_interval_seconds=3))
+def test_group_commits_nothing_on_copies_that_differ_after_a_write_to_a_stopped_peers_file(start_alliance):
+    cluster = start_alliance(create_item_alliance("ab"))
     cluster.stop_node("a")
     cluster.corrupt_database("a", "DELETE FROM item WHERE id = 7")
+    cluster.start_node("a", wait=False)
+
+    def is_difference_reported():
+        with suppress(httpx.TransportError):
+            assert all(
+                cluster.submit_transaction(origin, INCREMENT)["status"] != "committed" for origin in "ba"
+            )
+            return "(id=7)" in cluster.get_status("a")["groups"]["ab"]
+
+    wait_until(is_difference_reported)
+
+    assert cluster.query_all_peers("SELECT value FROM item WHERE id = 1") == {"a": [(0,)], "b": [(0,)]}
+
+
+def test_restart_awaits_a_comparison_only_if_the_file_has_changed(start_alliance):
+    cluster = start_alliance(create_item_alliance("ab"))
+    cluster.commit_transaction("a", INCREMENT)
+    cluster.stop_node("b")
+    cluster.stop_node("a")
     cluster.start_node("a")
+    cluster.stop_node("a")
+    cluster.corrupt_database("a", "VACUUM")
+
+    cluster.start_node("a", wait=False)
+    wait_until(Path(cluster.manifest.peers["a"].data_directory, "ready").exists)
+    assert "comparing the copies" in cluster.get_status("a")["groups"]["ab"]
+    cluster.start_node("b")
+
+    cluster.commit_when_available("b", INCREMENT)
+
+
+def test_restart_finds_a_write_to_the_file_of_a_killed_peer(start_alliance):
+    cluster = start_alliance(create_item_alliance("ab"))
+    cluster.kill_node("b")
+    cluster.corrupt_database("b", "DELETE FROM item WHERE id = 7")
+    cluster.start_node("b", wait=False)
+    wait_until_stopped(cluster, "b")
+
+
+def test_periodic_comparison_finds_a_write_with_briefly_disabled_triggers(start_alliance):
+    alliance = create_item_alliance("ab", verify_interval_seconds=3)
+    alliance.peers["b"]["database"] = "postgresql"
+    cluster = start_alliance(alliance)
+    with cluster.connect_database("b") as connection:
+        connection.execute(DELETE_WITHOUT_TRIGGERS)
     wait_until_stopped(cluster, "a")
 
 
@@ -55,7 +105,7 @@ def test_partition_dropped_at_a_stopped_peer_stops_the_group_until_it_is_resynch
     cluster.stop_node("b")
     with cluster.connect_database("b") as connection:
         connection.execute("DROP TABLE item_7")
-    cluster.start_node("b")
+    cluster.start_node("b", wait=False)
     wait_until_stopped(cluster, "b")
     cluster.commit_transaction("b", "INSERT INTO note VALUES (1)")
 

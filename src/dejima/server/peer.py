@@ -32,6 +32,7 @@ from dejima.server.scans import ChildScanRunner
 from dejima.server.service import RunningPeer
 from dejima.server.sweeps import run_sweeps
 from dejima.server.verification.monitor import CopyMonitor
+from dejima.server.verification.stop_stamps import StopStamp
 from dejima.server.workers.pool import WorkerPool
 
 
@@ -79,7 +80,10 @@ async def start_peer(
     """A promoted standby passes `primary`, and the `storage` and `transport` that it has kept open."""
     resources = process.resources
     storage = storage or resources.enter_context(closing(PeerStorage(launch, process.identity)))
-    if primary is not None:
+    stamp = StopStamp(launch)
+    if primary is None:  # A replica changes its file as a standby too.
+        resources.callback(stamp.write_stamp)
+    else:
         resources.push_async_callback(primary.close)
         await primary.replicate_log()
         if primary.database_path is None:
@@ -125,7 +129,7 @@ async def start_peer(
     sweeps = run_sweeps(launch, driver, recovery.clock.read_time, service.is_ready)
     resources.callback(asyncio.create_task(sweeps).cancel)
     resources.callback(asyncio.create_task(storage.refresh_snapshots()).cancel)
-    monitor = CopyMonitor(launch, peer, managed_database, service, driver)
+    monitor = CopyMonitor(launch, peer, managed_database, service, driver, stamp)
     resources.callback(asyncio.create_task(monitor.watch_copies()).cancel)
     storage.open_listeners.append(service.defer_reads)
     apis = ClientApis(service, launch)

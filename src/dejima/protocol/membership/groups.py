@@ -49,6 +49,8 @@ class Groups:
         """What this member's files ask of each group."""
         self.states: dict[str, GroupState] = {}
         self.unstarted: set[str] = set()
+        self.unverified: set[str] = set()
+        """Started groups that take no writes until their copies are compared."""
         self.expected: dict[str, GroupRecord] = {}
         """Configurations that other members may already use, because this one has agreed to them."""
         self.deferred_deltas: deque[tuple[str, Delta]] = deque(maxlen=_MAX_DEFERRED_DELTA_COUNT)
@@ -64,9 +66,10 @@ class Groups:
         self.unstarted.discard(name)
         if record.stage is Stage.LEFT:
             self.states.pop(name, None)
+            self.unverified.discard(name)
             return
         others = tuple(member for member in members if member != self._roster.name)
-        is_started = record.stage is Stage.STARTED
+        is_started = record.stage is Stage.STARTED and name not in self.unverified
         self.states[name] = GroupState(others, compute_fingerprint(record.definition), is_started)
         self._roster.group_labels[name] = format_label(name, members)
         if not is_started:

@@ -169,8 +169,17 @@ class Reconfiguration:
         """Let the current installation turn a first start of `groups` with differing copies into a join."""
         self._negotiator.repairable_groups = groups
 
+    def require_comparisons(self) -> None:
+        """Refuse the writes of each started group until `record_comparison`."""
+        for name, record in self.records.items():
+            if record.stage is Stage.STARTED:
+                self._groups.unverified.add(name)
+                self._groups.set_record(record)
+
     def record_comparison(self, name: str, *, are_copies_equal: bool) -> None:
         """Suspend the group `name` if its copies differ, and otherwise repeat the switch that resumes it."""
+        self._groups.unverified.discard(name)
+        self._groups.set_record(self.records[name])
         stage, proposal = self.records[name].stage, self.proposals.get(name)
         if stage is Stage.STARTED and not are_copies_equal:
             self._groups.set_stage(name, Stage.SUSPENDED)
@@ -332,6 +341,10 @@ class Reconfiguration:
         for name in self._groups.states:
             members = ", ".join(self._negotiator.list_suspended_members(name))
             status.groups[name] = members and f"it is stopped at {members}, whose status gives the cause"
+            if name in self._groups.unverified:
+                status.groups[name] = (
+                    "comparing the copies, because the database changed while the peer was stopped"
+                )
         if installer.pending or installer.error:
             status.changes["peer.toml"] = installer.error or (
                 "migrating" if self._runner.is_paused else "installing"

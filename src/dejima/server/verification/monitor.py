@@ -1,7 +1,7 @@
 """Compares a peer's copies with its neighbors' unasked, and stops a group whose copies differ.
 
 The guards cannot refuse an administrator who switches them off, or who changes the schema while the peer is
-stopped. A comparison follows each sign of that. A periodic one also finds what leaves no sign.
+stopped. A comparison follows each sign of that, and each restart. A periodic one finds what leaves no sign.
 """
 
 import asyncio
@@ -19,6 +19,7 @@ from dejima.protocol.messages import Stage
 from dejima.protocol.peer import Peer
 from dejima.runtime.driver import Driver
 from dejima.server.service import DATABASE_CHECK_SECONDS, RunningPeer
+from dejima.server.verification.stop_stamps import StopStamp
 
 PAUSE_FACTOR = 50
 """After a comparison, the monitor pauses this many times as long as the comparison took."""
@@ -30,7 +31,13 @@ logger = logging.getLogger(__name__)
 
 class CopyMonitor:
     def __init__(
-        self, launch: PeerLaunch, peer: Peer, database: ManagedDatabase, service: RunningPeer, driver: Driver
+        self,
+        launch: PeerLaunch,
+        peer: Peer,
+        database: ManagedDatabase,
+        service: RunningPeer,
+        driver: Driver,
+        stamp: StopStamp,
     ) -> None:
         self._name = launch.name
         self._interval_seconds = launch.alliance.settings.verify_interval_seconds
@@ -41,9 +48,15 @@ class CopyMonitor:
         self._service = service
         self._driver = driver
         version = database.adapter.get_outside_version()
+        self._stamp = stamp
+        if stamp.has_changed(version):
+            peer.reconfiguration.require_comparisons()
+        else:
+            stamp.record_verification(version)
+        self._version = ""
         if not self._version_file.exists():
             self._version_file.write_text(version)
-        self._version = self._version_file.read_text()
+            self._version = stamp.verified_version
         self._verified_time = self._version_file.stat().st_mtime
         self._record_adapter(database.adapter, version)
 
@@ -83,6 +96,7 @@ class CopyMonitor:
     def _store_version(self, version: str, verified_time: float) -> None:
         self._version, self._verified_time = version, verified_time
         with suppress(OSError):  # The next start then repeats the comparison.
+            self._stamp.record_verification(version)
             self._version_file.write_text(version)
             os.utime(self._version_file, (verified_time, verified_time))
 

@@ -1,0 +1,21 @@
+# A group committed on differing copies after an edit of a stopped peer's file
+
+**Found by** the audit of known bugs (N5).
+
+**Symptom.** A row was deleted in the SQLite file of a stopped peer. After its start, the group took writes for up to an hour.
+
+**Cause.** The count of other connections' commits begins at 0 with each start, so only the periodic comparison found the change.
+
+**Fix.** A clean stop stores the size and time of the SQLite files, or a digest of the PostgreSQL definitions. If they differ at the
+next start, each group refuses writes until its copies are compared. Any other restart compares all groups in the background.
+
+**Alternatives.** The suspended stage ends only with a switch, which a pending change of the group can block for days. Waiting for a
+comparison at each start would make every crash and takeover cost a scan. A checksum at each stop would delay it by a scan.
+
+**Cost.** One scan of each group at each member after a restart or takeover. After a restore, a direct write to an unmanaged SQLite
+table or another connection's checkpoint, shared writes wait for that scan. `dejima cluster start` fails if it finds a difference.
+
+**Open.** After a change at a running or killed peer, or at a replica, the group commits until the comparison ends. A PostgreSQL
+administrator who disables the triggers and restores them in one transaction is found only by a restart or the periodic comparison.
+
+**Tests.** `tests/operations/test_outside_changes.py`, and an expected failure in `test_known_outages.py`.

@@ -1,0 +1,40 @@
+"""Tells whether a database has changed since its peer last stopped."""
+
+from contextlib import suppress
+from pathlib import Path
+
+from dejima.config.launch import PeerLaunch
+from dejima.database.connect import get_sqlite_path
+
+
+class StopStamp:
+    """Create it before the database is opened. A killed peer leaves no stamp.
+
+    A stamp has the size and time of the SQLite files, or else the definitions behind the views.
+    """
+
+    def __init__(self, launch: PeerLaunch) -> None:
+        self._path = Path(launch.data_directory, "stopped")
+        self._database_path = get_sqlite_path(launch.database_url)
+        self._initial_files = self._describe_files()
+        self.verified_version = ""
+        """The outside version that needs no comparison, or "" to keep the previous stamp."""
+
+    def has_changed(self, outside_version: str) -> bool:
+        stamp = self._initial_files or outside_version.split()[0]
+        return self._path.exists() and self._path.read_text() != stamp
+
+    def record_verification(self, outside_version: str) -> None:
+        self._path.unlink(missing_ok=True)
+        self.verified_version = outside_version
+
+    def write_stamp(self) -> None:
+        """Call this after the database is closed."""
+        if self.verified_version:
+            with suppress(OSError):
+                self._path.write_text(self._describe_files() or self.verified_version.split()[0])
+
+    def _describe_files(self) -> str:
+        paths = [Path(f"{self._database_path}{suffix}") for suffix in ("", "-wal") if self._database_path]
+        stats = [path.stat() for path in paths if path.exists()]
+        return " ".join(f"{each.st_size}:{each.st_mtime_ns}" for each in stats if each.st_size)
