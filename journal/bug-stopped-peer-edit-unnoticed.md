@@ -13,7 +13,7 @@ next start, each group refuses writes until its copies are compared. Any other r
 comparison at each start would make every crash and takeover cost a scan. A checksum at each stop would delay it by a scan.
 
 **Cost.** One scan of each group at each member after a restart or takeover. After a restore, a direct write to an unmanaged SQLite
-table or another connection's checkpoint, shared writes wait for that scan. `dejima cluster start` fails if it finds a difference.
+table or another connection's checkpoint, shared writes wait for that scan. `dejima cluster up` fails if it finds a difference.
 
 **Open.** After a change at a running or killed peer, or at a replica, the group commits until the comparison ends. A PostgreSQL
 administrator who disables the triggers and restores them in one transaction is found only by a restart or the periodic comparison.

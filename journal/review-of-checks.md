@@ -52,12 +52,10 @@ An independent tester (a model), recovery and protocol, reviewed the tests that 
 
 | Change | Verdict |
 |---|---|
-| The differential generator takes a timestamp's spelling from the product, and accepts a refusal if any spelling fails | Weaker, and not yet corrected. A false refusal can pass. |
+| The differential generator takes a timestamp's spelling from the product, and accepts a refusal if any spelling fails | Weaker. It now derives the spelling from the plain column's first values. While the format is open, it runs only writes whose outcome is the same in each format. |
 | `test_late_inputs.py` no longer counted the deltas | Weaker. It counts them again. |
 
 `commit_when_available` now also retries `key_history_unknown`, which replaced `unavailable` for a keyed request to a peer that is
 not ready. It still requires the commit. Nobody else has reviewed that change.
 
-At b37afbe, 20 minutes of the recovery generator passed 17 of 18 seeds. Seed 9 still fails: it expects `resynchronize` to refuse after
-the error about other columns. A trace showed that the database was at the log's last position, so the command lost no commit. The
-peer's refusal to start, and the command's line about lost writes, are misleading there.
+At b37afbe, 20 minutes of the recovery generator passed 17 of 18 seeds. Seed 9 showed [a bug](bug-column-change-reported-as-loss.md).

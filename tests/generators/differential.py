@@ -8,11 +8,14 @@ Each seed then runs the large writes, claims and key updates of `bulk_writes`.
 import base64
 import json
 import logging
+import operator
 import re
 from contextlib import closing
 from datetime import UTC, date, datetime, timedelta, timezone
 from decimal import Decimal
+from functools import partial
 from itertools import product
+from statistics import multimode
 from uuid import UUID
 
 import apsw
@@ -51,7 +54,7 @@ def list_timestamp_spellings(value):
     """Return `value` in each format that a generated SQLite column can have."""
     instant = _parse_timestamp(value)
     with_offset = instant.astimezone(timezone(timedelta(hours=3)))
-    return [value, instant.replace(tzinfo=None).isoformat(" "), with_offset.isoformat()]
+    return [instant.isoformat(), instant.replace(tzinfo=None).isoformat(" "), with_offset.isoformat()]
 
 
 _PARSERS = {
@@ -114,6 +117,8 @@ class Comparison:
         ordered = [index for index in range(1, 5) if self._shared_columns[index].type in _ORDERED_TYPES]
         self._increasing_index = random.choice([None, *ordered])
         """The column of the writable view that a `reject` rule at `a` keeps from decreasing."""
+        self._format_indexes = {}
+        """By SQLite timestamp column, the formats that were most frequent among its first values."""
         self._views = self._generate_views()
         self._cluster = self._start_alliance()
         self._databases = {
@@ -188,14 +193,16 @@ class Comparison:
         """Run one random transaction through the peers and on the plain database."""
         route = self._random.choice(["http"] * 3 + ["sql port", "putback"])
         if route == "putback":
-            description, run_plain, run_at_peer = self._prepare_incoming_write()
+            while not (write := self._prepare_incoming_write()):
+                self._case.counts["putback without a specified outcome"] += 1
+            description, run_plain, run_at_peer = write
         else:
             description, run_plain, run_at_peer = self._prepare_statements(route)
         context = f"{route} at {self._dialects}: {description}"
         actual = run_at_peer()
         try:
             self._plain.execute("BEGIN")
-            expected = run_plain(is_refused_at_peer=isinstance(actual, str))
+            expected = run_plain()
             self._recompute_views()
             self._plain.execute("COMMIT")
         except (*_DATABASE_ERRORS, InvalidStateError) as error:
@@ -207,6 +214,7 @@ class Comparison:
         )
         self._case.counts[f"{route} {'refused' if is_refused else 'committed'}"] += 1
         self._compare_rows(context)
+        self._record_timestamp_formats()
 
     def _recompute_views(self):
         rows_by_view = {name: execute_statement(self._plain, view) for name, view in self._views.items()}
@@ -252,7 +260,7 @@ class Comparison:
 
         return (
             f"{[each.sql for each in statements]} {parameters}",
-            lambda is_refused_at_peer: [execute_statement(self._plain, statement) for statement in inlined],
+            lambda: [execute_statement(self._plain, statement) for statement in inlined],
             run_in_session
             if route == "sql port"
             else lambda: self._submit_statements("a", statements, parameters),
@@ -276,7 +284,10 @@ class Comparison:
         ]
 
     def _prepare_incoming_write(self):
-        """Change one row of the writable view at `b`. The plain database gets the equivalent write."""
+        """Change one row of the writable view at `b`. The plain database gets the equivalent write.
+
+        Return None if its success depends on a timestamp format that `a` is still free to select.
+        """
         random, view = self._random, self._views[WRITABLE_VIEW]
         key = random.choice(KEYS)
         lookup = view._replace(sql=f"{view.sql} WHERE id = {key}")
@@ -299,12 +310,9 @@ class Comparison:
                 table=table, key=key, column=columns[index], value=literals[index], **lists
             )
 
-        def run_plain(is_refused_at_peer):
-            columns = [each.name for each in self._shared_columns]
-            candidates = self._list_stored_values(values, is_refused_at_peer) if new_rows != old_rows else []
-            self._plain.execute("SAVEPOINT candidate")
-            for stored_values in candidates:
-                self._plain.execute("ROLLBACK TO candidate")
+        def write_plain(stored_values):
+            if new_rows != old_rows:
+                columns = [each.name for each in self._shared_columns]
                 self._plain.execute(format_write(self._table, columns, self._dialect, stored_values))
             if execute_statement(self._plain, lookup) != new_rows:
                 raise InvalidStateError("the view does not show the requested row")
@@ -313,24 +321,44 @@ class Comparison:
                 raise InvalidStateError("the reject rule holds")
             return [1]
 
+        def run_plain():
+            """Of the permitted spellings, use the one that `a` has stored."""
+            stored = self._databases["a"].execute(lookup.sql).fetchone() or ()
+            return write_plain(max(candidates, key=lambda each: sum(map(operator.eq, each, stored))))
+
+        candidates = list(product(*map(self._list_spellings, self._shared_columns, values)))
+        if (
+            candidates[1:]
+            and len({self._is_valid_write(partial(write_plain, each)) for each in candidates}) > 1
+        ):
+            return None
         sql = format_write(WRITABLE_VIEW, list(name_columns(view)), self._dialects["b"], values)
         return sql, run_plain, lambda: self._submit_statements("b", [Query(sql, [])], {})
 
-    def _list_stored_values(self, values, is_refused_at_peer):
-        """Return the spellings in which `a` may have written the incoming `values`.
+    def _is_valid_write(self, write):
+        self._plain.execute("BEGIN")
+        try:
+            write()
+            self._recompute_views()
+        except (*_DATABASE_ERRORS, InvalidStateError):
+            return False
+        finally:
+            self._plain.execute("ROLLBACK")
+        return True
 
-        A SQLite member writes a timestamp in its column's format, which only a committed row reveals.
-        """
-        spellings = []
-        for column, value in zip(self._shared_columns, values, strict=True):
-            if self._dialect != "sqlite" or column.type != "timestamp" or value is None:
-                spellings.append([value])
-            elif is_refused_at_peer:
-                spellings.append(list_timestamp_spellings(value))
-            else:
-                sql = f"SELECT {column.name} FROM {self._table} WHERE id = {values[0]}"
-                spellings.append(self._databases["a"].execute(sql).fetchone() or [value])
-        return list(product(*spellings))
+    def _list_spellings(self, column, value):
+        """A SQLite member must write an incoming timestamp in the format of its column's first values."""
+        if self._dialect != "sqlite" or column.type != "timestamp" or value is None:
+            return [value]
+        spellings = list_timestamp_spellings(value)
+        return [spellings[index] for index in self._format_indexes.get(column.name) or range(len(spellings))]
+
+    def _record_timestamp_formats(self):
+        for column in self._shared_columns if self._dialect == "sqlite" else ():
+            if column.type == "timestamp" and not self._format_indexes.get(column.name):
+                rows = self._plain.execute(f"SELECT {column.name} FROM {self._table}").fetchall()
+                indexes = [list_timestamp_spellings(text).index(text) for (text,) in rows if text]
+                self._format_indexes[column.name] = multimode(indexes)
 
 
 def run_case(case):
