@@ -1,4 +1,4 @@
-# A resynchronization replaces a row that moved between groups (open)
+# A resynchronization replaced a row that moved between groups
 
 **Found by** an independent tester (a model), recovery and protocol.
 
@@ -9,10 +9,13 @@ from it are gone, and the peer becomes ready.
 **Cause.** Groups are copied one at a time. `describe_lost_row` checks only the views that show the row before the deletion, not
 those whose source has its key.
 
-**Designs, none implemented.** Fencing when a pass inserts a key that another pass has deleted detects the loss only after it is
-committed. It also needs the base row of each shared key, or else equal keys of different tables fence the peer. A check before the
-deletion needs the insertions of all groups first, which changes the rounds and their test for convergence.
+**Fix.** If several groups differ, the first rounds delete nothing. If an insertion is refused, and another view shows its key although
+that view's source lacks it, the peer updates that row. It tries the old view's update putback, and then assigns the columns that the
+two insert putbacks fill differently. It commits the update only if the new view then shows the row and no base row is deleted.
 
-**Workaround.** Repeat the update in the restored database before the resynchronization.
+**Cost.** Up to two more passes over the key ranges that differ, and up to five more trials for each refused insertion.
 
-**Test.** An expected failure in `tests/protocol/test_copy_key_updates.py`.
+**Limit.** If both views hide the filter column and the old one rejects deletions, the peer stays fenced. If the groups use different keys,
+or the insertion violates no constraint, the row is replaced, and its private data is only in `replaced-rows.jsonl`.
+
+**Tests.** `tests/protocol/test_copy_key_updates.py`, `tests/operations/test_recovery.py`

@@ -7,19 +7,22 @@ columns and the private rows that referenced it, and inserted a new one.
 
 **Cause.** A copy compares rows by key, and no member kept which old key had become which new one.
 
-**Fix.** Each member stores the marker of each key update with its commit, as a result under the new key. The source of a
-resynchronization sends each row with its earlier keys that no row has now. If the receiver has one of those, and its share has
-private data, it runs the key update. If that is refused, the old row stays and the peer is fenced with both keys in the reason.
-It is also fenced if two rows have had the same old key.
+**Fix.** Each member stores the key updates and deletions of each shared commit as one result under its transaction id. Before it changes
+any row, a resynchronizing peer gets those of each group, and follows its rows through the ones that its database lacks. It repeats a
+key update whose new key is free. If that is refused, the old row stays and the peer is fenced. If a row's key now belongs to another row
+that would inherit its private data, the peer is fenced until its operator passes `--match-keys`.
+
+Each base row that a resynchronization deletes or updates is first synced to `replaced-rows.jsonl`, which the command names.
 
 **Alternatives.** Refusing every deletion beside an insertion would stop most ordinary resynchronizations. Pairing rows with equal
-other columns gives private data to unrelated rows ([key-updates.md](key-updates.md)).
+other columns gives private data to unrelated rows ([key-updates.md](key-updates.md)). So did
+[one entry for each key](bug-resynchronization-follows-stale-key.md). Replaying swaps and reused keys unasked is unsafe, because a
+database also lacks the entries from before its own join.
 
-**Cost.** One stored result for each key update and group at each member, and one lookup for each row that a source sends. Each vote
-scans its changes for markers. A resynchronization that formerly converged by replacing such a row can now stay fenced.
+**Cost.** One stored result for each shared commit with a deletion or key update. A resynchronization takes up to three more rounds, and
+its source scans its results once for each group. It can need the operator where it formerly converged. Throughput was not measured.
 
-**Open.** The entries expire with idempotency results, because a key is a row value and must meet the deadline of an erasure. A
-transaction stores at most 50,000. A key that is used again overwrites or ends the chain. Following that needs the whole ordered
-history, and the backup's point in it, which a restored database does not know for its neighbors' positions.
+**Limit.** The entries expire with idempotency results, because a key must meet the deadline of an erasure, and a neighbor has none from
+before its join. No member then knows the update, so the row's private data is only in the file, or stays with a reused key.
 
-**Tests.** `tests/protocol/test_copy_key_updates.py`, with expected failures for keys that are used again.
+**Tests.** `tests/protocol/test_copy_key_updates.py`, `tests/operations/test_recovery.py`

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from dejima.errors import DejimaError
-from tests.support.alliances import create_note_alliance
+from tests.support.alliances import AllianceBuilder, create_note_alliance
 from tests.support.clusters import wait_until
 from tests.support.deployments import invoke_command
 from tests.support.load import submit_continuously
@@ -152,29 +152,77 @@ def test_postgresql_peer_without_its_log_resynchronizes(start_alliance):
     cluster.assert_copies_equal()
 
 
-@pytest.mark.parametrize("postgresql_peers", [(), ("a", "b")], indirect=True)
-def test_resynchronization_keeps_the_private_column_of_a_row_whose_key_changed(start_alliance, tmp_path):
-    alliance = create_note_alliance("ab", mirror="none")
-    alliance.schemas["a"] += "ALTER TABLE item ADD label TEXT; UPDATE item SET label = 'of ' || id;"
+def restore_labeled_items(start_alliance, tmp_path, writes, alliance=None):
+    """Stop peer a, fenced and with a backup that precedes the (origin, SQL) pairs of `writes`."""
+    alliance = alliance or create_note_alliance("ab", mirror="none")
+    alliance.schemas["a"] += """ALTER TABLE item ADD label TEXT; UPDATE item SET label = 'of ' || id;
+        CREATE TABLE payment (item_id INTEGER PRIMARY KEY
+            REFERENCES item ON UPDATE CASCADE ON DELETE CASCADE);
+        INSERT INTO payment SELECT id FROM item;"""
     cluster = start_alliance(alliance)
     parts = list_storage_parts(cluster, "a")
     cluster.stop_node("a")
     backup = parts["database"].save_copy(tmp_path / "backup")
     cluster.start_node("a")
-    cluster.commit_when_available("b", "UPDATE item SET id = 21, value = 5 WHERE id = 1")
-    cluster.commit_transaction("a", "UPDATE item SET id = 22 WHERE id = 2")
+    for origin, sql in writes:
+        cluster.commit_when_available(origin, sql)
     cluster.kill_node("a")
     parts["database"].restore_copy(backup)
     parts["log"].restore_copy(None)
     with pytest.raises(DejimaError, match="a is fenced"):
         cluster.start_node("a")
     cluster.stop_node("a")
+    return cluster
+
+
+@pytest.mark.parametrize("postgresql_peers", [(), ("a", "b")], indirect=True)
+def test_resynchronization_keeps_or_saves_all_private_data(start_alliance, tmp_path):
+    writes = [
+        ("b", "UPDATE item SET id = 21, value = 5 WHERE id = 1"),
+        ("a", "UPDATE item SET id = 22 WHERE id = 2"),
+        ("b", "DELETE FROM item WHERE id IN (3, 4)"),
+        ("b", "INSERT INTO item VALUES (4, 9)"),
+    ]
+    cluster = restore_labeled_items(start_alliance, tmp_path, writes)
+    invoke_command("peer", "resynchronize", cluster.directory, "a")
+    with pytest.raises(DejimaError, match=r"key \[4\] here.*--match-keys"):
+        cluster.start_node("a")
+    cluster.stop_node("a")
+
+    output = invoke_command("peer", "resynchronize", cluster.directory, "a", "--match-keys")
+    cluster.start_node("a")
+
+    query = "SELECT id, value, label FROM item WHERE id < 5 OR id > 10 ORDER BY id"
+    assert cluster.query_rows("a", query) == [(4, 9, "of 4"), (21, 5, "of 1"), (22, 0, "of 2")]
+    path = Path(cluster.manifest.peers["a"].data_directory, "replaced-rows.jsonl")
+    assert str(path) in output
+    entries = map(json.loads, path.read_text().splitlines())
+    assert {entry["table"]: entry["old"] for entry in entries if entry["new"] is None} == {
+        "item": {"id": 3, "value": 0, "label": "of 3"},
+        "payment": {"item_id": 3},
+    }
+
+
+@pytest.mark.parametrize("postgresql_peers", [(), ("a",)], indirect=True)
+def test_resynchronization_repeats_an_update_of_a_private_filter_column(start_alliance, tmp_path):
+    schema = "CREATE TABLE item (id INTEGER PRIMARY KEY, value BIGINT, partner TEXT);"
+    rows = "INSERT INTO item VALUES (1, 0, 'b'), (2, 0, 'c');"
+    alliance = AllianceBuilder().add_peer("a", schema + rows, mirror="none")
+    for name in "bc":
+        alliance.add_peer(name, f"{schema} {rows} DELETE FROM item WHERE partner <> '{name}';")
+        share = {
+            "view": f"SELECT id, value FROM item WHERE partner = '{name}'",
+            "policy": {"delete": "remove"},
+        }
+        alliance.add_group(f"a{name}", {"a": share, name: "SELECT id, value FROM item"})
+    update = "UPDATE item SET value = 5, partner = CASE partner WHEN 'b' THEN 'c' ELSE 'b' END"
+    cluster = restore_labeled_items(start_alliance, tmp_path, [("a", update)], alliance)
 
     invoke_command("peer", "resynchronize", cluster.directory, "a")
     cluster.start_node("a")
 
-    query = "SELECT id, value, label FROM item WHERE id < 3 OR id > 10 ORDER BY id"
-    assert cluster.query_rows("a", query) == [(21, 5, "of 1"), (22, 0, "of 2")]
+    query = "SELECT id, value, partner, label FROM item JOIN payment ON item_id = id ORDER BY id"
+    assert cluster.query_rows("a", query) == [(1, 5, "c", "of 1"), (2, 5, "b", "of 2")]
 
 
 def test_hazard_38_keys_outlive_the_disk_and_a_key_rotation_but_not_the_secret(start_alliance):

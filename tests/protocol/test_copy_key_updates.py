@@ -1,6 +1,7 @@
 """A resynchronization repeats the key updates that followed the backup, so rows keep their private data."""
 
 import pytest
+from msgspec.structs import replace
 
 from dejima.transactions import Status
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
@@ -18,9 +19,13 @@ RIDES = create_share("rides", "entry", "ride")
 SECOND = (2, "of 2", 2)
 
 
-def run_after_backup(statements, *, origin="a", row_count=2, shares=(RIDES,), earlier=(), schema=""):
+def run_after_backup(
+    statements, *, origin="a", row_count=2, shares=(RIDES,), earlier=(), schema="", policy=None
+):
     """Return the scenario, and a backup of b that precedes `statements`, each of which is a transaction."""
     peers = dict.fromkeys("ab", (SCHEMA.format(row_count=row_count) + schema, *shares))
+    if policy is not None:
+        peers["b"] = (peers["b"][0], *(replace(share, policy=policy) for share in shares))
     scenario = create_rule_scenario(columns=COLUMN_NAMES, **peers)
 
     def commit_statements(texts):
@@ -34,11 +39,11 @@ def run_after_backup(statements, *, origin="a", row_count=2, shares=(RIDES,), ea
     return scenario, backup
 
 
-def resynchronize_peer(scenario, backup):
+def resynchronize_peer(scenario, backup, **options):
     """Return the rides of b, or why it is fenced."""
     peer = scenario.nodes["b"]
     peer.restore_database_and_log(backup)
-    peer.resynchronize()
+    peer.resynchronize(**options)
     scenario.wait_until(lambda: peer.has_state("ready") or peer.has_state("fenced"), timeout=60.0)
     return scenario.select_rows("b", RIDES_SQL) if peer.has_state("ready") else repr(peer.get_status())
 
@@ -95,10 +100,46 @@ def test_key_update_outlasts_a_restart_of_the_source():
     assert resynchronize_peer(scenario, backup) == [SECOND, (7, "of 1", 1)]
 
 
-def test_peer_is_fenced_if_two_rows_have_had_the_key():
-    status = resynchronize_peer(*run_after_backup([change_key(1, 7), insert_ride(1), change_key(1, 8)]))
+@pytest.mark.parametrize("origin", "ab")
+@pytest.mark.parametrize(
+    "statements",
+    [
+        ["DELETE FROM ride WHERE id = 1", insert_ride(1)],
+        ["DELETE FROM ride WHERE id = 2", change_key(1, 2)],
+        [change_key(2, 3), change_key(1, 2)],
+        [change_key(1, 7), "DELETE FROM ride WHERE id = 7", insert_ride(1)],
+        [change_key(1, 7), change_key(2, 1), change_key(7, 2)],
+    ],
+)
+def test_no_row_changes_if_one_could_get_the_private_data_of_another(origin, statements):
+    scenario, backup = run_after_backup(statements, origin=origin)
 
-    assert "have both had key [1]" in status
+    assert "--match-keys" in resynchronize_peer(scenario, backup)
+    assert scenario.select_rows("b", RIDES_SQL) == [(1, "of 1", 1), SECOND]
+
+
+def test_operator_can_leave_private_data_with_a_reused_key():
+    scenario, backup = run_after_backup(["DELETE FROM ride WHERE id = 1", insert_ride(1)])
+
+    assert resynchronize_peer(scenario, backup, matches_keys=True) == [(1, "of 1", 1), SECOND]
+
+
+@pytest.mark.parametrize("origin", "ab")
+def test_new_row_gets_no_private_data_of_a_row_that_a_large_transaction_deleted(origin):
+    statements = [change_key(1, 9000), "DELETE FROM ride WHERE id > 2", insert_ride(9000)]
+
+    rides = resynchronize_peer(*run_after_backup(statements, origin=origin, row_count=4100))
+
+    assert rides == [SECOND, (9000, None, None)]
+
+
+@pytest.mark.parametrize("limit_name", ["MAX_KEY_COUNT", "MAX_HISTORY_BYTES"])
+def test_no_row_changes_if_the_source_cannot_send_all_key_updates(monkeypatch, limit_name):
+    monkeypatch.setattr(f"dejima.database.key_changes.{limit_name}", 100)
+    scenario, backup = run_after_backup(["UPDATE ride SET id = id + 10000"], row_count=2100)
+
+    assert "too many keys of rides_entry" in resynchronize_peer(scenario, backup)
+    assert scenario.select_rows("b", "SELECT count(note), max(id) FROM ride") == [(2100, 2100)]
 
 
 def test_row_stays_if_its_key_update_is_refused():
@@ -113,12 +154,14 @@ def test_row_stays_if_its_key_update_is_refused():
     assert scenario.select_rows("b", RIDES_SQL) == [(1, "of 1", 1), SECOND]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the last update to each key is stored")
 @pytest.mark.parametrize(
     ("statements", "expected_rides"),
     [
         ([change_key(1, 7), change_key(7, 8), change_key(8, 7)], [SECOND, (7, "of 1", 1)]),
         ([change_key(1, 7), insert_ride(1)], [(1, None, None), SECOND, (7, "of 1", 1)]),
+        ([change_key(1, 7), insert_ride(1), change_key(1, 8)], [SECOND, (7, "of 1", 1), (8, None, None)]),
+        (["DELETE FROM ride WHERE id = 1", insert_ride(1), change_key(1, 7)], [SECOND, (7, None, None)]),
+        ([insert_ride(5), change_key(5, 7), change_key(1, 5)], [SECOND, (5, "of 1", 1), (7, None, None)]),
     ],
 )
 def test_row_keeps_its_private_data_if_a_key_is_used_again(statements, expected_rides):
@@ -133,23 +176,21 @@ def test_new_row_gets_no_private_data_of_a_former_row_with_its_key(origin, remov
     assert rides[:2] == [SECOND, (7, None, None)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy deletes and inserts the row")
+@pytest.mark.parametrize("policy", [{}, {"delete": "remove"}])
 @pytest.mark.parametrize(("old_driver_id", "new_driver_id"), [(1, 2), (2, 1)])
-def test_row_that_moved_between_groups_keeps_its_private_data(old_driver_id, new_driver_id):
+def test_row_that_moved_between_groups_keeps_its_private_data(old_driver_id, new_driver_id, policy):
     shares = [
         create_share(f"driver{key}", "entry", "ride", f"driver_id = {key}", policy={"delete": "remove"})
         for key in (1, 2)
     ]
     schema = f"UPDATE ride SET driver_id = {old_driver_id} WHERE id = 1;"
     statement = f"UPDATE ride SET driver_id = {new_driver_id} WHERE id = 1"
-    scenario, backup = run_after_backup([statement], origin="b", shares=shares, schema=schema)
+    scenario, backup = run_after_backup([statement], origin="b", shares=shares, schema=schema, policy=policy)
 
-    resynchronize_peer(scenario, backup)
+    assert resynchronize_peer(scenario, backup) == [(1, "of 1", 1), SECOND]
+    assert scenario.select_rows("b", "SELECT driver_id FROM ride WHERE id = 1") == [(new_driver_id,)]
 
-    assert scenario.select_rows("b", RIDES_SQL) == [(1, "of 1", 1), SECOND]
 
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a key has one entry for all rows that had it")
 def test_new_row_gets_no_private_data_through_a_key_that_two_rows_have_left():
     statements = [change_key(1, 7), change_key(7, 8), insert_ride(7), change_key(7, 9)]
 

@@ -56,14 +56,23 @@ def resynchronize_peer(
     lost_secret: Annotated[
         bool, typer.Option("--lost-secret", help="Accept that repeated idempotency keys run again.")
     ] = False,
+    match_keys: Annotated[
+        bool,
+        typer.Option(
+            "--match-keys", help="Leave private data with its key, even if another row took that key."
+        ),
+    ] = False,
     discard_log: DiscardLog = False,
 ) -> None:
     """Let a stopped peer that is fenced, or whose copies differ, take its neighbors' shared rows."""
     from dejima.server import maintenance
+    from dejima.storage.replaced_rows import get_replaced_rows_path
     from dejima.tools.endpoints import find_own_peer_launch
 
+    launch = find_own_peer_launch(directory, name, data_directory)
     state = maintenance.prepare_resynchronization(
-        find_own_peer_launch(directory, name, data_directory),
+        launch,
+        matches_keys=match_keys,
         may_lose_keys=lost_secret,
         discards_log=discard_log,
     )
@@ -76,6 +85,11 @@ def resynchronize_peer(
     elif not state.is_complete:
         typer.echo(f"Lost: the private writes of {name} from {start} until the failure.")
     typer.echo(f"Start {name}. It is ready once its shared tables equal those of its neighbors.")
+    typer.echo(
+        "It saves each row that it deletes or updates, private ones included, in "
+        f"{get_replaced_rows_path(launch.data_directory)}.\n"
+        f"It deletes that file after log_retention_seconds={launch.retention.log_seconds:.0f}."
+    )
 
 
 def switch_primary(directory: AllianceDirectory, name: NodeName) -> None:
@@ -116,6 +130,6 @@ def uninstall_peer(
     else:
         typer.echo("The log and the mirror are erased.")
     for path in result.kept_paths:
-        typer.echo(f"Kept {path}, which may be the only copy of unmanaged rows. Delete it yourself.")
+        typer.echo(f"Kept {path}, which may be the only copy of some rows. Delete it yourself.")
     if launch.replica_count > 1:
         typer.echo(f"Delete the data directory of each replica except {launch.data_directory}.")

@@ -14,6 +14,7 @@ from dejima.changes import RowChange, SideEffects, is_key_update_marker
 from dejima.config.model import Settings
 from dejima.database.backend import Operation
 from dejima.database.interface import Commit, Operations, Step
+from dejima.database.key_changes import KeyChanges, list_key_changes
 from dejima.database.memory import MemoryBudget
 from dejima.database.refusals import TRANSACTION_TOO_LARGE, StepError, build_row_limit_error
 from dejima.transactions import Status
@@ -26,8 +27,6 @@ MAX_CHUNK_BYTES = 512 << 10
 """Before compression, unless the chunk has a single row."""
 MAX_UNPACKED_COUNT = 4000
 """Of the operations in an `OperationLog`."""
-MAX_KEY_UPDATE_COUNT = 50_000
-"""Of `Accepted.key_updates`, each of which takes a stored result."""
 
 _BYTES_PER_COUNTED_ROW = 256
 
@@ -151,7 +150,7 @@ class PackedEffects:
         self.operations = create_list()
         self.changes: defaultdict[str, ChunkList] = defaultdict(create_list)
         self.side_effects: SideEffects = {}
-        self.key_updates: dict[str, list[RowChange]] = {}
+        self.key_changes: dict[tuple[str, str], KeyChanges] = {}
 
     def add_step(
         self, step: Step, operations: Operations, group_changes: Mapping[str, list[RowChange]]
@@ -162,9 +161,8 @@ class PackedEffects:
             raise build_row_limit_error(self._settings.max_changed_rows)
         incoming = dict(step.incoming)
         for group, changes in group_changes.items():
-            if markers := list(filter(is_key_update_marker, changes)):
-                free_count = MAX_KEY_UPDATE_COUNT - sum(map(len, self.key_updates.values()))
-                self.key_updates.setdefault(group, []).extend(markers[:free_count])
+            for part in list_key_changes(group, changes):
+                self.key_changes.setdefault((group, part.table), KeyChanges(group, part.table)).add_part(part)
             if changes == incoming.get(group):
                 continue
             told = set(incoming.get(group, ()))

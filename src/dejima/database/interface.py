@@ -9,6 +9,7 @@ from msgspec import Struct
 
 from dejima.changes import LockKey, LockSet, Row, RowChange, RowUpdate, SideEffects
 from dejima.config.model import Retention, SharedTable
+from dejima.database.key_changes import KeyChanges
 from dejima.transactions import AmendedRow, Refusal, Statement, StatementResult
 
 if TYPE_CHECKING:
@@ -98,8 +99,8 @@ class Accepted(Struct, gc=False):
     """By group, the markers of the key updates that `client_operations` have as deletions and insertions."""
     completing_groups: dict[str, tuple[str, ...]] | None = None
     """Like `awaited_groups`, for the tables whose missing input could hide or alter the changed rows."""
-    key_updates: dict[str, list[RowChange]] | None = None
-    """With `chunks`, the markers of the first key updates of each group, incoming ones included."""
+    key_changes: Sequence[KeyChanges] | None = None
+    """Set for a large step, whose `changes` are packed and omit the incoming ones."""
     refusal: ClassVar[None] = None
 
     def get_net_changes(self) -> dict[str, list[RowChange]]:

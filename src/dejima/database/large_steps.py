@@ -78,7 +78,7 @@ class TrialMerger(PackedEffects):
         changes = {group: self._build_changes(chunks) for group, chunks in self.changes.items()}
         result = Accepted([], changes, results, [], tuple(self.operations.chunks), self.awaited_groups)
         result.side_effects, result.replaced_keys = self.side_effects or None, replaced_keys
-        result.completing_groups, result.key_updates = self.completing_groups, self.key_updates
+        result.completing_groups, result.key_changes = self.completing_groups, list(self.key_changes.values())
         return Trial([result], locks)
 
     def _build_changes(self, chunks: ChunkList) -> list[RowChange]:

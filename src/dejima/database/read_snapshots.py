@@ -3,6 +3,8 @@
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, closing
 
+from msgspec import msgpack
+
 from dejima.changes import Row
 from dejima.config.model import SharedTable
 from dejima.database.connect import get_dialect, get_sqlite_path
@@ -13,6 +15,16 @@ ViewQueries = dict[tuple[str, str], tuple[str, SharedTable]]
 """The result of `Database.describe_shared_table` for each (group, table)."""
 ConstraintQueries = dict[tuple[str, str], list[tuple[int, str]]]
 """The result of `DatalogShare.render_constraints` for each (group, table) with Datalog constraints."""
+
+
+def scan_sqlite_results(stream_rows: Callable[[str], Iterable[Row]], prefix: bytes) -> Iterator[bytes]:
+    """The latest results are only in the rows of their batches."""
+    sql = f"SELECT result FROM dejima_results WHERE substr(result, 1, {len(prefix)}) = x'{prefix.hex()}'"
+    yield from (result for (result,) in stream_rows(sql))
+    sql = """SELECT results FROM dejima_commits WHERE results NOTNULL
+        AND position > (SELECT indexed_position FROM dejima_commits ORDER BY position DESC LIMIT 1)"""
+    for (encoded,) in stream_rows(sql):
+        yield from (result for _, result in msgpack.decode(encoded) if result.startswith(prefix))
 
 
 class ReadSnapshot:
@@ -37,7 +49,7 @@ class ReadSnapshot:
                 from dejima.database.postgresql.scans import open_scan_transaction
 
                 self.stream_rows = resources.enter_context(open_scan_transaction(database_url, script))
-                self._commits_table = f"{OWN_SCHEMA}.commits"
+                self._table_prefix = f"{OWN_SCHEMA}."
             else:
                 import apsw
 
@@ -47,12 +59,20 @@ class ReadSnapshot:
                 connection = resources.enter_context(closing(open_connection(str(path), flags)))
                 connection.execute("BEGIN")
                 run_script(connection, script)
-                self.stream_rows, self._commits_table = connection.execute, "dejima_commits"
+                self.stream_rows, self._table_prefix = connection.execute, "dejima_"
             self.close = resources.pop_all().close
 
     def get_applied_position(self) -> int:
-        [(position,)] = self.stream_rows(f"SELECT max(position) FROM {self._commits_table}")
+        [(position,)] = self.stream_rows(f"SELECT max(position) FROM {self._table_prefix}commits")
         return int(position or 0)
+
+    def scan_results(self, prefix: bytes) -> Iterator[bytes]:
+        """Yield the stored results that begin with `prefix`."""
+        if self._dialect == "sqlite":
+            return scan_sqlite_results(self.stream_rows, prefix)
+        condition = f"substr(result, 1, {len(prefix)}) = decode('{prefix.hex()}', 'hex')"
+        rows = self.stream_rows(f"SELECT result FROM {self._table_prefix}results WHERE {condition}")
+        return (result for (result,) in rows)
 
     def scan_shared_table(self, group: str, table: str) -> Iterator[Row]:
         return self.read_rows(*self._views[group, table])

@@ -10,6 +10,7 @@ from dejima.config.model import Alliance, PeerConfig, SharedTable
 from dejima.database.backend import Operation
 from dejima.database.ranges import KeyRanges, RangeSummary, select_keys, summarize_rows
 from dejima.errors import DejimaError
+from dejima.sql.catalog import Catalog
 
 KEY_BATCH_SIZE = 2048
 
@@ -80,6 +81,8 @@ class ScanRunner(Protocol):
 
         `is_idle` means that no group takes writes, so a scan in the peer's own process delays nobody.
         """
+
+    def get_catalog(self) -> Catalog: ...
 
     def describe_shared_table(self, group: str, table: str) -> tuple[str, SharedTable]:
         """Return the compiled query that scans run for a view, and the definition of its rows."""

@@ -11,6 +11,7 @@ from enum import IntEnum
 from msgspec import Struct
 
 from dejima.changes import Row, RowChange, RowUpdate, SideEffect
+from dejima.database.key_changes import KeyHistory
 from dejima.database.ranges import KeyRanges, RangeSummary
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.recovery_messages import RecoveryMessage
@@ -369,6 +370,8 @@ class CopyRequest(_Message, tag=32):
     """Of the sender's tables, at sequence 0."""
     keys: list[tuple[str, Row]]
     """Rows that the sender has or has changed, and that may differ."""
+    needs_key_history: bool = False
+    """The pass ends with sequence 0, whose chunk has `key_history`."""
 
 
 class CopyState(IntEnum):
@@ -397,8 +400,7 @@ class CopyChunk(_Message, tag=33):
     timestamp: int = 0
     members: tuple[str, ...] = ()
     """Of the sender's definition, if `state` is `MISMATCHED`."""
-    former_keys: list[tuple[tuple[str, Row], list[Row]]] = []
-    """For a resynchronization, the earlier keys of some of `rows`. See `find_former_keys`."""
+    key_history: KeyHistory | None = None
 
 
 class ReleaseRequest(_Message, tag=36):

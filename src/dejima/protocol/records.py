@@ -51,6 +51,8 @@ class Identity(_Record, tag=1):
     """The exclusive bounds of the revisions that the log lacked at each of the last registered boots."""
     may_lose_keys: bool = False
     """The resynchronization may skip the idempotency keys that were digested with another secret."""
+    matches_keys: bool = False
+    """The resynchronization may leave a row's private data with a key that another row has taken."""
 
 
 class Prepared(_Record, tag=2):

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from dejima.database.interface import Commit
-from dejima.protocol.former_keys import list_client_results
+from dejima.database.key_changes import list_client_results
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.positions import upgrade_position
 from dejima.protocol.records import (
@@ -151,7 +151,7 @@ class RecoveredState:
         self.timestamp = max(self.timestamp, record.timestamp)
         if record.record is not None:
             self.unreleased[record.attempt_id[1]] = record.record
-        if commit.results and (results := list_client_results(commit)):
+        if commit.results and (results := list_client_results(commit.results)):
             self.unacknowledged[record.attempt_id] = PendingResults(record.timestamp / 1e6, results)
         return commit
 

@@ -37,6 +37,7 @@ from dejima.storage.directory import LogDirectory
 from dejima.storage.files import create_directory, get_lock_path, lock_database_file
 from dejima.storage.interface import LogCopy
 from dejima.storage.mirror import read_definitions
+from dejima.storage.replaced_rows import get_replaced_rows_path
 from dejima.storage.replacement import list_replaced_databases
 from dejima.storage.replay import ColumnChangeError, read_current_records
 from dejima.storage.segments import CorruptLogError
@@ -64,7 +65,7 @@ class Uninstallation(NamedTuple):
     cause: str
     """Why the logs and the mirror were kept, or ""."""
     kept_paths: list[Path]
-    """Replaced SQLite files, whose unmanaged rows may exist nowhere else."""
+    """Files whose replaced or unmanaged rows may exist nowhere else."""
     origin_readers: list[str]
     """The member's SQLite objects that call `ORIGIN_FUNCTION`, which only the peer defines."""
 
@@ -81,7 +82,7 @@ def restore_peer(launch: PeerLaunch, backup_directory: Path) -> tuple[BackupMani
 
 
 def prepare_resynchronization(
-    launch: PeerLaunch, *, may_lose_keys: bool = False, discards_log: bool = False
+    launch: PeerLaunch, *, may_lose_keys: bool = False, matches_keys: bool = False, discards_log: bool = False
 ) -> SurvivingState:
     """Replace the log of a stopped peer that has lost data, so that its next start repairs its copies."""
     with ExitStack() as resources:
@@ -107,6 +108,7 @@ def prepare_resynchronization(
             *create_resynchronization_log(
                 next_position,
                 may_lose_keys=may_lose_keys or is_complete,
+                matches_keys=matches_keys or is_complete,
                 position_key=state.identity.position_key,
             ),
             *state.key_digests.values(),
@@ -195,6 +197,7 @@ def uninstall_peer(
         for replica, storage in zip(launches, storages, strict=True):
             replaced_paths = list_replaced_databases(_get_database_path(replica)) if path else []
             kept_paths += filter(has_unmanaged_tables, replaced_paths)
+            kept_paths += filter(Path.exists, [get_replaced_rows_path(replica.data_directory)])
             _erase_log(storage)
             remove_database_copies(replica, math.inf, kept_paths)
             if path is not None:

@@ -34,6 +34,7 @@ from dejima.server.sweeps import run_sweeps
 from dejima.server.verification.monitor import CopyMonitor
 from dejima.server.verification.stop_stamps import StopStamp
 from dejima.server.workers.pool import WorkerPool
+from dejima.storage.replaced_rows import append_replaced_rows, get_replaced_rows_path
 
 
 def import_peer_modules(launch: PeerLaunch) -> None:
@@ -102,6 +103,10 @@ async def start_peer(
     secret = read_idempotency_secret(Path(launch.private_key_file))
     peer = Peer(files, managed_database, scans, recovery.state, secret, Random(), time.time())
     peer.set_trial_concurrency(1 + launch.trial_workers)  # The server runs one job while workers compute.
+    path = get_replaced_rows_path(launch.data_directory)
+    peer.reconfiguration.resynchronizer.save_rows = lambda rows: append_replaced_rows(
+        path, scans.get_catalog(), rows
+    )
     install_files = partial(_install_files, peer, managed_database, recovery.state, primary is not None)
     install_files(files)
     if primary is not None:

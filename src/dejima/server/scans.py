@@ -88,10 +88,12 @@ class ChildScanRunner:
             return scan
         names = [(share.group, share.table) for share in self._database.config.shares]
         views = {name: self.describe_shared_table(*name) for name in names}
-        catalog = self._database.adapter.get_catalog()
         return self._start_job(
-            partial(_run_on_snapshot, self._database_url, views, datalog_shares, catalog, job)
+            partial(_run_on_snapshot, self._database_url, views, datalog_shares, self.get_catalog(), job)
         )
+
+    def get_catalog(self) -> Catalog:
+        return self._database.adapter.get_catalog()
 
     def describe_shared_table(self, group: str, table: str) -> tuple[str, SharedTable]:
         return self._database.adapter.describe_shared_table(group, table)

@@ -9,6 +9,7 @@ from pathlib import Path
 from dejima.config.launch import PeerLaunch
 from dejima.database.connect import get_sqlite_path
 from dejima.runtime.driver import Driver
+from dejima.storage.replaced_rows import get_replaced_rows_path
 from dejima.storage.replacement import list_database_files, list_replaced_databases
 
 
@@ -33,12 +34,12 @@ async def run_standby_sweeps(launch: PeerLaunch) -> None:
 
 
 def remove_database_copies(launch: PeerLaunch, end_time: float, kept_paths: Collection[Path] = ()) -> None:
-    """Delete what a restore or an interrupted upload has left before the system time `end_time`."""
-    if (database_path := get_sqlite_path(launch.database_url)) is None:
-        return
-    copies = [Path(f"{database_path}.{suffix}") for suffix in ("restoring", "staging", "exempt", "image")]
-    copies += [path for path in list_replaced_databases(database_path) if path not in kept_paths]
-    paths = [path for copy in copies for path in list_database_files(copy)]
+    """Delete what a restore, a resynchronization or an upload has left before the system time `end_time`."""
+    paths = [get_replaced_rows_path(launch.data_directory)]
+    if (database_path := get_sqlite_path(launch.database_url)) is not None:
+        paths += [Path(f"{database_path}.{suffix}") for suffix in ("restoring", "staging", "exempt", "image")]
+        paths += list_replaced_databases(database_path)
+    paths = [path for copy in paths if copy not in kept_paths for path in list_database_files(copy)]
     for path in (*paths, *Path(launch.data_directory).glob("*.upload*")):
         with suppress(FileNotFoundError):
             if path.stat().st_ctime < end_time:

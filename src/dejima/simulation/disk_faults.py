@@ -67,7 +67,7 @@ class DiskFaults:
 
     def resynchronize_peer(self, peer: PeerProcess) -> None:
         self._cluster.scheduler.coverage["peer.resynchronizations"] += 1
-        peer.resynchronize()
+        peer.resynchronize(matches_keys=True)  # The workload deletes and inserts the same keys.
         self._peer_backups[peer.name] = [peer.create_backup()]
 
     def _select_peer(self, name: str) -> PeerProcess:

@@ -381,13 +381,15 @@ class PeerProcess(NodeProcess[Peer]):
         self.history_before_rollback = self.database.history.copy()
         del self.database.history[self.database.position :]
 
-    def resynchronize(self) -> None:
+    def resynchronize(self, *, matches_keys: bool = False) -> None:
         """Restart with a new log that makes the peer copy its shared tables from its neighbours."""
         self.crash()
         self._scheduler.trace_event(self.name, "gets a resynchronization log")
         self._replay_records(self.log.read_records(self.log.checkpoint_index))
         self.log = SimulatedLog()
-        self.log.append_checkpoint(create_resynchronization_log(self.database.position))
+        self.log.append_checkpoint(
+            create_resynchronization_log(self.database.position, matches_keys=matches_keys)
+        )
         self.log.sync_writes(1)
         state = AppliedCommit(RESYNCHRONIZATION_ID, b"", 0, self.database.select_state())
         self._resynchronization_start = self.database.position, state

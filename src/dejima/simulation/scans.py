@@ -1,11 +1,12 @@
 """Scans that start and finish after random delays, as those of a child process do."""
 
 from collections.abc import Callable, Iterator
-from typing import Generic
+from typing import Generic, cast
 
 from dejima.changes import Row
 from dejima.config.model import Alliance, PeerConfig, SharedTable
 from dejima.database.interface import Database
+from dejima.database.read_snapshots import scan_sqlite_results
 from dejima.database.scans import (
     InlineScan,
     MigrationVerdict,
@@ -15,6 +16,8 @@ from dejima.database.scans import (
     ScanError,
     Snapshot,
 )
+from dejima.database.sqlite.database import SqliteDatabase
+from dejima.sql.catalog import Catalog
 
 CallLater = Callable[[Callable[[], None]], None]
 """Runs a function after a random delay and then polls the peer, unless it has crashed."""
@@ -28,6 +31,9 @@ class _CheckedSnapshot:
 
     def get_applied_position(self) -> int:
         return self._database.get_applied_position()
+
+    def scan_results(self, prefix: bytes) -> Iterator[bytes]:
+        return scan_sqlite_results(cast(SqliteDatabase, self._database).connection.execute, prefix)
 
     def scan_shared_table(self, group: str, table: str) -> Iterator[Row]:
         try:
@@ -72,6 +78,9 @@ class SimulatedScanRunner:
 
     def start_scan(self, job: Callable[[Snapshot], Iterator[Result]], is_idle: bool = False) -> Scan[Result]:
         return _DelayedScan(job, _CheckedSnapshot(self._database), self._call_later)
+
+    def get_catalog(self) -> Catalog:
+        return self._database.get_catalog()
 
     def describe_shared_table(self, group: str, table: str) -> tuple[str, SharedTable]:
         return self._database.describe_shared_table(group, table)

@@ -1,21 +1,20 @@
 """A participant's open attempts, and the effects of their transitions: records, order and locks."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import partial
 from itertools import takewhile
 
 import msgspec
 
-from dejima.changes import RowChange
 from dejima.database.interface import MISPREDICTED, Accepted, Commit, Refused
+from dejima.database.key_changes import KeyChanges, create_entry, list_client_results, list_key_changes
 from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
 from dejima.protocol.attempts.participant_state import Execution, Failure, ParticipantState, Phase, Revision
 from dejima.protocol.attempts.prepared_sessions import PrepareCallback, SessionPreparer
 from dejima.protocol.clock import Clock
 from dejima.protocol.decision.fencing import Fencing
-from dejima.protocol.former_keys import list_client_results, list_entries
 from dejima.protocol.identifiers import AttemptId, format_attempt_id
 from dejima.protocol.locks import LockTable
 from dejima.protocol.membership.roster import Roster
@@ -67,7 +66,7 @@ class AttemptTable:
         participation.may_be_prepared = header.coordinator == self._roster.name
         for record in records.values():
             outcomes = {}
-            for key, encoded in list_client_results(record.commit):
+            for key, encoded in list_client_results(record.commit.results):
                 stored = decode_result(encoded)
                 transaction = self._transactions.by_key.get(key)
                 if transaction is None:
@@ -117,10 +116,11 @@ class AttemptTable:
         )
         assert execution is not None
         commit, outcomes = _build_commit(participation, execution, attempt_id)
-        commit.results += list_entries(self._fencing.position_key, _iterate_changes(participation, execution))
         proposal = self._order.create_proposal(header.timestamp, lead_seconds)
         if participation.revisions or participation.predecessors:
             proposal = max(proposal, self.get_min_proposal(participation))
+        if key_changes := list(_iterate_key_changes(participation, execution)):
+            commit.results.append(create_entry(proposal, commit.transaction_id, key_changes))
         revision_id = self._fencing.create_identifier()
         record = Prepared(
             attempt_id, revision_id, proposal, header.incarnations, participation.held_locks, commit
@@ -348,14 +348,14 @@ def _collect_key_digests(participation: ParticipantState, execution: Execution) 
     return digests
 
 
-def _iterate_changes(
-    participation: ParticipantState, execution: Execution
-) -> Iterator[tuple[str, Sequence[RowChange]]]:
-    """Yield each group with its changes, for the steps that `execution` commits."""
+def _iterate_key_changes(participation: ParticipantState, execution: Execution) -> Iterator[KeyChanges]:
+    """Yield those of the steps that `execution` commits."""
     batch = participation.header.batch
     for index, result in execution.results.items():
         if isinstance(result, Accepted) and not (batch and index in batch.probes):
-            yield from (result.key_updates or result.get_net_changes()).items()
+            yield from result.key_changes or ()
+            for group, changes in result.get_net_changes().items() if result.key_changes is None else ():
+                yield from list_key_changes(group, changes)
 
 
 def _build_commit(

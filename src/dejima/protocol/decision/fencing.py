@@ -60,6 +60,7 @@ class Fencing:
         self._is_vouched_by_mirror = recovered.is_vouched_by_mirror
         self.recent_commits = recovered.recent_commits
         self.may_lose_keys = recovered.identity.may_lose_keys
+        self.matches_keys = recovered.identity.matches_keys
         self.is_approved = False
         self.is_registered = False
         """The witnesses have approved this boot, and no resynchronization is in progress."""
@@ -111,6 +112,7 @@ class Fencing:
             is_vouched=is_vouched and not self.fence_reason,
             position_key=self.position_key,
             revision_gaps=self._list_revision_gaps() if self.is_registered else self._earlier_gaps,
+            matches_keys=self.matches_keys and self.is_resynchronizing,
             may_lose_keys=self.may_lose_keys and self.is_resynchronizing,
         )
 

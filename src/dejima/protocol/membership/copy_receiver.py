@@ -8,7 +8,7 @@ from random import Random
 from msgspec.structs import replace
 
 from dejima.changes import READ, LockSet, Row, RowChange
-from dejima.database.interface import Commit, Step, Trial, TrialRequest
+from dejima.database.interface import Commit, Operations, Step, Trial, TrialRequest
 from dejima.database.jobs import PARTITIONS_CHANGED, Procedure, ReadSharedRows, RunTrials
 from dejima.database.scans import ScanRunner, TableKey
 from dejima.protocol.apply.history import CommitHistory
@@ -21,6 +21,7 @@ from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT, KeyQueue
 from dejima.protocol.membership.key_updates import KeyUpdates, describe_key_update
 from dejima.protocol.membership.plan import PROPOSED_SUFFIX
 from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.row_moves import find_move
 from dejima.protocol.membership.tracking import COPY_ID, TrackedCopy, Tracker
 from dejima.protocol.messages import CopyChunk, CopyRequest, CopyState
 from dejima.protocol.outbox import Outbox
@@ -57,7 +58,9 @@ class RowWriter:
         self.postponed_keys: list[TableKey] = []
         """Deletions to request again after all other keys."""
         self._ever_postponed_keys: set[TableKey] = set()
-        self.key_updates = KeyUpdates()
+        self.key_updates = KeyUpdates("")
+        self.defers_deletions = False
+        self.save_rows: Callable[[Operations], None] = lambda _: None
 
     def write_rows(self, copy: TrackedCopy, *, is_join: bool, has_peer_lock: bool) -> bool:
         """Continue with `rows`, and return whether all are applied or refused.
@@ -81,16 +84,19 @@ class RowWriter:
         own_rows = yield ReadSharedRows(view, [row[:2] for row in rows])
         pairs = zip(rows, own_rows or (), strict=False)
         differences = [(table, key, own_row, row) for (table, key, row), own_row in pairs if own_row != row]
-        found_changes = yield from self.key_updates.add_updates(view, differences)
+        deferred_keys = {each[:2] for each in differences if self.defers_deletions and each[3] is None}
+        differences = [each for each in differences if each[:2] not in deferred_keys]
+        found_changes = yield from self.key_updates.add_updates(differences)
         changes = found_changes or []
         # A step with `replay` is this member's own write, to which no `reject` rule applies.
         step = Step(replay=None if is_join else [], incoming=[(view, changes)])
         [trial] = yield RunTrials([TrialRequest([step])])
+        if not is_join and trial.steps[0].refusal and len(changes) == 1 and changes[0][2] is None:
+            step, trial = (yield from find_move(self._tracker, copy, changes[0])) or (step, trial)
         view_changes = self._tracker.split_changes([step], trial, is_copy=True)
         is_valid = not (
             own_rows is None
             or found_changes is None
-            or self.key_updates.ambiguity
             or self.is_stopped
             or any(step.refusal and step.refusal.code == PARTITIONS_CHANGED for step in trial.steps)
             or self._history.is_stale(trial.locks, position, {})
@@ -104,12 +110,14 @@ class RowWriter:
                 self._handle_refusal(len(rows), refusal)
         else:
             del self.rows[: len(rows)]
-            copy.absent_keys.difference_update(row[:2] for row in rows)
+            copy.absent_keys.difference_update({row[:2] for row in rows} - deferred_keys)
+            self.key_updates.finish_updates(row[:2] for row in rows)
             self._ever_postponed_keys.difference_update(row[:2] for row in rows)
             self._row_count = min(2 * self._row_count, CHUNK_ROW_COUNT)
             self.written_count += len(changes)
             if changes:
                 self._tracker.record_copied_tables(view, trial)
+                self.save_rows(trial.operations)
                 commit = Commit(COPY_ID, trial.operations, [])
                 entry = QueuedCommit(commit, trial.locks, self._finish_chunk, None, view_changes)
                 return self._apply_queue.enqueue_local(entry)
@@ -117,17 +125,14 @@ class RowWriter:
 
     def _is_absent(self, view: str, changes: list[RowChange], name: str, key: TableKey) -> bool:
         """Return whether the source lacks `key` in the view `name`. It lacks the old keys of `changes`."""
-        is_updated = (
-            name == view and key in self.key_updates.new_keys and any(each[:2] == key for each in changes)
+        return self._tracker.is_absent_at_source(name, key) or (
+            name == view and any(each[:2] == key and each[3] is None for each in changes)
         )
-        return is_updated or self._tracker.is_absent_at_source(name, key)
 
     def add_chunk(self, chunk: CopyChunk, tables: Container[str]) -> None:
         """Take the rows of `chunk`, once all earlier ones are written."""
-        updated_keys, self.key_updates.former_keys = self.key_updates.new_keys, dict(chunk.former_keys)
-        self.rows += [
-            row for row in chunk.rows if row[0] in tables and (row[2] or row[:2] not in updated_keys)
-        ]
+        reserved_keys = self.key_updates.reserved_keys
+        self.rows += [row for row in chunk.rows if row[0] in tables and row[:2] not in reserved_keys]
 
     def _acquire_locks(self, locks: LockSet, peer_lock_holders: list[LockOwner]) -> bool:
         if any(holder.held_locks for holder in peer_lock_holders):
@@ -222,7 +227,8 @@ class CopyReceiver:
             self.writer.add_chunk(chunk, self.queue.copy.tables)
             if chunk.sequence == 0 and chunk.state is CopyState.RUNNING:
                 self.were_digests_equal = not chunk.ranges
-                self.queue.add_ranges(self._scans, chunk.ranges)
+                self.is_caught_up = self._request.needs_key_history
+                self.queue.add_ranges(self._scans, {} if self.is_caught_up else chunk.ranges)
 
     def advance_copy(self, switch: AttemptId | None = None) -> bool:
         """Return whether the copy is final: nothing is left, and `switch` holds both sides' peer locks."""
@@ -272,11 +278,19 @@ class Receivers:
         self.by_group: dict[str, CopyReceiver] = {}
 
     def start_copy(
-        self, group: str, fingerprint: int, copy: TrackedCopy, source: str, *, is_proposed: bool
+        self,
+        group: str,
+        fingerprint: int,
+        copy: TrackedCopy,
+        source: str,
+        *,
+        is_proposed: bool,
+        needs_key_history: bool = False,
     ) -> None:
         assert copy.digests is not None
         digests = {table: digests.copy() for table, digests in copy.digests.items()}
         request = CopyRequest(group, fingerprint, is_proposed, self._random.getrandbits(63), 0, digests, [])
+        request.needs_key_history = needs_key_history
         self.by_group[group] = CopyReceiver(
             self._clock, self._outbox, self._scans, self._create_writer(), copy, source, request
         )

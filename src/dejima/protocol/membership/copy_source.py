@@ -1,19 +1,19 @@
 """Sends a joining or resynchronizing member the current state of every row in which it may differ."""
 
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
+from functools import partial
 
 from msgspec import msgpack
 
 from dejima.changes import Row
 from dejima.database.jobs import Procedure, ReadSharedRows
+from dejima.database.key_changes import KeyHistory, read_key_history
 from dejima.database.ranges import SUBRANGE_COUNT, KeyRanges, list_different_residues
-from dejima.database.scans import ScanRunner, TableKey
+from dejima.database.scans import Scan, ScanError, ScanRunner, TableKey
 from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
-from dejima.protocol.decision.fencing import Fencing
-from dejima.protocol.former_keys import find_former_keys
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.membership.groups import Groups
@@ -37,8 +37,7 @@ class _Session:
     is_reading: bool = False
     rows: list[tuple[str, Row, Row | None]] | None = None
     """Read for the next chunk."""
-    former_keys: dict[TableKey, list[Row]] = field(default_factory=dict)
-    """Of `rows`."""
+    history_scan: Scan[KeyHistory] | None = None
 
 
 class CopySource:
@@ -48,7 +47,6 @@ class CopySource:
         outbox: Outbox,
         jobs: JobQueue,
         scans: ScanRunner,
-        fencing: Fencing,
         groups: Groups,
         order: TimestampOrder,
         attempts: AttemptTable,
@@ -59,7 +57,6 @@ class CopySource:
         self._outbox = outbox
         self._jobs = jobs
         self._scans = scans
-        self._fencing = fencing
         self._groups = groups
         self._order = order
         self._attempts = attempts
@@ -123,6 +120,9 @@ class CopySource:
             for table, digests in queue.copy.digests.items():
                 if residues := list_different_residues(digests, request.digests.get(table, {})):
                     chunk.ranges[table] = KeyRanges(SUBRANGE_COUNT, frozenset(residues))
+            if request.needs_key_history:
+                chunk.key_history = self._read_key_history(session, queue)
+                return None if chunk.key_history is None else chunk
             queue.add_ranges(self._scans, chunk.ranges)
             return chunk
         if session.rows is None and (keys := queue.take_keys()):
@@ -130,10 +130,20 @@ class CopySource:
             self._jobs.run_procedure(self._read_rows(session, queue, keys))
             return None
         chunk.rows, session.rows = session.rows or [], None
-        chunk.former_keys, session.former_keys = list(session.former_keys.items()), {}
         if queue.is_drained():
             chunk.state = CopyState.DRAINED
         return chunk if chunk.rows or queue.is_drained() else None
+
+    def _read_key_history(self, session: _Session, queue: KeyQueue) -> KeyHistory | None:
+        if session.history_scan is None:
+            tables = queue.copy.tables.items()
+            indexes = {name: list(map(list(table.columns).index, table.key)) for name, table in tables}
+            session.history_scan = self._scans.start_scan(partial(read_key_history, queue.copy.view, indexes))
+        try:
+            return session.history_scan.take_result()
+        except ScanError:
+            queue.has_read_error = True
+            return None
 
     def _read_rows(self, session: _Session, queue: KeyQueue, keys: list[TableKey]) -> Procedure[None]:
         view, chunk_rows, byte_count = queue.copy.view, [], 0
@@ -142,16 +152,16 @@ class CopySource:
             if byte_count < _MAX_CHUNK_BYTES:
                 chunk_rows.append((*key, row))
                 byte_count += len(msgpack.encode(row))
-        row_keys = [] if session.request.is_proposed else [row[:2] for row in chunk_rows if row[2]]
-        former_keys = yield from find_former_keys(self._fencing.position_key, view, row_keys)
-        queue.has_read_error |= rows is None or former_keys is None
-        session.is_reading, session.rows, session.former_keys = False, chunk_rows, former_keys or {}
+        queue.has_read_error |= rows is None
+        session.is_reading, session.rows = False, chunk_rows
         queue.keys.update(dict.fromkeys(keys[len(chunk_rows) :]))
 
     def _end_session(self, sender: str, request: CopyRequest, state: CopyState) -> None:
         session = self.sessions.pop((sender, request.session), None)
         if session is not None and session.queue is not None:
             session.queue.close()
+            if session.history_scan is not None:
+                session.history_scan.close()
         chunk = CopyChunk(request.group, request.session, request.sequence, state)
         if state is CopyState.MISMATCHED:
             chunk.members = self._groups.records[request.group].definition.members

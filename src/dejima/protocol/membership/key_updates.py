@@ -1,55 +1,138 @@
-"""Turns the insertions of a resynchronization into the key updates that its source remembers."""
+"""Finds the rows of a restored database whose keys have changed, to keep their private data."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
 
 from dejima.changes import Row, RowChange, create_key_update_marker, is_key_update_marker
 from dejima.database.interface import Step, TrialRequest
-from dejima.database.jobs import Procedure, ReadSharedRows, RunTrials
+from dejima.database.jobs import UNREADABLE_RESULT, LookUpResults, Procedure, ReadSharedRows, RunTrials
+from dejima.database.key_changes import KeyChanges, KeyHistory, format_entry_key
 from dejima.database.scans import TableKey
+from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT
+
+_MAX_LISTED_KEY_COUNT = 20
+
+
+@dataclass
+class _Lineages:
+    """Follows the rows of one table through the changes that the restored database lacks."""
+
+    keys_by_row: dict[Row, list[Row]] = field(default_factory=dict)
+    """By current key, all keys that an updated row has had, oldest first."""
+    first_rows: dict[Row, list[Row]] = field(default_factory=dict)
+    """For each key that a row has left, the value of `keys_by_row` of the first such row."""
+
+    def add_changes(self, changes: KeyChanges) -> None:
+        moved_rows = {new_key: self._vacate_key(old_key) for old_key, new_key in changes.updates}
+        for key in changes.deletions:
+            self._vacate_key(key)
+        for key, keys in moved_rows.items():
+            keys.append(key)
+        self.keys_by_row |= moved_rows
+
+    def _vacate_key(self, key: Row) -> list[Row]:
+        keys = self.keys_by_row.pop(key, [key])
+        self.first_rows.setdefault(key, keys)
+        return keys
 
 
 class KeyUpdates:
-    """The state of one pass over one group."""
+    """The key updates that the resynchronization of one group has yet to repeat."""
 
-    def __init__(self) -> None:
-        self.former_keys: dict[TableKey, list[Row]] = {}
-        """By current key, as the source has sent them."""
-        self.new_keys: dict[TableKey, Row] = {}
-        """By the key that a row had here. No deletion may remove that row, even if its update is refused."""
+    def __init__(self, view: str) -> None:
+        self._view = view
+        self.old_keys: dict[TableKey, Row] = {}
+        """By current key."""
+        self.reserved_keys: set[TableKey] = set()
+        """The old keys. No other change may touch their rows, even if the update is refused."""
         self.ambiguity = ""
-        """Names two rows of the source that may each be the same row of this member."""
-        self._protected_tables: set[str] = set()
+        """Why a row could get the private data of another."""
+        self.is_planned = False
+        self.has_failed = False
 
-    def add_updates(self, view: str, changes: list[RowChange]) -> Procedure[list[RowChange] | None]:
-        """Return `changes` with the deletion and the marker of each key update, or None if a read fails."""
-        candidates = [
-            (table, former_key, key)
-            for table, key, own_row, _ in changes
-            if own_row is None
-            for former_key in self.former_keys.get((table, key), ())
-        ]
-        for table in sorted({each[0] for each in candidates} - self._protected_tables):
-            # A marker without keys is refused only where a replacement would drop private data.
-            step = Step([], incoming=[(view, [create_key_update_marker(table, (), ())])], is_probe=True)
-            [trial] = yield RunTrials([TrialRequest([step])])
-            if trial.steps[0].refusal is not None:
-                self._protected_tables.add(table)
-        if not (candidates := [each for each in candidates if each[0] in self._protected_tables]):
-            return changes
-        if (old_rows := (yield ReadSharedRows(view, [each[:2] for each in candidates]))) is None:
-            return None
-        updates: dict[TableKey, list[RowChange]] = {}
-        for (table, old_key, key), old_row in zip(candidates, old_rows, strict=True):
-            if (table, key) in updates:
-                continue
-            if (other_key := self.new_keys.get((table, old_key), key)) != key:
-                self.ambiguity = (
-                    f"keys {list(other_key)} and {list(key)} of {view}_{table} have both had key "
-                    f"{list(old_key)}, so either row may own its private data"
+    def plan_updates(self, history: KeyHistory) -> Procedure[None]:
+        """Set `is_planned`, and also `has_failed` if the database cannot be read."""
+        entry_keys = [format_entry_key(transaction_id) for transaction_id, _ in history.items]
+        entries = (yield LookUpResults(entry_keys)) if entry_keys else []
+        self.has_failed = UNREADABLE_RESULT in entries
+        missing = [item[1] for item, entry in zip(history.items, entries, strict=True) if entry is None]
+        for table, reused_keys in history.reused_keys.items():
+            if table_changes := [each for each in missing if each.table == table]:
+                # A marker without keys is refused only where a replacement would drop private data.
+                marker = create_key_update_marker(table, (), ())
+                [trial] = yield RunTrials(
+                    [TrialRequest([Step([], incoming=[(self._view, [marker])], is_probe=True)])]
                 )
-            elif old_row is not None:
-                self.new_keys[table, old_key] = key
-                marker = create_key_update_marker(table, old_key, key)
-                updates[table, key] = [(table, old_key, old_row, None), marker]
-        return changes + [change for update in updates.values() for change in update]
+                if trial.steps[0].refusal is not None:
+                    yield from self._plan_table(table, table_changes, set(reused_keys))
+        self.is_planned = True
+
+    def _plan_table(self, table: str, history: list[KeyChanges], reused_keys: set[Row]) -> Procedure[None]:
+        lineages = _Lineages()
+        for changes in history:
+            lineages.add_changes(changes)
+        own_rows = yield from self._read_rows(table, list(lineages.first_rows | lineages.keys_by_row))
+        ambiguous_keys: list[Row] = []
+        for key in filter(own_rows.__contains__, lineages.first_rows):
+            keys = lineages.first_rows[key]
+            later_keys = [each for each in keys[keys.index(key) :] if each != key and each in own_rows]
+            if lineages.keys_by_row.get(keys[-1]) is not keys:  # The row is deleted.
+                if key in lineages.keys_by_row or (
+                    key in reused_keys
+                    and (yield from self._deletes_base_row((table, key, own_rows[key], None)))
+                ):
+                    ambiguous_keys.append(key)
+            elif keys[-1] == key:
+                continue
+            elif not later_keys:
+                self.old_keys[table, keys[-1]] = key
+                self.reserved_keys.add((table, key))
+            elif any(lineages.first_rows.get(each, keys) is not keys for each in later_keys):
+                ambiguous_keys.append(key)
+        if ambiguous_keys:
+            listed_keys = ", ".join(str(list(key)) for key in ambiguous_keys[:_MAX_LISTED_KEY_COUNT])
+            self.ambiguity = (
+                f"{len(ambiguous_keys)} rows of {self._view}_{table} now conflict with the keys of others, "
+                f"among them those that have key {listed_keys} here"
+            )
+        elif not all(changes.is_complete for changes in history):
+            self.ambiguity = (
+                f"too many keys of {self._view}_{table} were updated or deleted to follow each row"
+            )
+        if not all(changes.is_complete for changes in history):
+            self.finish_updates([key for key in self.old_keys if key[0] == table])
+
+    def _read_rows(self, table: str, keys: list[Row]) -> Procedure[dict[Row, Row]]:
+        own_rows: dict[Row, Row] = {}
+        for start in range(0, len(keys), CHUNK_ROW_COUNT):
+            batch = keys[start : start + CHUNK_ROW_COUNT]
+            rows = yield ReadSharedRows(self._view, [(table, key) for key in batch])
+            self.has_failed |= rows is None
+            own_rows |= {key: row for key, row in zip(batch, rows or (), strict=False) if row}
+        return own_rows
+
+    def _deletes_base_row(self, deletion: RowChange) -> Procedure[bool]:
+        """Return False if the row may only have left the view, and returned with its private data."""
+        [trial] = yield RunTrials([TrialRequest([Step([], incoming=[(self._view, [deletion])])])])
+        return any(operation[2] is None for operation in trial.operations)
+
+    def add_updates(self, changes: list[RowChange]) -> Procedure[list[RowChange] | None]:
+        """Return `changes` with the deletion and the marker of each key update, or None if a read fails."""
+        new_keys = [change[:2] for change in changes if change[2] is None and change[:2] in self.old_keys]
+        old_keys = [(key[0], self.old_keys[key]) for key in new_keys]
+        if (old_rows := (yield ReadSharedRows(self._view, old_keys)) if old_keys else []) is None:
+            return None
+        updates: list[RowChange] = []
+        for (table, key), (_, old_key), old_row in zip(new_keys, old_keys, old_rows, strict=True):
+            if old_row is not None:
+                updates += [(table, old_key, old_row, None), create_key_update_marker(table, old_key, key)]
+        return changes + updates
+
+    def finish_updates(self, keys: Iterable[TableKey]) -> None:
+        """Release the old keys of the current `keys`."""
+        for key in keys:
+            if key in self.old_keys:
+                self.reserved_keys.discard((key[0], self.old_keys.pop(key)))
 
 
 def describe_key_update(view: str, changes: list[RowChange]) -> str:

@@ -97,9 +97,7 @@ class Reconfiguration:
         )
         create_writer = partial(RowWriter, roster, jobs, history, locks, apply_queue, tracker)
         self._receivers = receivers = Receivers(clock, outbox, random, scans, create_writer)
-        self._source = CopySource(
-            clock, outbox, jobs, scans, fencing, groups, order, attempts, self._find_copy
-        )
+        self._source = CopySource(clock, outbox, jobs, scans, groups, order, attempts, self._find_copy)
         self._switches = switches = Switches(
             roster, clock, outbox, fencing, groups, locks, attempts, participant, coordinator, receivers
         )
@@ -118,7 +116,7 @@ class Reconfiguration:
             apply_queue,
         )
         self._evictions = Evictions(roster, outbox, groups, consensus, transactions, attempts, delivery)
-        self._resynchronizer = Resynchronizer(
+        self.resynchronizer = Resynchronizer(
             roster,
             outbox,
             detector,
@@ -131,6 +129,7 @@ class Reconfiguration:
             tracker,
             receivers,
             key_recovery,
+            jobs,
         )
         apply_queue.observer = self
         self.proposals = self._negotiator.proposals
@@ -240,7 +239,7 @@ class Reconfiguration:
         if self._clock.tick % _RELEASE_INTERVAL_TICKS == 0 and self._fencing.is_current:
             self._evictions.request_releases()
         elif self._fencing.is_resynchronizing:
-            self._resynchronizer.handle_tick()
+            self.resynchronizer.handle_tick()
 
     def advance_changes(self) -> None:
         fencing, tracker = self._fencing, self._tracker
@@ -251,7 +250,7 @@ class Reconfiguration:
         if fencing.is_resynchronizing:
             if fencing.is_approved:
                 tracker.advance_scans()
-                if self._resynchronizer.advance_repair():
+                if self.resynchronizer.advance_repair():
                     self._restart_proposals()
             return
         if fencing.is_current:

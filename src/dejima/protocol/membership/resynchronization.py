@@ -4,19 +4,25 @@ The witnesses first void every revision of the peer that they have not accepted.
 cannot change, except by attempts that its neighbours already know, so a copy read after those is final.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
+from enum import Enum, auto
 
 from msgspec.structs import replace
 
+from dejima.database.interface import Operations
+from dejima.database.key_changes import KeyHistory
 from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.apply.queue import ApplyQueue
 from dejima.protocol.decision.consensus import Consensus
 from dejima.protocol.decision.delivery import Delivery
 from dejima.protocol.decision.fencing import Fencing
+from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.copy_receiver import CopyReceiver, Receivers
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.key_recovery import KeyRecovery
+from dejima.protocol.membership.key_updates import KeyUpdates
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.tracking import COPY_ID, TrackedCopy, Tracker
 from dejima.protocol.messages import CopyState, Stage
@@ -27,7 +33,7 @@ RESYNCHRONIZATION_ID = COPY_ID
 
 
 def create_resynchronization_log(
-    position: int, *, may_lose_keys: bool = False, position_key: bytes = b""
+    position: int, *, may_lose_keys: bool = False, matches_keys: bool = False, position_key: bytes = b""
 ) -> list[Record]:
     """Return the records of a new log with which a peer resynchronizes a database at `position`.
 
@@ -35,8 +41,23 @@ def create_resynchronization_log(
     """
     return [
         PeerCheckpoint(position, 0, {}, []),
-        Identity(is_resynchronizing=True, position_key=position_key, may_lose_keys=may_lose_keys),
+        Identity(
+            is_resynchronizing=True,
+            position_key=position_key,
+            may_lose_keys=may_lose_keys,
+            matches_keys=matches_keys,
+        ),
     ]
+
+
+class _Phase(Enum):
+    PLANNING = auto()
+    """One round finds the key updates, and changes nothing."""
+    ADDING = auto()
+    """One round deletes nothing, because a row that one group lacks may have moved to another."""
+    MOVING = auto()
+    """That round is repeated if it refused a row, now that the absent keys of all groups are known."""
+    COMPLETING = auto()
 
 
 @dataclass(eq=False)
@@ -55,6 +76,7 @@ class Resynchronizer:
     _tracker: Tracker
     _receivers: Receivers
     _key_recovery: KeyRecovery
+    _jobs: JobQueue
 
     def __post_init__(self) -> None:
         self._remaining_groups: list[str] | None = None
@@ -64,6 +86,10 @@ class Resynchronizer:
         """Of each round."""
         self._refusal = ""
         self._sources: set[str] = set()
+        self._phase = _Phase.PLANNING
+        self._key_updates: dict[str, KeyUpdates] = {}
+        self.save_rows: Callable[[Operations], None] = lambda _: None
+        """Receives the operations of each commit before it is logged."""
 
     def advance_repair(self) -> bool:
         """Return True when the peer has finished and is registered."""
@@ -78,17 +104,38 @@ class Resynchronizer:
         if self._remaining_groups:
             self._copy_group(self._remaining_groups)
             return False
+        ambiguities = "; ".join(each.ambiguity for each in self._key_updates.values() if each.ambiguity)
+        if ambiguities and not fencing.matches_keys:
+            fencing.fence_peer(
+                f"resynchronization refused: since the backup, {ambiguities}. Private data could go "
+                "to another row, so repeat those key updates and deletions in the database, and then run "
+                "`dejima peer resynchronize` with --match-keys"
+            )
+            return False
         *previous_counts, difference_count = self._difference_counts
         if difference_count == 0:
             if has_all_keys := self._fetch_keys():
                 self._finish_repair()
             return has_all_keys
+        self._remaining_groups = None
+        if self._phase is not _Phase.COMPLETING:
+            self._advance_phase(difference_count)
+            return False
         if difference_count in previous_counts:
             cause = self._refusal or "the putbacks of its groups undo each other"
             fencing.fence_peer(f"resynchronization failed: {cause}; restore a newer backup and repeat it")
-        self._remaining_groups = None
         self._difference_counts.append(0)
         return False
+
+    def _advance_phase(self, difference_count: int) -> None:
+        """After `PLANNING`, `difference_count` is the number of groups that differ."""
+        if self._phase is _Phase.PLANNING and difference_count > 1:
+            self._phase = _Phase.ADDING
+        elif self._phase is _Phase.ADDING and self._refusal:
+            self._phase = _Phase.MOVING
+        else:
+            self._phase = _Phase.COMPLETING
+        self._difference_counts, self._refusal = [0], ""
 
     def handle_tick(self) -> None:
         for receiver in self._receivers.by_group.values():
@@ -136,11 +183,14 @@ class Resynchronizer:
         source = min(sources, key=self._detector.is_unreachable)
         if receiver is None:
             if (copy := self._get_copy(name)).digests is not None:
-                self._receivers.start_copy(name, state.fingerprint, copy, source, is_proposed=False)
-        elif ambiguity := receiver.writer.key_updates.ambiguity:
-            self._end_pass(name, receiver)
-            remedy = "restore the backup again, give that row its current key there, and repeat it"
-            self._fencing.fence_peer(f"resynchronization failed: {ambiguity}; {remedy}")
+                self._start_pass(copy, source)
+        elif (
+            self._phase is _Phase.PLANNING
+            and receiver.chunk is not None
+            and not receiver.has_ended()
+            and not self._plan_key_updates(name, receiver.chunk.key_history)
+        ):
+            return
         elif receiver.were_digests_equal or receiver.is_caught_up:
             self._end_pass(remaining_groups.pop(), receiver)
             self._difference_counts[-1] += not receiver.were_digests_equal
@@ -154,6 +204,26 @@ class Resynchronizer:
                 self._handle_mismatch(name, receiver.source, receiver.chunk.members)
         else:
             receiver.advance_copy()
+
+    def _start_pass(self, copy: TrackedCopy, source: str) -> None:
+        name, is_planning = copy.view, self._phase is _Phase.PLANNING
+        fingerprint = self._groups.states[name].fingerprint
+        self._receivers.start_copy(
+            name, fingerprint, copy, source, is_proposed=False, needs_key_history=is_planning
+        )
+        if not is_planning:
+            receiver = self._receivers.by_group[name]
+            receiver.queue.keys.update(dict.fromkeys(self._key_updates[name].old_keys))
+            receiver.writer.key_updates, receiver.writer.save_rows = self._key_updates[name], self.save_rows
+            receiver.writer.defers_deletions = self._phase is not _Phase.COMPLETING
+
+    def _plan_key_updates(self, name: str, history: KeyHistory | None) -> bool:
+        """Return whether the plan of group `name` is complete."""
+        plan = self._key_updates.get(name)
+        if plan is None or (plan.is_planned and plan.has_failed):
+            plan = self._key_updates[name] = KeyUpdates(name)
+            self._jobs.run_procedure(plan.plan_updates(history or KeyHistory()))
+        return plan.is_planned
 
     def _is_better_source(self, candidate: str, current: str) -> bool:
         if current not in self._roster.listed_peers:

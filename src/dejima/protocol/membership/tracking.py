@@ -9,7 +9,7 @@ from functools import partial
 from hashlib import blake2b
 from itertools import filterfalse
 
-from dejima.changes import RowChange, is_key_update_marker
+from dejima.changes import Row, RowChange, is_key_update_marker
 from dejima.config.model import SharedTable
 from dejima.database.chunks import expand_changes
 from dejima.database.interface import Accepted, Refused, Step, StepResult, Trial
@@ -125,6 +125,11 @@ class Tracker:
 
     def is_absent_at_source(self, view: str, key: TableKey) -> bool:
         return view in self._copies and key in self._copies[view].absent_keys
+
+    def list_absent_tables(self, key: Row) -> list[tuple[TrackedCopy, str]]:
+        """Return each copy and table whose source lacks `key`."""
+        copies = self._copies.values()
+        return [(copy, table) for copy in copies for table in copy.tables if (table, key) in copy.absent_keys]
 
     def retain_copies(self, copies: list[TrackedCopy]) -> None:
         self.drop_copies(self._copies.keys() - {copy.view for copy in copies})
