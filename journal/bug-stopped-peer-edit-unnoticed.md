@@ -15,7 +15,7 @@ comparison at each start would make every crash and takeover cost a scan. A chec
 **Cost.** One scan of each group at each member after a restart or takeover. After a restore, a direct write to an unmanaged SQLite
 table or another connection's checkpoint, shared writes wait for that scan. `dejima cluster up` fails if it finds a difference.
 
-**Open.** After a change at a running or killed peer, or at a replica, the group commits until the comparison ends. A PostgreSQL
-administrator who disables the triggers and restores them in one transaction is found only by a restart or the periodic comparison.
+**Open.** After a change at a running or killed peer, or at a replica, the group commits until the comparison ends. A running SQLite
+peer cannot tell such a change from a direct write to an unmanaged table, so waiting for the comparison would stop ordinary members.
 
 **Tests.** `tests/operations/test_outside_changes.py`, and an expected failure in `test_known_outages.py`.

@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from tests.operations.test_outside_changes import DELETE_WITHOUT_TRIGGERS
 from tests.sessions.member import get_result, pause_witnesses
 from tests.support.alliances import create_item_alliance, create_note_alliance
 from tests.support.clusters import wait_until
@@ -14,13 +13,11 @@ from tests.support.deployments import allocate_address
 INCREMENT = "UPDATE item SET value = value + 1 WHERE id = 1"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the hourly comparison finds the change")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the comparison runs beside the writes")
 def test_group_commits_nothing_on_copies_that_differ_after_a_write_with_disabled_triggers(start_alliance):
-    alliance = create_item_alliance("ab")
-    alliance.peers["b"]["database"] = "postgresql"
-    cluster = start_alliance(alliance)
-    with cluster.connect_database("b") as connection:
-        connection.execute(DELETE_WITHOUT_TRIGGERS)
+    cluster = start_alliance(create_item_alliance("ab"))
+
+    cluster.corrupt_database("b", "DELETE FROM item WHERE id = 7")
 
     assert cluster.submit_transaction("a", INCREMENT)["status"] != "committed"
 

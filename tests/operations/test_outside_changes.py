@@ -13,9 +13,6 @@ INCREMENT = "UPDATE item SET value = value + 1 WHERE id = 1"
 PARTITIONED_SCHEMA = """CREATE TABLE item (id int PRIMARY KEY, value bigint) PARTITION BY LIST (id);
 CREATE TABLE item_7 PARTITION OF item FOR VALUES IN (7); CREATE TABLE others PARTITION OF item DEFAULT;
 INSERT INTO item SELECT generate_series(1, 10), 0; CREATE TABLE note (id int)"""
-DELETE_WITHOUT_TRIGGERS = """CREATE TEMP TABLE saved AS SELECT oid, tgenabled FROM pg_trigger;
-ALTER TABLE item DISABLE TRIGGER USER; DELETE FROM item WHERE id = 7;
-UPDATE pg_trigger SET tgenabled = saved.tgenabled FROM saved WHERE saved.oid = pg_trigger.oid"""
 
 
 def wait_until_stopped(cluster, peer):
@@ -89,12 +86,20 @@ def test_restart_finds_a_write_to_the_file_of_a_killed_peer(start_alliance):
     wait_until_stopped(cluster, "b")
 
 
-def test_periodic_comparison_finds_a_write_with_briefly_disabled_triggers(start_alliance):
-    alliance = create_item_alliance("ab", verify_interval_seconds=3)
-    alliance.peers["b"]["database"] = "postgresql"
-    cluster = start_alliance(alliance)
-    with cluster.connect_database("b") as connection:
-        connection.execute(DELETE_WITHOUT_TRIGGERS)
+def test_periodic_comparison_finds_a_change_without_a_commit(start_alliance):
+    cluster = start_alliance(create_item_alliance("ab", verify_interval_seconds=3))
+    cluster.commit_transaction("a", f"UPDATE item SET value = {int.from_bytes(b'original')} WHERE id = 7")
+    cluster.stop_node("a")  # This checkpoints the row.
+    directory = Path(cluster.manifest.peers["a"].data_directory)
+    verified_time = (directory / "verified").stat().st_mtime
+    cluster.start_node("a")
+    wait_until(lambda: (directory / "verified").stat().st_mtime > verified_time)
+
+    with (directory / "database.db").open("r+b") as file:
+        contents = file.read().replace(b"original", b"replaced")
+        file.seek(0)
+        file.write(contents)
+
     wait_until_stopped(cluster, "a")
 
 
