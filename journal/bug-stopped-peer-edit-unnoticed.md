@@ -7,10 +7,11 @@
 **Cause.** The count of other connections' commits begins at 0 with each start, so only the periodic comparison found the change.
 
 **Fix.** A clean stop stores the size and time of the SQLite files, or a digest of the PostgreSQL definitions. If they differ at the
-next start, each group refuses writes until its copies are compared. Any other restart compares all groups in the background.
+next start, each group refuses writes until its copies are compared. Any other restart compares all groups a minute later.
 
 **Alternatives.** The suspended stage ends only with a switch, which a pending change of the group can block for days. Waiting for a
 comparison at each start would make every crash and takeover cost a scan. A checksum at each stop would delay it by a scan.
+With a comparison right after each restart, a test that migrates after a crash once saw writes that did not commit.
 
 **Cost.** One scan of each group at each member after a restart or takeover. After a restore, a direct write to an unmanaged SQLite
 table or another connection's checkpoint, shared writes wait for that scan. `dejima cluster up` fails if it finds a difference.

@@ -79,7 +79,7 @@ def test_restart_awaits_a_comparison_only_if_the_file_has_changed(start_alliance
 
 
 def test_restart_finds_a_write_to_the_file_of_a_killed_peer(start_alliance):
-    cluster = start_alliance(create_item_alliance("ab"))
+    cluster = start_alliance(create_item_alliance("ab", verify_interval_seconds=3))
     cluster.kill_node("b")
     cluster.corrupt_database("b", "DELETE FROM item WHERE id = 7")
     cluster.start_node("b", wait=False)

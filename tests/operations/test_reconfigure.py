@@ -258,7 +258,7 @@ def test_history_check_detects_a_wrong_copy_and_an_unreported_write(start_allian
     with pytest.raises(AssertionError) as error, ItemHistory(cluster).run_load("a", "abc", joiners="c"):
         invoke_command("reconfigure", alliance.write_directory(cluster.directory))
         cluster.manifest = read_manifest(cluster.directory)
-        cluster.stop_node("c")
+        cluster.kill_node("c")  # After a clean stop, the peer would refuse the later writes.
         cluster.corrupt_database("c", "DELETE FROM item WHERE id = (SELECT min(id) FROM item WHERE id > 10)")
         cluster.start_node("c")
         cluster.commit_when_available("b", INCREMENT)

@@ -6,6 +6,7 @@ stopped. A comparison follows each sign of that, and each restart. A periodic on
 
 import asyncio
 import logging
+import math
 import os
 import time
 from contextlib import suppress
@@ -23,6 +24,8 @@ from dejima.server.verification.stop_stamps import StopStamp
 
 PAUSE_FACTOR = 50
 """After a comparison, the monitor pauses this many times as long as the comparison took."""
+RESTART_DELAY_SECONDS = 60.0
+"""A restarted peer first works off its backlog, unless it knows that its database has changed."""
 _FREE_SECONDS = 2.0
 """So much of a comparison does not lengthen the pause if the monitor was idle before it."""
 
@@ -48,15 +51,17 @@ class CopyMonitor:
         self._service = service
         self._driver = driver
         version = database.adapter.get_outside_version()
-        self._stamp = stamp
-        if stamp.has_changed(version):
-            peer.reconfiguration.require_comparisons()
-        else:
-            stamp.record_verification(version)
-        self._version = ""
         if not self._version_file.exists():
             self._version_file.write_text(version)
-            self._version = stamp.verified_version
+            self._restart_deadline = math.inf
+        else:
+            self._restart_deadline = time.monotonic() + min(RESTART_DELAY_SECONDS, self._interval_seconds)
+        self._version, self._stamp = self._version_file.read_text(), stamp
+        if stamp.has_changed(version):
+            peer.reconfiguration.require_comparisons()
+            self._version, self._restart_deadline = "", math.inf
+        else:
+            stamp.record_verification(version)
         self._verified_time = self._version_file.stat().st_mtime
         self._record_adapter(database.adapter, version)
 
@@ -77,6 +82,8 @@ class CopyMonitor:
         version = adapter.get_outside_version()
         if self._verified_adapter not in (None, adapter):  # The peer has checked its own migration.
             self._store_version(version, self._verified_time)
+        if time.monotonic() > self._restart_deadline:
+            self._version, self._restart_deadline = "", math.inf
         self._record_adapter(adapter, version)
         if version == self._version and abs(time.time() - self._verified_time) < self._interval_seconds:
             return
