@@ -19,8 +19,9 @@ SQLite's own compilation of a `CASE` with 15,000 branches.
 
 **Other instances.** A SQLite member's SQL port translated the text on the event loop, and SQLite compiles named parameters in
 quadratic time: with 20,000 of them, a status request waited 3.3 s. The translation now runs in a thread
-(`tests/api/test_bulk_translation.py`), and so does a statement with over 5,000 parameters. That request still waits 1.0 s on a
-loaded machine, presumably while the driver binds the names. Other bulk statements execute in the lane, because in a thread each
+(`tests/api/test_bulk_translation.py`), and so does a statement with over 5,000 parameters. The driver still held the
+interpreter lock while it looked up their names, twice for about 0.6 s, so they are now bound by position.
+Other bulk statements execute in the lane, because in a thread each
 captured row would wait for the interpreter lock.
 
 A PostgreSQL member's SQL port planned the locks of a statement that failed after a savepoint on the event loop, for 7.7 s with

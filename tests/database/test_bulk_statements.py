@@ -1,12 +1,15 @@
 """The analysis of a long statement lets the event loop run. Function calls stand for time."""
 
 import sys
+from contextlib import closing
 from unittest.mock import Mock
 
+import apsw
 import pytest
 
 from dejima.database import waiting
 from dejima.database.interface import Step
+from dejima.database.sqlite.parameters import order_parameters
 from dejima.sql.catalog import Catalog, Column, Table
 from dejima.sql.names import NameResolver
 from dejima.sql.parsing import parse_statement
@@ -94,3 +97,14 @@ def test_sqlite_compiles_many_parameters_on_another_thread(
 
     assert member.run_steps([step]).steps[0].results[0].row_count == 1
     assert run_in_thread.call_count == thread_call_count
+
+
+@pytest.mark.parametrize(("prefix", "expected_type"), [(":", list), ("@", dict)])
+def test_sqlite_binds_many_parameters_by_position(prefix, expected_type):
+    parameters = {f"p{index}": index for index in range(6000)}
+    rows = ", ".join(f"(:{name})" for name in reversed(parameters))
+    sql = f"VALUES (':p1') /* :p2 */, ({prefix}p7), {rows}, (:p7)"
+    ordered = order_parameters(sql, parameters)
+    with closing(apsw.Connection(":memory:")) as connection:
+        assert connection.execute(sql, ordered).get == [":p1", 7, *reversed(range(6000)), 7]
+    assert type(ordered) is expected_type

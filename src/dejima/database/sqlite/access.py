@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from dejima.database.refusals import MAX_RESULT_BYTES, StepError
 from dejima.database.sqlite.collations import remove_collations
+from dejima.database.sqlite.parameters import order_parameters
 from dejima.database.sqlite.schema import PROTOCOL_TABLES, list_virtual_tables
 from dejima.sql.tokens import Tokens, fold_name
 from dejima.transactions import CHANGES_PARAMETER, Status
@@ -131,7 +132,7 @@ class Inspector:
         cursor.exec_trace = describe_cursor
         self._connection.authorizer = partial(self._authorize_action, statement)
         try:
-            cursor.execute(statement.sql, _NullParameters(), can_cache=False)
+            cursor.execute(statement.sql, order_parameters(statement.sql, _NullParameters()), can_cache=False)
         except apsw.ExecTraceAbort:
             pass
         finally:

@@ -33,6 +33,7 @@ from dejima.database.sqlite.connection import STATEMENT_ERRORS, translate_error
 from dejima.database.sqlite.foreign_keys import OrphanQueries, may_be_restricted
 from dejima.database.sqlite.guards import has_guards, install_guards
 from dejima.database.sqlite.index_statements import EMPTY_INDEX_STATEMENT, has_index_statement
+from dejima.database.sqlite.parameters import order_parameters
 from dejima.database.sqlite.reader import SqliteReader
 from dejima.database.sqlite.replay import ReplayError
 from dejima.database.sqlite.rowids import rewrite_inserts
@@ -284,6 +285,7 @@ class SqliteBackend:
         has_short_limit = is_client_sql and SHORT_LIMIT_PARAMETER in parameters
         self._deadline = time.monotonic() + _SHORT_TIME_LIMIT_SECONDS if has_short_limit else 0.0
         try:
+            parameters = order_parameters(statement, parameters)
             cursor = (self._cursor.executemany if is_batch else self._cursor.execute)(statement, parameters)
             return collect_result_rows(cursor) if is_client_sql else self._budget.collect_rows(cursor)
         except apsw.InterruptError:

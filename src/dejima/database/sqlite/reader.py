@@ -16,6 +16,7 @@ from dejima.database.refusals import MAX_RESULT_BYTES, StepError, collect_result
 from dejima.database.sqlite.access import InspectedStatement, Inspector
 from dejima.database.sqlite.client_state import ClientState
 from dejima.database.sqlite.connection import STATEMENT_ERRORS, open_connection, translate_error
+from dejima.database.sqlite.parameters import order_parameters
 from dejima.database.sqlite.triggers import (
     VIEW_WRITE_FUNCTION,
     SharedViews,
@@ -129,6 +130,7 @@ class SqliteReader:
             self._deadline = time.monotonic() + timeout_seconds
             if inspected.max_value_bytes:
                 self._connection.limit(apsw.SQLITE_LIMIT_LENGTH, inspected.max_value_bytes)
+            parameters = order_parameters(inspected.sql, parameters)
             rows = collect_result_rows(self._cursor.execute(inspected.sql, parameters))
             if self._refresh_schema():
                 return None
