@@ -97,7 +97,6 @@ def test_backup_is_replayed_after_one_log_copy_was_lost(
     assert restore_and_list_notes(cluster, backup) == [(BODY,)]
 
 
-@pytest.mark.xfail(strict=True, reason="a replay reads only one archive")
 @pytest.mark.parametrize("postgresql_peers", [("a",)], indirect=True)
 @pytest.mark.parametrize(("mirror", "is_deleted"), [("directory", True), ("process", False)])
 def test_backup_is_replayed_from_two_damaged_archives(

@@ -67,7 +67,7 @@ class MigrationVerdict(NamedTuple):
     events: Sequence[Operation] = ()
     """For the change feed."""
     unmanaged_oids: Sequence[int] = ()
-    """The existing PostgreSQL tables that it changes, and that other connections may write."""
+    """The existing tables that it changes, and that others may write. On SQLite, any reserves the file."""
 
 
 class ScanRunner(Protocol):

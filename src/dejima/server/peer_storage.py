@@ -36,6 +36,7 @@ from dejima.storage.files import lock_database_file
 from dejima.storage.follower import LogFollower
 from dejima.storage.interface import Expiry, Mirror, MirrorUnavailableError
 from dejima.storage.log import Log
+from dejima.storage.merged_log import merge_copies
 from dejima.storage.mirror import RETAINED_SEGMENT_COUNT_WITHOUT_SNAPSHOT, DirectoryMirror, read_definitions
 from dejima.storage.recovery import Recovery, recover_database
 from dejima.storage.replay import (
@@ -44,7 +45,6 @@ from dejima.storage.replay import (
     list_live_transactions,
     list_replayed_tables,
     read_logged_tables,
-    select_replay_copy,
 )
 from dejima.storage.unmanaged_tables import mark_outdated_tables
 
@@ -179,7 +179,7 @@ class PeerStorage:
             if isinstance(adapter, SupportsPreparedTransactions) and (
                 transaction_ids := adapter.list_prepared()
             ):
-                copy = select_replay_copy(self.local, self.mirror, database.position)
+                copy = merge_copies(self.local, self.mirror)
                 transaction_ids.difference_update(list_live_transactions(copy, database.position))
                 if self._ends_other_writers and not transaction_ids <= self._unknown_prepared_ids:
                     self._unknown_prepared_ids = transaction_ids
@@ -192,7 +192,7 @@ class PeerStorage:
 
     def _manage_replayed_tables(self, database: ManagedDatabase) -> None:
         """PostgreSQL applies commits only to managed tables, and the files may have released some since."""
-        copy, config = select_replay_copy(self.local, self.mirror, database.position), self._launch.peer
+        copy, config = merge_copies(self.local, self.mirror), self._launch.peer
         names = list_replayed_tables(copy, database.position) if copy.describe_log().segments else set()
         exempt_tables = tuple(name for name in config.exempt_tables if name not in names)
         config = replace(config, shares=(), exempt_tables=exempt_tables, keeps_managed_tables=True)

@@ -41,10 +41,7 @@ class LogSummary(Struct):
     corruption: str = ""
 
 
-class LogCopy(Protocol):
-    def write_frame(self, frame: LogFrame) -> None:
-        """Durably append the next frame."""
-
+class ReadableLog(Protocol):
     def describe_log(self) -> LogSummary: ...
 
     def read_segment(self, first_sequence: int) -> list[bytes]: ...
@@ -53,6 +50,11 @@ class LogCopy(Protocol):
         """Return the first sequence numbers of the released segments that are retained, oldest first."""
 
     def read_archived_segment(self, first_sequence: int) -> list[bytes]: ...
+
+
+class LogCopy(ReadableLog, Protocol):
+    def write_frame(self, frame: LogFrame) -> None:
+        """Durably append the next frame."""
 
     def install_segment(self, first_sequence: int, payloads: list[bytes]) -> None:
         """Atomically add or replace a segment."""

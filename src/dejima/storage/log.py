@@ -8,7 +8,7 @@ from msgspec import DecodeError, Raw, msgpack
 
 from dejima.errors import StorageError
 from dejima.storage.directory import LogDirectory
-from dejima.storage.interface import Expiry, LogCopy, LogFrame, LogSummary
+from dejima.storage.interface import Expiry, LogCopy, LogFrame, LogSummary, ReadableLog
 from dejima.storage.segments import CorruptLogError, SegmentSummary
 
 MAX_BUFFERED_BYTES = 256 << 10
@@ -141,7 +141,7 @@ def repair_copy(source: LogCopy, target: LogCopy, target_name: str) -> None:
         logger.warning("log_repaired", extra={"copy": target_name, "cause": cause})
 
 
-def list_segments(copy: LogCopy) -> list[SegmentSummary]:
+def list_segments(copy: ReadableLog) -> list[SegmentSummary]:
     """Return the segments of a copy that must be intact."""
     summary = copy.describe_log()
     if summary.corruption:

@@ -17,6 +17,7 @@ from dejima.protocol.recovery import RecoveredState, recover_state
 from dejima.storage.follower import LogFollower
 from dejima.storage.interface import LogCopy, Mirror
 from dejima.storage.log import list_segments, reconcile_copies
+from dejima.storage.merged_log import merge_copies
 from dejima.storage.mirror import compute_schema_digest
 from dejima.storage.replacement import replace_database
 from dejima.storage.replay import (
@@ -24,7 +25,6 @@ from dejima.storage.replay import (
     check_ancestor,
     read_current_records,
     replay_segments,
-    select_replay_copy,
 )
 from dejima.storage.retention_clock import RetentionClock
 from dejima.storage.segments import CorruptLogError
@@ -128,8 +128,7 @@ def _open_and_replay(
             if follower and 0 < follower.state.position <= database.get_applied_position():
                 follower.replay_frames(len(follower.payloads), database, clock.read_time())
             else:
-                source = select_replay_copy(copy, mirror, database.get_applied_position())
-                replay_segments(source, database, clock.read_time())
+                replay_segments(merge_copies(copy, mirror), database, clock.read_time())
             if header is not None:
                 prepared = [record for revisions in state.prepared.values() for record in revisions.values()]
                 adopt_header(database, header, [record.commit for record in prepared])

@@ -13,7 +13,7 @@ from dejima.database.timelines import TimelineHistory, read_history, write_histo
 from dejima.errors import LogGapError
 from dejima.protocol.records import LogHeader, PeerCheckpoint, Record
 from dejima.protocol.recovery import RecoveredState
-from dejima.storage.interface import LogCopy
+from dejima.storage.interface import ReadableLog
 from dejima.storage.log import decode_records, list_segments
 
 
@@ -21,13 +21,13 @@ class ColumnChangeError(LogGapError):
     """The database has every commit of the log, but lacks a later change of its columns."""
 
 
-def read_current_records(copy: LogCopy) -> list[Record]:
+def read_current_records(copy: ReadableLog) -> list[Record]:
     """Return the last checkpoint and the records after it."""
     segments = list_segments(copy)
     return decode_records(copy.read_segment(segments[-1].first_sequence), Record) if segments else []
 
 
-def read_logged_tables(copy: LogCopy) -> set[str] | None:
+def read_logged_tables(copy: ReadableLog) -> set[str] | None:
     """Return the tables that were managed at the end of `copy`, or None if it has no header."""
     headers = [record for record in read_current_records(copy) if isinstance(record, LogHeader)]
     return set(headers[-1].table_versions) if headers else None
@@ -121,19 +121,19 @@ def adopt_header(database: CommitStore, header: LogHeader, commits: Sequence[Com
         write_history(database, header.history)
 
 
-def replay_segments(copy: LogCopy, database: CommitStore, now: float) -> None:
+def replay_segments(copy: ReadableLog, database: CommitStore, now: float) -> None:
     """Advance `database` to the end of `copy`, from the last checkpoint that it has reached."""
     for records in read_records_after(copy, database.get_applied_position()):
         replay_records(records, database, now)
 
 
-def list_replayed_tables(copy: LogCopy, position: int) -> set[str]:
+def list_replayed_tables(copy: ReadableLog, position: int) -> set[str]:
     """Return the tables that were managed at any time since the last checkpoint before `position`."""
     records = (record for segment in read_records_after(copy, position) for record in segment)
     return {name for record in records if isinstance(record, LogHeader) for name in record.table_versions}
 
 
-def list_live_transactions(copy: LogCopy, position: int) -> Iterator[str]:
+def list_live_transactions(copy: ReadableLog, position: int) -> Iterator[str]:
     """Yield the id of each transaction that is undecided, or is committed after `position`."""
     state = RecoveredState()
     for records in read_records_after(copy, position) if list_segments(copy) else ():
@@ -142,18 +142,7 @@ def list_live_transactions(copy: LogCopy, position: int) -> Iterator[str]:
     yield from (record.commit.transaction_id for each in state.prepared.values() for record in each.values())
 
 
-def select_replay_copy(local: LogCopy, mirror: LogCopy | None, position: int) -> LogCopy:
-    """Return the one of two reconciled copies that continues `position`.
-
-    Either may lack old segments, because a copy that is rebuilt starts with an empty archive.
-    """
-    if mirror is None or not list_segments(mirror):
-        return local
-    is_reached = _decode_start_position(_list_segment_readers(mirror, position)[0]()) <= position
-    return mirror if is_reached else local
-
-
-def read_records_after(copy: LogCopy, position: int) -> Iterator[list[Record]]:
+def read_records_after(copy: ReadableLog, position: int) -> Iterator[list[Record]]:
     """Yield the records of each segment, from the last checkpoint that `position` has reached."""
     readers = _list_segment_readers(copy, position)
     reached_count = bisect_right(readers, position, key=lambda read: _decode_start_position(read()))
@@ -161,7 +150,7 @@ def read_records_after(copy: LogCopy, position: int) -> Iterator[list[Record]]:
         yield decode_records(read_payloads(), Record)
 
 
-def _list_segment_readers(copy: LogCopy, position: int) -> Sequence[Callable[[], list[bytes]]]:
+def _list_segment_readers(copy: ReadableLog, position: int) -> Sequence[Callable[[], list[bytes]]]:
     """Include the archived segments only if the live ones begin after `position`."""
     starts = [segment.first_sequence for segment in list_segments(copy)]
     readers = [partial(copy.read_segment, start) for start in starts]
@@ -171,7 +160,7 @@ def _list_segment_readers(copy: LogCopy, position: int) -> Sequence[Callable[[],
     return readers
 
 
-def read_start_position(copy: LogCopy, first_sequence: int) -> int:
+def read_start_position(copy: ReadableLog, first_sequence: int) -> int:
     """Return the position of the oldest database that a segment continues."""
     return _decode_start_position(copy.read_segment(first_sequence))
 
