@@ -13,7 +13,8 @@ committed NULL.
 
 **Second fix.** A condition that passed through a view, a derived table, CASE, COALESCE or NULLIF was still a `bigint`. The type
 resolver now follows these. That parses such a statement in the event loop, if a computed column has only 0, 1 or NULL.
-Beyond 8,192 characters it is skipped, and the column stays a `bigint` unless the driver describes the statement first.
+It is skipped beyond 8,192 characters, or if a reconfiguration has begun since the statement ran.
+The column then stays a `bigint` unless the driver describes the statement first.
 
 **Test.** `tests/api/test_value_meaning.py::test_condition_is_a_boolean_column`, `test_nan_is_not_stored_as_null`, and
 `test_nested_condition_is_a_boolean_column`

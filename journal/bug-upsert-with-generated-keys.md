@@ -18,6 +18,7 @@ one-shot transaction runs again.
 | Skip ahead from a row trigger | `nextval` and `setval` change the client's `currval`, and concurrent `setval` calls can move a sequence back. |
 
 **Cost.** Two more triggers on a managed table with a generated key, and in a shared table one index lookup per inserted row.
+An INSERT of 50,000 rows took 3.5 to 5.3 s instead of 1.7 to 2.2 s (six runs each, on a busy machine).
 Under `SERIALIZABLE` the lookup takes a predicate lock in the server; concurrent inserts still commit in the tests.
 
 **Open.** A key that an earlier statement drew is an explicit value to the INSERT. If a client draws about 200 or more before it

@@ -279,7 +279,8 @@ class QueryExecutor:
 
     def read_inline(self, read: Callable[[Reader], T]) -> T | Refusal:
         """Call `read` in the event loop. It may use only the schema of a SQLite database."""
-        return self._call_reader(read)
+        is_unavailable = self._is_closed or self._service.deferred_reads is not None
+        return self.not_ready if is_unavailable else self._call_reader(read)
 
     def _call_reader(self, read: Callable[[Reader], T]) -> T | Refusal:
         """Call `read` with a reader that no other thread is using."""
