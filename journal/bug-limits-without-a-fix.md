@@ -5,7 +5,7 @@ Found by reading the manual and the journal. The files `tests/*/test_known_*.py`
 
 | Limit | Why a small change does not remove it |
 |---|---|
-| `RETURNING` shows a row before its amendment | Its expressions would have to run again on the final row, and an interactive transaction has sent them before `COMMIT`. |
+| A receiver gets a row that an amendment then hides | A member needs the row to amend it. If each of two receivers can hide it from the other, one must get it first. With one amender, the sender would need that member's private `amends`, and a round trip before its other deltas. |
 | An incoming update terminates a direct reader with a row lock | A test in the trial would still miss a lock that the reader takes between the vote and the apply. |
 | Every member learns a write's origin | `dejima_origin()` and `reject` rules depend on that name. |
 | A direct read of an old database lacks writes | No process of the peer runs between the restore and the read. A power loss alone no longer causes this: the simulated peer syncs its database before the reply. |

@@ -12,9 +12,11 @@ deferrals before any withholding.
 none can reach goes before the deferring peers that it can reach. Deferring peers of equal rank are still released together,
 so that 60 of them take one round trip.
 
-**Failed attempts.** Two peers that await each other have equal ranks. Either can hold the flag, and the coordinator sees no
-rows, so that case stays open.
+Two peers that await each other have equal ranks. A vote therefore names the neighbors that its sender withholds a change from, and
+a peer that no such change can reach goes first.
+
+**Open.** If each withholds a change from the other, each change may hide the other's row, and one must be sent first.
 
 **Cost.** One search of the groups per waiting peer, if several wait.
 
-**Test.** `tests/protocol/test_late_inputs.py`: `test_waiting_peer_behind_a_relay_is_released_first`.
+**Test.** `tests/protocol/test_late_inputs.py`: `test_waiting_peer_behind_a_relay_is_released_first` and `test_peers_that_await_each_other`.

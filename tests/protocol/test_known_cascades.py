@@ -13,11 +13,11 @@ INSERT_TRIPS = f"""INSERT INTO trip
 WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s LIMIT {TRIP_COUNT}) SELECT n, 0 FROM s;"""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the result precedes the amendment")
-def test_returning_shows_the_amended_row():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a subquery is not evaluated again")
+def test_subquery_in_returning_shows_the_amended_row():
     scenario = create_scenario("ab", b=CAP)
 
-    outcome = run_write(scenario, "UPDATE entry SET value = 120 WHERE id = 1 RETURNING value")
+    outcome = run_write(scenario, "UPDATE entry SET value = 120 WHERE id = 1 RETURNING (SELECT value)")
 
     assert outcome.results[0].rows == scenario.select_rows("a", "SELECT value FROM entry WHERE id = 1")
 

@@ -100,10 +100,19 @@ def test_filter_at_the_next_member_on_a_conditionally_assigned_column():
     check_secret_is_withheld(scenario)
 
 
-@pytest.mark.xfail(strict=True, reason="of two peers that await each other, the wrong one is released first")
-def test_peers_that_await_each_other():
+@pytest.mark.parametrize(
+    "second_column",
+    [
+        "0",
+        pytest.param(
+            "secret", marks=pytest.mark.xfail(strict=True, reason="each withholds a change from the other")
+        ),
+    ],
+)
+def test_peers_that_await_each_other(second_column):
     schema = SCHEMA + HIDDEN_COLUMN
-    notes, states = share_columns("ab", "secret"), share_columns("db", "is_hidden")
+    condition = "true" if second_column == "0" else "is_public >= 0"
+    notes, states = share_columns("ab", "secret"), share_columns("db", "is_hidden", second_column, condition)
     output = share_columns("out", "secret", condition="is_public = 1")
     flags = share_columns("bd", "is_public", condition="is_hidden = 0")
     scenario = create_rule_scenario(

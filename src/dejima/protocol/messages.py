@@ -157,6 +157,8 @@ class Vote(_Message, tag=2):
     """A rejection must wait for them. It has no timestamp that would order it after them."""
     completing_peers: tuple[str, ...] | None = None
     """Set while the sender defers changes: the neighbors that are known to be able to complete them."""
+    pending_receivers: tuple[str, ...] = ()
+    """The neighbors that would get what the sender withholds or defers."""
 
 
 class Decision(_Message, tag=3):

@@ -125,7 +125,12 @@ class _SafetyChecker:
             self._check_state(name, commit)
 
     def _execute_transaction(self, transaction: Transaction) -> Execution:
-        return self._model.execute_transaction(transaction.origin, transaction.actions, transaction.number)
+        return self._model.execute_transaction(
+            transaction.origin,
+            transaction.actions,
+            transaction.number,
+            is_interactive=transaction.session_results is not None,
+        )
 
     def _replay_transaction(self, transaction: Transaction, commits: Mapping[str, AppliedCommit]) -> None:
         try:

@@ -248,12 +248,14 @@ class Cascade:
                 yield output
 
     def is_propagated(self, results: Results) -> bool:
-        return all(
-            (group, index, change) in self._propagated_changes
-            for index, result in results.items()
-            for group, changes in result.changes.items()
-            for change in changes
-        )
+        return not any(self.iterate_untold_groups(results))
+
+    def iterate_untold_groups(self, results: Results) -> Iterator[str]:
+        """Yield each group that lacks a change of `results`."""
+        for index, result in results.items():
+            for group, changes in result.changes.items():
+                if any((group, index, change) not in self._propagated_changes for change in changes):
+                    yield group
 
     def add_output(self, results: Results, tag: int) -> dict[str, StepChanges]:
         """Return the changes in `results` that their groups have not been told, and record them as sent."""

@@ -65,6 +65,7 @@ class Execution(Struct, gc=False):
     configuration: bytes = b""
     """What a switch commits in place of operations."""
     completing_peers: tuple[str, ...] | None = None
+    pending_receivers: tuple[str, ...] = ()
 
 
 class Failure(NamedTuple):

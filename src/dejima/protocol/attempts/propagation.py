@@ -106,6 +106,10 @@ class Propagator:
             execution.completing_peers = completing_peers
         if released is not results and not participation.cascade.is_propagated(results):
             execution.vote_type = VoteType.WAITING
+            states = (
+                self._groups.states[each] for each in participation.cascade.iterate_untold_groups(results)
+            )
+            execution.pending_receivers = tuple(sorted({member for each in states for member in each.others}))
 
     def _retract_unjustified(self, participation: ParticipantState, results: Results) -> Evaluation[bool]:
         """Return whether the inputs, echoes excluded, no longer cause something that was sent."""

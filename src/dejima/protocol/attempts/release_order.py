@@ -23,7 +23,9 @@ class ReleaseOrder:
         }
         distance, have_senders_voted = best_rank = max(ranks.values())
         peers = [peer for peer in deferring if ranks[peer] == best_rank]
-        return peers if distance and have_senders_voted else peers[:1]
+        if distance and have_senders_voted:
+            return peers
+        return [min(peers, key=lambda peer: self._has_pending_input(peer, deferring))]
 
     def list_upstream_peers(self, waiting: list[str], deferring: list[str]) -> list[str]:
         """Return the other `waiting` peers that can reach one of `deferring`, and that none can reach."""
@@ -39,12 +41,16 @@ class ReleaseOrder:
         """Return the one of `waiting` that should stop withholding changes first."""
         hints = self._header.hints
 
-        def rank_peer(peer: str) -> tuple[int, float]:
+        def rank_peer(peer: str) -> tuple[int, float, bool]:
             # A repeated hint shows that an earlier attempt released its peer too soon.
             repetition_count = max((hints.count(hint) for hint in hints if hint[0] == peer), default=0)
             if repetition_count > 1 and self._votes[peer].awaited_peers:
-                return 0, -math.inf  # It keeps its hints, and an earlier attempt has released the rest.
-            return repetition_count, -self._compute_distance(peer, waiting)
+                return 0, -math.inf, False  # It keeps its hints, and an earlier attempt released the rest.
+            return (
+                repetition_count,
+                -self._compute_distance(peer, waiting),
+                self._has_pending_input(peer, waiting),
+            )
 
         return min(waiting, key=rank_peer)
 
@@ -58,11 +64,27 @@ class ReleaseOrder:
         A path does not pass the coordinator, which has already sent the write's own changes.
         """
         other_peers = set(others) - {peer}
+        distances = self._compute_sender_distances(peer, other_peers)
+        return min((distances[each] - 1 for each in other_peers & distances.keys()), default=math.inf)
+
+    def _has_pending_input(self, peer: str, others: Collection[str]) -> bool:
+        """Return whether a change that one of `others` has not sent yet can become the input of `peer`."""
+        other_peers, senders = set(others) - {peer}, self._list_senders(peer)
+        relays = self._compute_sender_distances(peer, other_peers, other_peers).keys() - {peer}
+        return any(
+            receiver in relays or (receiver == peer and other in senders)
+            for other in other_peers
+            for receiver in self._votes[other].pending_receivers
+        )
+
+    def _compute_sender_distances(
+        self, peer: str, other_peers: set[str], avoided_peers: Collection[str] = ()
+    ) -> dict[str, int]:
+        """Return the hops from `peer` on the paths through its senders that pass none of `avoided_peers`."""
         if not other_peers:
-            return math.inf
+            return {}
         senders = self._list_senders(peer)
-        excluded = {peer, self._header.coordinator} - other_peers
+        excluded = ({peer, self._header.coordinator} - other_peers).union(avoided_peers)
         groups = [Group(tuple(set(each.members) - excluded), {}) for each in self._alliance.groups.values()]
         # With this group, a search from `peer` leaves only through its senders.
-        distances = compute_distances([*groups, Group((peer, *(senders - excluded)), {})], peer)
-        return min((distances[each] - 1 for each in other_peers & distances.keys()), default=math.inf)
+        return compute_distances([*groups, Group((peer, *(senders - excluded)), {})], peer)
