@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from dejima.config.model import Retention
 from dejima.transactions import Status
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 from tests.protocol.test_copy_cascades import COLUMN_NAMES, create_share
@@ -140,6 +141,17 @@ def test_no_row_changes_if_the_source_cannot_send_all_key_updates(monkeypatch, l
 
     assert "too many keys of rides_entry" in resynchronize_peer(scenario, backup)
     assert scenario.select_rows("b", "SELECT count(note), max(id) FROM ride") == [(2100, 2100)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no member remembers the key update")
+def test_row_keeps_its_private_data_after_an_expired_key_update():
+    scenario, backup = run_after_backup([change_key(1, 7)])
+    storage = scenario.nodes["a"].database.storage
+    storage.adapter.expire_rows(
+        1e12, Retention.from_files(storage.files.alliance.settings, storage.files.config)
+    )
+
+    assert resynchronize_peer(scenario, backup) == [SECOND, (7, "of 1", 1)]
 
 
 def test_row_stays_if_its_key_update_is_refused():

@@ -13,6 +13,8 @@ TABLE = SharedTable(("id",), dict.fromkeys(("id", "value"), ColumnType.INTEGER))
 SCHEMA = """CREATE TABLE entry (id INTEGER PRIMARY KEY, value INTEGER); INSERT INTO entry VALUES (1, 0);
     CREATE TABLE trip (id INTEGER PRIMARY KEY, value INTEGER);"""
 TRIP_ROWS = "INSERT INTO trip VALUES (1, 0), (2, 0);"
+INSERT_TRIPS = """INSERT INTO trip
+WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s LIMIT {}) SELECT n, 0 FROM s;"""
 TRIP_VIEW = "SELECT id, value FROM trip"
 ENTRY_SHARE = Share("base", "entry", view="SELECT id, value FROM entry")
 UPDATE_ENTRY, INSERT_TRIP = "UPDATE entry SET value = 5", "INSERT INTO trip VALUES (7, 7)"
@@ -48,6 +50,36 @@ def is_refused(scenario, name, group="trips"):
 
 def list_trip_ids(scenario, name):
     return [row[0] for row in scenario.select_rows(name, "SELECT id FROM trip ORDER BY id")]
+
+
+def observe_row_counts(row_count):
+    """Return the numbers of rows that a direct reader of b sees while b copies `row_count` rows."""
+    scenario, row_counts = create_scenario(a=INSERT_TRIPS.format(row_count), b=""), set()
+    scenario.cluster.network.observers.append(
+        lambda _: row_counts.update(*scenario.select_rows("b", "SELECT count(*) FROM trip"))
+    )
+    share_trips(scenario, a={}, b={})
+    scenario.wait_until(lambda: get_record(scenario, "b").stage is Stage.STARTED)
+    return row_counts
+
+
+@pytest.mark.parametrize("row_count", [600, 4000])
+def test_direct_reader_sees_no_partial_copy_during_a_join(row_count):
+    assert observe_row_counts(row_count) == {0, row_count}
+
+
+def test_join_that_is_canceled_during_its_copy_leaves_no_rows():
+    scenario = create_scenario(a=INSERT_TRIPS.format(600), b="")
+    original_files = {name: scenario.nodes[name].database.storage.files for name in "ab"}
+    share_trips(scenario, a={}, b={})
+    scenario.wait_until(lambda: sum(bool(each.rows) for each in scenario.list_messages(CopyChunk)) >= 2)
+    scenario.hold_messages(CopyChunk)
+
+    for name, files in original_files.items():
+        scenario.nodes[name].install_files(files)
+    scenario.wait_until(lambda: get_record(scenario, "b").stage is Stage.LEFT)
+
+    assert list_trip_ids(scenario, "b") == []
 
 
 @pytest.mark.parametrize(

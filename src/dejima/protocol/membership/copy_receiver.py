@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from functools import partial
 from random import Random
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from dejima.changes import READ, LockSet, Row, RowChange
@@ -27,6 +28,8 @@ from dejima.protocol.messages import CopyChunk, CopyRequest, CopyState
 from dejima.protocol.outbox import Outbox
 
 _RETRY_TICKS = 10
+MAX_BUFFERED_ROW_COUNT, _MAX_BUFFERED_BYTES = 4000, 4 << 20
+"""A join first tries to commit a copy of up to this size at once."""
 
 
 @dataclass(eq=False)
@@ -103,6 +106,8 @@ class RowWriter:
         )
         if not (is_valid and self._acquire_locks(trial.locks, lock_holders)):
             self._is_blocked = True
+            if self._row_count > CHUNK_ROW_COUNT:  # Other writes could invalidate every large trial.
+                self._row_count = max(self._row_count // 2, CHUNK_ROW_COUNT)
         elif refusal := describe_refusal(trial, is_join):
             self._handle_refusal(len(rows), describe_key_update(view, changes) + refusal)
         elif refusal := describe_lost_row(trial, view, view_changes, partial(self._is_absent, view, changes)):
@@ -130,9 +135,14 @@ class RowWriter:
         )
 
     def add_chunk(self, chunk: CopyChunk, tables: Container[str]) -> None:
-        """Take the rows of `chunk`, once all earlier ones are written."""
+        """Take the rows of `chunk`. Call `merge_chunks` before writing those of several chunks."""
         reserved_keys = self.key_updates.reserved_keys
         self.rows += [row for row in chunk.rows if row[0] in tables and row[:2] not in reserved_keys]
+
+    def merge_chunks(self) -> None:
+        """Keep the last version of each of `rows`, and try to write them in one commit."""
+        self.rows = list({row[:2]: row for row in self.rows}.values())
+        self._row_count = max(len(self.rows), CHUNK_ROW_COUNT)
 
     def _acquire_locks(self, locks: LockSet, peer_lock_holders: list[LockOwner]) -> bool:
         if any(holder.held_locks for holder in peer_lock_holders):
@@ -215,6 +225,7 @@ class CopyReceiver:
         self.were_digests_equal = False
         self.is_caught_up = False
         self._switch: AttemptId | None = None
+        self._is_buffering, self._buffered_byte_count = request.is_proposed, 0
         self._send_request(request)
 
     def has_ended(self) -> bool:
@@ -225,6 +236,7 @@ class CopyReceiver:
         if self.chunk is None and (sender, chunk.session, chunk.sequence) == expected:
             self.chunk = chunk
             self.writer.add_chunk(chunk, self.queue.copy.tables)
+            self._buffered_byte_count += len(msgpack.encode(chunk.rows)) if self._is_buffering else 0
             if chunk.sequence == 0 and chunk.state is CopyState.RUNNING:
                 self.were_digests_equal = not chunk.ranges
                 self.is_caught_up = self._request.needs_key_history
@@ -240,7 +252,9 @@ class CopyReceiver:
             if self._clock.tick - self._request_tick >= _RETRY_TICKS:
                 self._send_request(request)
             return False
-        is_written = self.writer.write_rows(
+        if len(self.writer.rows) > MAX_BUFFERED_ROW_COUNT or self._buffered_byte_count > _MAX_BUFFERED_BYTES:
+            self._stop_buffering()
+        is_written = self._is_buffering or self.writer.write_rows(
             queue.copy, is_join=request.is_proposed, has_peer_lock=switch is not None
         )
         if not is_written or self.has_ended():
@@ -248,6 +262,8 @@ class CopyReceiver:
         is_source_drained = chunk.state is CopyState.DRAINED
         keys = queue.take_keys() if is_source_drained else []
         if is_source_drained and not keys and queue.is_drained():
+            if self._stop_buffering():
+                return self.advance_copy(switch)
             queue.keys.update(dict.fromkeys(self.writer.postponed_keys))
             keys, self.writer.postponed_keys = queue.take_keys(), []
         if is_source_drained and not keys:
@@ -258,6 +274,13 @@ class CopyReceiver:
                 return False
         self._send_request(replace(request, sequence=request.sequence + 1, digests={}, keys=keys))
         return False
+
+    def _stop_buffering(self) -> bool:
+        """Return False if it has stopped before."""
+        was_buffering, self._is_buffering = self._is_buffering, False
+        if was_buffering:
+            self.writer.merge_chunks()
+        return was_buffering
 
     def _send_request(self, request: CopyRequest) -> None:
         self._request, self._request_tick, self.chunk = request, self._clock.tick, None
