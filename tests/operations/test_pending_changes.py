@@ -111,6 +111,8 @@ def test_partial_copy_is_never_read(start_alliance, create_postgresql_database, 
         assert cluster.query_rows("c", "SELECT count(*) FROM note") == [(0,)]
         crash_node(cluster, "c")
 
+    with pytest.raises(DejimaError, match="cannot be copied"):  # Else the join could precede the block.
+        wait_until_in_effect(cluster, "c")
     cluster.commit_when_available("a", "DELETE FROM item WHERE id = 7")
     with psycopg.connect(cluster.manifest.peers["c"].sql_url, autocommit=True) as connection:
         connection.execute("BEGIN READ ONLY; SELECT count(*) FROM note")
