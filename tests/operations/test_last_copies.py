@@ -45,16 +45,21 @@ def kill_after_vote(cluster):
             cluster.resume_node(name)
 
 
-def test_commands_keep_the_log_if_the_database_lacks_only_a_column_change(start_alliance, tmp_path):
+def restore_part_before_column_change(start_alliance, tmp_path, part_name):
     cluster = start_alliance(create_note_alliance("ab", mirror="none"))
     cluster.commit_transaction("a", INSERT_NOTE)
     cluster.stop_node("a")
-    database = list_storage_parts(cluster, "a")["database"]
-    backup = database.save_copy(tmp_path / "backup")
+    part = list_storage_parts(cluster, "a")[part_name]
+    copy = part.save_copy(tmp_path / "copy")
     execute_directly(cluster, ADD_COLUMN)
     cluster.start_node("a")
     cluster.stop_node("a")
-    database.restore_copy(backup)
+    part.restore_copy(copy)
+    return cluster
+
+
+def test_commands_keep_the_log_if_the_database_lacks_only_a_column_change(start_alliance, tmp_path):
+    cluster = restore_part_before_column_change(start_alliance, tmp_path, "database")
 
     for verb in ("resynchronize", "uninstall"):
         with pytest.raises(DejimaError, match=r"has every commit.* other columns in table note"):
@@ -63,15 +68,7 @@ def test_commands_keep_the_log_if_the_database_lacks_only_a_column_change(start_
 
 
 def test_peer_names_its_old_log_instead_of_its_newer_columns(start_alliance, tmp_path):
-    cluster = start_alliance(create_note_alliance("ab", mirror="none"))
-    cluster.commit_transaction("a", INSERT_NOTE)
-    cluster.stop_node("a")
-    log = list_storage_parts(cluster, "a")["log"]
-    old_log = log.save_copy(tmp_path / "log")
-    execute_directly(cluster, ADD_COLUMN)
-    cluster.start_node("a")
-    cluster.stop_node("a")
-    log.restore_copy(old_log)
+    cluster = restore_part_before_column_change(start_alliance, tmp_path, "log")
 
     with pytest.raises(DejimaError, match="a later start of this peer than its log"):
         cluster.start_node("a")
