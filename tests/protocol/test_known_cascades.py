@@ -2,15 +2,11 @@
 
 import pytest
 
-from dejima.protocol.messages import Delta, Stage
+from dejima.protocol.messages import Delta
 from dejima.transactions import Status
 from tests.protocol import test_joins as joins
 from tests.protocol.test_amendments import AUDIT_TRIGGER, CAP, create_scenario, define_peer, run_write
 from tests.protocol.test_side_effects import OTHER_UPDATE, define_trigger
-
-TRIP_COUNT = 600
-INSERT_TRIPS = f"""INSERT INTO trip
-WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s LIMIT {TRIP_COUNT}) SELECT n, 0 FROM s;"""
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a subquery is not evaluated again")
@@ -57,21 +53,13 @@ def test_member_without_a_common_group_does_not_learn_the_origin():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="each batch of copied rows is a commit")
-def test_direct_reader_sees_no_partial_copy_during_a_join():
-    scenario, row_counts = joins.create_scenario(a=INSERT_TRIPS, b=""), set()
-    scenario.cluster.network.observers.append(
-        lambda _: row_counts.add(len(joins.list_trip_ids(scenario, "b")))
-    )
-
-    joins.share_trips(scenario, a={}, b={})
-    scenario.wait_until(lambda: joins.get_record(scenario, "b").stage is Stage.STARTED)
-
-    assert row_counts == {0, TRIP_COUNT}
+def test_direct_reader_sees_no_partial_copy_during_a_large_join():
+    assert joins.observe_row_counts(5000) == {0, 5000}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copied rows stay as private rows")
 def test_canceled_join_leaves_no_rows_at_the_joiner():
-    scenario = joins.create_scenario(a=INSERT_TRIPS, b="")
+    scenario = joins.create_scenario(a=joins.INSERT_TRIPS.format(600), b="")
     original_files = {name: scenario.nodes[name].database.storage.files for name in "ab"}
     joins.share_trips(scenario, a={}, b={})
     scenario.wait_until(lambda: joins.list_trip_ids(scenario, "b"))
