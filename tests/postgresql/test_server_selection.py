@@ -19,8 +19,6 @@ from tests.support.clusters import run_command, wait_until
 
 SCHEMA = "CREATE TABLE item (id int PRIMARY KEY)"
 
-pytestmark = pytest.mark.xfail(strict=True, reason="each connection selects its own server")
-
 
 class Server:
     def __init__(self, directory, port):

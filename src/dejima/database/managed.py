@@ -24,6 +24,7 @@ from dejima.database.interface import (
 )
 from dejima.database.large_steps import capture_step, run_large_step
 from dejima.database.migration_sources import has_sources
+from dejima.database.postgresql.pinned_url import PinnedUrl
 from dejima.database.refusals import StepError
 from dejima.database.table_images import (
     TableImage,
@@ -95,6 +96,13 @@ class ManagedDatabase:
     def has_current_schema(self) -> bool:
         """Return whether a standby's rules were compiled for the schema that the database has now."""
         return cast(_SupportsTakeover, self.adapter).has_current_schema()
+
+    def pin_url(self, url: str) -> str:
+        """Restrict a PostgreSQL `url` to the server of the last adapter, with the commits applied so far."""
+        if not url or get_dialect(url) == "sqlite":
+            return url
+        server = cast("PostgresqlDatabase", self.adapter).store.url.server
+        return PinnedUrl.from_server(url, server, self.position)
 
     def take_over(self) -> Self:
         """Like `open_handle`, but keep an adapter that a standby has opened, unless it is outdated."""
@@ -216,7 +224,7 @@ class ManagedDatabase:
 
         try:
             image = waiting.run_in_thread(
-                partial(partition_images.create_image, self.url, adapter.schema.tables)
+                partial(partition_images.create_image, self.pin_url(self.url), adapter.schema.tables)
             )
         except StorageError:
             return None
@@ -231,7 +239,7 @@ class ManagedDatabase:
         if not (names := self._list_managed_tables() & read_unlogged_tables(self) if self.url else set()):
             return None
         try:
-            image = waiting.run_in_thread(partial(create_image, self.url, self.adapter, names))
+            image = waiting.run_in_thread(partial(create_image, self.pin_url(self.url), self.adapter, names))
         except (DejimaError, OSError) as error:
             self.close()
             self._open_without_shares()
@@ -268,7 +276,7 @@ class ManagedDatabase:
                 return ""
             from dejima.database.postgresql.reservation import reserve_tables
 
-            reserve = partial(reserve_tables, self.url, config, job.table_oids, job.script)
+            reserve = partial(reserve_tables, self.pin_url(self.url), config, job.table_oids, job.script)
             self._reservation = waiting.run_in_thread(reserve)
         except DejimaError as error:
             return str(error)
@@ -355,7 +363,7 @@ class ManagedDatabase:
 
     def _apply_image(self, commit: Commit, position: int, now: float) -> None:
         self.close()
-        install_image(self.url, commit.table_image)
+        install_image(self.pin_url(self.url), commit.table_image)
         self.open_handle()
         self.schema_position = position
         self.apply_commits([commit], position, now)

@@ -25,24 +25,24 @@ logger = logging.getLogger(__name__)
 
 async def probe_database(url: str) -> bool:
     """Return whether a writable PostgreSQL server accepts a new connection at `url`."""
-    from dejima.database.postgresql.connection import Connection
+    from dejima.database.postgresql.connection import probe_server
 
     try:
-        await asyncio.to_thread(lambda: Connection(url).close())
+        await asyncio.to_thread(probe_server, url)
     except StorageError:
         return False
     return True
 
 
-async def watch_server_replies(url: str, database: ManagedDatabase) -> None:
+async def watch_server_replies(database: ManagedDatabase) -> None:
     """Set the store's problem if the server neither replies nor accepts a connection. A reply clears it."""
     while True:
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         store = cast("PostgresqlDatabase", database.adapter).store
         send_time = store.connection.send_time
-        if store.problem or time.monotonic() < send_time + MAX_SILENCE_SECONDS or await probe_database(url):
+        if store.problem or time.monotonic() < send_time + MAX_SILENCE_SECONDS:
             continue
-        if send_time == store.connection.send_time:
+        if not await probe_database(store.url) and send_time == store.connection.send_time:
             store.problem = "the database server does not answer"
             logger.warning("database_problem", extra={"cause": store.problem})
 

@@ -129,7 +129,7 @@ async def start_peer(
     service = create_service(launch, peer, managed_database, driver, storage.history)
     resources.callback(asyncio.create_task(service.watch_database()).cancel)
     if get_dialect(launch.database_url) == "postgres":
-        replies = watch_server_replies(launch.database_url, managed_database)
+        replies = watch_server_replies(managed_database)
         resources.callback(asyncio.create_task(replies).cancel)
     sweeps = run_sweeps(launch, driver, recovery.clock.read_time, service.is_ready)
     resources.callback(asyncio.create_task(sweeps).cancel)

@@ -279,6 +279,8 @@ class PeerStorage:
         for listener in self.open_listeners:
             listener()
         url = self._launch.database_url
+        if self._is_database_known:
+            url = self.managed_database.pin_url(url)
         if self._ends_other_writers:
             from dejima.database.postgresql.connection import Connection
             from dejima.database.postgresql.takeover import end_other_writers

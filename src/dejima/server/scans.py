@@ -88,9 +88,8 @@ class ChildScanRunner:
             return scan
         names = [(share.group, share.table) for share in self._database.config.shares]
         views = {name: self.describe_shared_table(*name) for name in names}
-        return self._start_job(
-            partial(_run_on_snapshot, self._database_url, views, datalog_shares, self.get_catalog(), job)
-        )
+        url = self._database.pin_url(self._database_url)
+        return self._start_job(partial(_run_on_snapshot, url, views, datalog_shares, self.get_catalog(), job))
 
     def get_catalog(self) -> Catalog:
         return self._database.adapter.get_catalog()
@@ -103,7 +102,8 @@ class ChildScanRunner:
     ) -> Scan[MigrationVerdict]:
         from dejima.database.migration import check_migration
 
-        scan = self._start_job(partial(check_migration, self._database_url, alliance, config, views))
+        url = self._database.pin_url(self._database_url)
+        scan = self._start_job(partial(check_migration, url, alliance, config, views))
         if config.migration_sql and get_dialect(self._database_url) == "postgres":
             self._abort_sessions_later(scan)
         return scan

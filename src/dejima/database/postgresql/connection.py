@@ -3,7 +3,7 @@
 import re
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from itertools import count
 from typing import Any
 
@@ -17,6 +17,8 @@ from dejima.changes import Row
 from dejima.database import waiting
 from dejima.database.postgresql.errors import INDETERMINATE_DATATYPE, ServerError
 from dejima.database.postgresql.input_limit import InputLimit, OversizedRowError
+from dejima.database.postgresql.pinned_url import PinnedUrl, ServerIdentity
+from dejima.database.postgresql.queries import COMMITS_TABLE
 from dejima.database.postgresql.values import (
     ARRAY_OIDS,
     TEXT_OID,
@@ -26,7 +28,7 @@ from dejima.database.postgresql.values import (
     get_decoder,
 )
 from dejima.database.refusals import MAX_RESULT_BYTES, StepError, build_result_limit_error
-from dejima.errors import DatabaseUnavailableError
+from dejima.errors import DatabaseUnavailableError, StorageError
 from dejima.sql.text import quote_text
 
 Session = psycopg.Connection[Any]
@@ -62,6 +64,11 @@ _SESSION_SETTINGS = {
     "tcp_keepalives_interval": "1",
     "tcp_keepalives_count": "5",
 }
+_TIMELINE_SQL = "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)"
+_POSITION_SQL = f"SELECT coalesce(max(position), 0) FROM {COMMITS_TABLE}"
+_PROBE_INTERVAL_SECONDS = 5.0
+"""A round trip looks for a failover after each such interval."""
+_PROBE_TIMEOUT_SECONDS = 3.0
 _MAX_COMMAND_COUNT = 2048
 _BYTEA_OID = psycopg.postgres.types["bytea"].oid
 _WAIT_INTERVAL_SECONDS = 0.02
@@ -103,14 +110,54 @@ def build_settings_call(settings: Mapping[str, str], *, is_local: bool = False) 
     return build_call(f"SELECT {', '.join(changes)}")
 
 
+class _NoReplyError(DatabaseUnavailableError):
+    """Unlike a refused login, it suggests that the server hangs."""
+
+
+class _OtherServerError(DatabaseUnavailableError):
+    """The address of a `PinnedUrl` leads to another server."""
+
+
+def _check_probe_timeout(elapsed_seconds: float) -> None:
+    if elapsed_seconds > _PROBE_TIMEOUT_SECONDS:
+        raise _NoReplyError(f"the server has not answered for {_PROBE_TIMEOUT_SECONDS:g} s")
+
+
+def probe_server(url: str) -> ServerIdentity:
+    """Return the server that answers at `url`, or raise `StorageError`. It never waits indefinitely."""
+    with closing(Connection(url, on_wait=_check_probe_timeout)) as connection:
+        return connection.server
+
+
+def _is_server_replaced(url: str, server: ServerIdentity) -> bool:
+    """Return whether `url` leads to another server, and `server` hangs or has lost its address."""
+    try:
+        if probe_server(url) == server:
+            return False
+    except StorageError:
+        return False
+    try:
+        probe_server(PinnedUrl.from_server(url, server))
+    except StorageError as error:
+        return isinstance(error, _NoReplyError | _OtherServerError)
+    return False
+
+
 class Connection:
     """A failed command raises `ServerError`, and a lost connection `DatabaseUnavailableError`.
 
     Except in `open_session`, it waits only through `dejima.database.waiting`.
     """
 
-    def __init__(self, url: str, settings: Mapping[str, str] | None = None) -> None:
+    def __init__(
+        self,
+        url: str,
+        settings: Mapping[str, str] | None = None,
+        on_wait: Callable[[float], None] = lambda elapsed_seconds: None,
+    ) -> None:
         parameters: dict[str, Any] = _CONNECTION_DEFAULTS | conninfo_to_dict(url, client_encoding="UTF8")
+        if isinstance(url, PinnedUrl):
+            parameters.update(host=url.server.host, hostaddr=url.server.hostaddr, port=url.server.port)
         options: dict[str, Any] = {
             "autocommit": True,
             "prepare_threshold": None,
@@ -118,6 +165,8 @@ class Connection:
         }
         try:
             self._session: Session = waiting.run_in_thread(lambda: psycopg.connect(**options, **parameters))
+        except psycopg.errors.ConnectionTimeout as error:
+            raise _NoReplyError(str(error)) from None
         except psycopg.OperationalError as error:
             raise DatabaseUnavailableError(str(error)) from None
         self.libpq = self._session.pgconn
@@ -126,10 +175,10 @@ class Connection:
         self.backend_pid = self.libpq.backend_pid
         self.queue: list[Call] = []
         """Calls that precede the next executed one. Their results are discarded."""
-        self.on_wait: Callable[[float], None] = lambda elapsed_seconds: None
+        self.on_wait = on_wait
         """Called periodically during a round trip, with its duration so far."""
         self.round_trip_count = 0
-        self.send_time = self._cancel_time = 0.0
+        self.send_time = self._cancel_time = self._probe_time = 0.0
         self.settings: dict[str, str] = {}
         self._commands: dict[tuple[str, tuple[int, ...]], Command] = {}
         self._command_numbers = count()
@@ -140,7 +189,31 @@ class Connection:
         self._queued_error: ServerError | None = None
         if self.libpq.server_version >= 17_00_00:
             self.queue.append(build_call("SET transaction_timeout = 0"))
-        self.change_settings({**_SESSION_SETTINGS, **(settings or {})})
+        self._url, info = str(url), self._session.info
+        self.server = ServerIdentity(info.host, info.hostaddr, self.libpq.port.decode())
+        with ExitStack() as cleanup:
+            cleanup.callback(self.close)
+            self.change_settings({**_SESSION_SETTINGS, **(settings or {})})
+            with suppress(ServerError):  # As during recovery.
+                self.server = self.server._replace(timeline=self._fetch_text(_TIMELINE_SQL))
+            if isinstance(url, PinnedUrl):
+                self._check_server(url)
+            cleanup.pop_all()
+
+    def _check_server(self, url: PinnedUrl) -> None:
+        if url.server.timeline not in ("", timeline := self.server.timeline):
+            raise _OtherServerError(f"another server has replaced the peer's: {timeline=}")
+        try:
+            position = url.min_position and int(self._fetch_text(_POSITION_SQL))
+        except ServerError as error:
+            raise DatabaseUnavailableError(f"the peer's position is unreadable: {error}") from None
+        if position < url.min_position:
+            raise DatabaseUnavailableError(f"the database has another history: {position=}")
+
+    def _fetch_text(self, sql: str) -> str:
+        command = Command(b"", decoders=[(0, get_decoder(TEXT_OID))], sql=sql.encode())
+        [(text,)], _ = self.execute_command(command)
+        return str(text)
 
     @contextmanager
     def open_session(self) -> Iterator[Session]:
@@ -354,11 +427,21 @@ class Connection:
             raise OversizedRowError
         if waiting.wait_for_socket(self.libpq.socket, _WAIT_INTERVAL_SECONDS, needs_write=needs_write):
             self.libpq.consume_input()
+        elif self._detect_failover():
+            raise psycopg.OperationalError("the server does not answer, and another one accepts writes")
         elif self._cancel_time > self.send_time:
             self.cancel_command()
         self.on_wait(time.monotonic() - self.send_time)
         if self._limit is not None:
             self._limit = InputLimit(self._limit.max_message_bytes)
+
+    def _detect_failover(self) -> bool:
+        """TCP timeouts miss a server whose processes hang, because its kernel still answers."""
+        if time.monotonic() < max(self.send_time, self._probe_time) + _PROBE_INTERVAL_SECONDS:
+            return False
+        is_replaced = _is_server_replaced(self._url, self.server)
+        self._probe_time = time.monotonic()
+        return is_replaced
 
     def _discard_results(self, remaining_sync_count: int = 0) -> None:
         while self._unread_sync_count > remaining_sync_count:

@@ -24,6 +24,7 @@ from dejima.database.postgresql.blockers import BlockerRemover, LockClassifier
 from dejima.database.postgresql.capture import Capture
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.errors import ServerError, translate_error
+from dejima.database.postgresql.pinned_url import PinnedUrl
 from dejima.database.postgresql.pool import MAX_CONNECTION_COUNT, RunnerPool
 from dejima.database.postgresql.prerequisites import list_server_errors
 from dejima.database.postgresql.requests import RequestRunner
@@ -65,6 +66,7 @@ class PostgresqlDatabase(Engine):
             store = PostgresqlStore(url, connection, schema.tables)
         else:
             schema, store = attachment.schema, AttachedStore(attachment, connection)
+        url = store.url
         self._url, self._alliance, self.schema, self.store = url, alliance, schema, store
         view_sql = "\n".join(share.view or "" for share in config.shares)
         self.pool = RunnerPool(url, schema, self.store, settings.max_changed_rows, view_sql, attachment)
@@ -358,7 +360,7 @@ def _read_schema(connection: Connection, config: PeerConfig) -> MemberSchema:
 def _install_schema(url: str, connection: Connection, config: PeerConfig) -> MemberSchema:
     installation.lock_database(connection)
     with connection.open_session() as session:
-        installation.create_schema(session, url, config)
+        installation.create_schema(session, PinnedUrl.from_server(url, connection.server), config)
         schema = MemberSchema(session, config)
         session.execute("SET session_replication_role = origin")  # Tests the privilege before installing.
         if config.is_serving and not config.keeps_managed_tables:

@@ -25,6 +25,7 @@ from dejima.database.postgresql.indexes import INDEX_TABLE
 from dejima.database.postgresql.installation import lock_database
 from dejima.database.postgresql.key_filter import KeyFilter
 from dejima.database.postgresql.notifications import SEND_SQL, list_send_statements
+from dejima.database.postgresql.pinned_url import PinnedUrl
 from dejima.database.postgresql.prepared import DELETE_MARKER_SQL, PreparedTransactions
 from dejima.database.postgresql.queries import COMMITS_TABLE, OWN_SCHEMA, RESULTS_TABLE
 from dejima.database.postgresql.replay import ROW_COUNT_MISMATCH, Replayer
@@ -126,10 +127,11 @@ class PostgresqlStore:
         """The position that is being applied."""
         self.reservation: Connection | None = None
         """Has the open transaction in which the next migration is applied. See `reserve_tables`."""
-        self._url = url
+        self.url = PinnedUrl.from_server(url, connection.server)
+        """All other connections must open this URL. The peer restarts if the writer has to leave it."""
         self._tables = tables
         self._expiry = RowExpiry()
-        self._statistics = StatisticsRefresher(url)
+        self._statistics = StatisticsRefresher(self.url)
         self.load_state()
 
     def load_state(self) -> None:
@@ -309,7 +311,7 @@ class PostgresqlStore:
         """Return whether the connection is read-only, although a new one would accept writes."""
         with suppress(StorageError):
             if _is_read_only(self.connection):
-                with closing(Connection(self._url)) as connection:
+                with closing(Connection(str(self.url))) as connection:
                     return not _is_read_only(connection)
         return False
 
@@ -339,7 +341,10 @@ class PostgresqlStore:
     def _reconnect(self, next_state: _StoredState) -> _StoredState | None:
         """Return None if the server lacks the last timeline, which can begin without a commit."""
         self.connection.close()
-        connection = Connection(self._url, self.connection.settings)
+        try:
+            connection = Connection(self.url, self.connection.settings)
+        except DatabaseUnavailableError:
+            connection = Connection(str(self.url), self.connection.settings)
         with ExitStack() as cleanup:
             cleanup.callback(connection.close)
             lock_database(connection)
@@ -359,7 +364,8 @@ class PostgresqlStore:
         self.problem = problem
 
     def _read_state(self, connection: Connection) -> _StoredState:
-        return _StoredState(*connection.fetch_rows(_STATE_SQL)[0])
+        state = _StoredState(*connection.fetch_rows(_STATE_SQL)[0])
+        return state._replace(identity=f"{connection.server} {state.identity}")
 
     def sync_commits(self) -> None:
         """A synchronous commit that writes a row also flushes the log records of all earlier commits."""
@@ -427,7 +433,7 @@ class AttachedStore(PostgresqlStore):
             return True
         self.connection.close()
         with suppress(StorageError):
-            self.connection = Connection(self._url, self.connection.settings)
+            self.connection = Connection(self.url, self.connection.settings)
             self._begin_session()
             return True
         return False

@@ -97,7 +97,7 @@ class Responder:
         elif request.ranges is None:
             # The members are acquired one by one, so the first reply does not wait for the scanner to start.
             if request.sequence > 1:
-                await scanner.connect_database(self._launch.database_url)
+                await scanner.connect_database(self._database.pin_url(self._launch.database_url))
         elif (view := self._find_view(sender, request)) is None:
             return VerifyState.MISMATCHED
         else:

@@ -1,0 +1,29 @@
+"""A database URL that admits only one of the servers that it may lead to."""
+
+from typing import NamedTuple, Self
+
+
+class ServerIdentity(NamedTuple):
+    """It outlasts a restart of the server, but not a failover."""
+
+    host: str
+    hostaddr: str
+    port: str
+    timeline: str = ""
+    """PostgreSQL's own, which tells a promoted replica from its source behind one proxy. Empty if unknown."""
+
+
+class PinnedUrl(str):
+    """`Connection` opens it only at `server`, and only if the peer's commits there reach `min_position`.
+
+    Its text is the configured URL. Pickling keeps the restriction, and `str` removes it.
+    """
+
+    server: ServerIdentity
+    min_position: int
+
+    @classmethod
+    def from_server(cls, url: str, server: ServerIdentity, min_position: int = 0) -> Self:
+        pinned_url = cls(url)
+        pinned_url.server, pinned_url.min_position = server, min_position
+        return pinned_url
