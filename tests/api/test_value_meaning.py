@@ -1,7 +1,7 @@
 """Values and portals behave at a SQLite member as at a PostgreSQL member, which runs the same tests."""
 
 import math
-from datetime import UTC, datetime, time
+from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
 from urllib.parse import urlsplit
 from uuid import UUID
@@ -9,6 +9,7 @@ from uuid import UUID
 import psycopg
 import pytest
 
+from dejima.client import Client
 from tests.api.test_typed_values import DIRECTORY, run_program
 from tests.support.alliances import create_item_alliance
 
@@ -20,6 +21,12 @@ SCHEMA = """CREATE TABLE entry (id INTEGER PRIMARY KEY, quantity INTEGER, price 
 CREATE VIEW summary AS SELECT sum(cents) AS cents, sum(quantity) AS quantity, count(*) > 1 AS has_many
     FROM entry;
 CREATE VIEW doubled AS SELECT id, 2 * quantity + 1 AS total FROM entry;
+CREATE TABLE driver (id UUID PRIMARY KEY, count INTEGER);
+CREATE TABLE license (id INTEGER PRIMARY KEY, driver_id UUID REFERENCES driver);
+CREATE TABLE slot (room INTEGER, starts_at TIME, count INTEGER, PRIMARY KEY (room, starts_at));
+CREATE TABLE booking (id INTEGER PRIMARY KEY, room INTEGER, starts_at TIME,
+    FOREIGN KEY (room, starts_at) REFERENCES slot);
+CREATE TABLE holiday (id INTEGER PRIMARY KEY, day DATE);
 CREATE TABLE receipt (id {} PRIMARY KEY, amount INTEGER);"""
 
 
@@ -41,7 +48,8 @@ def url(request, cluster):
 @pytest.fixture
 def connection(url):
     with psycopg.connect(url, autocommit=True) as connection:
-        connection.execute("DELETE FROM entry")
+        for table in ("entry", "license", "driver", "booking", "slot", "holiday"):
+            connection.execute(f"DELETE FROM {table}")
         yield connection
 
 
@@ -272,3 +280,187 @@ def test_comparison_by_value_locks_the_rows_that_it_reads(url, connection, colum
         assert holder.execute(f"SELECT id FROM entry WHERE {column} = %s FOR UPDATE", [value]).rowcount == 1
         with pytest.raises(psycopg.errors.LockNotAvailable):
             connection.execute("SELECT id FROM entry WHERE id = 1 FOR UPDATE NOWAIT")
+
+
+@pytest.mark.xfail(strict=True, reason="open bug")
+@pytest.mark.parametrize("url", ["a"], indirect=True)  # xfail
+def test_uuid_has_one_spelling_in_parent_and_child(connection):
+    connection.execute(f"INSERT INTO driver (id) VALUES ('{str(KEY).upper()}')")
+    connection.execute("INSERT INTO driver (id) VALUES (%s)", [OTHER_KEY])
+    for row in enumerate([KEY, OTHER_KEY]):
+        connection.execute("INSERT INTO entry (id, device) VALUES (%s, %s)", row)
+        connection.execute("INSERT INTO license VALUES (%s, %s)", row)
+    assert select_ids(connection, "device IN (SELECT id FROM driver)") == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, reason="open bug")
+@pytest.mark.parametrize("url", ["a"], indirect=True)  # xfail
+@pytest.mark.parametrize("source", [f"('{KEY.hex}')", f"(CAST(upper('{KEY}') AS {{}})) RETURNING id"])
+def test_uuid_has_the_spelling_of_an_uncommitted_parent(cluster, url, connection, source):
+    type_name = "TEXT" if url == cluster.manifest.peers["a"].sql_url else "UUID"
+    with connection.transaction():
+        connection.execute(f"INSERT INTO driver (id) VALUES {source.format(type_name)}")
+        connection.execute("INSERT INTO license VALUES (1, %s)", [KEY])
+        assert connection.execute("UPDATE driver SET count = 1 WHERE %s = id", [KEY]).rowcount == 1
+
+
+@pytest.mark.xfail(strict=True, reason="open bug")
+@pytest.mark.parametrize("url", ["a"], indirect=True)  # xfail
+@pytest.mark.parametrize("text", [str(KEY).upper(), str(KEY).capitalize(), f"{{{KEY.hex}}}"])
+def test_upsert_finds_a_uuid_key(connection, text):
+    connection.execute(f"INSERT INTO driver VALUES ('{text}', 0), ('{OTHER_KEY}', 0)")
+    sql = "INSERT INTO driver VALUES (%s, 0), (%s, 0) ON CONFLICT (id) DO UPDATE SET count = 1"
+    connection.execute(sql, [KEY, OTHER_KEY])
+    assert sorted(connection.execute("SELECT * FROM driver")) == [(KEY, 1), (OTHER_KEY, 1)]
+    assert connection.execute("DELETE FROM driver WHERE id = %s", [KEY]).rowcount == 1
+
+
+@pytest.mark.xfail(strict=True, reason="open bug")
+@pytest.mark.parametrize("url", ["a"], indirect=True)  # xfail
+@pytest.mark.parametrize("begin_sql", ["SELECT 1", "BEGIN"])
+@pytest.mark.parametrize("values", [("09:30", time(9, 30)), (time(9, 30), "09:30:00.000")])
+def test_upsert_finds_a_time_key(connection, values, begin_sql):
+    connection.execute(begin_sql)
+    for value in values:
+        sql = "INSERT INTO slot VALUES (1, %s, 0) ON CONFLICT (room, starts_at) DO UPDATE SET count = 1"
+        connection.execute(sql, [value])
+    connection.execute("INSERT INTO booking VALUES (1, 1, %s)", [values[1]])
+    assert connection.execute("SELECT count FROM slot").fetchall() == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, reason="open bug")
+@pytest.mark.parametrize("url", ["a"], indirect=True)
+def test_uuid_with_two_stored_spellings_is_not_stored_again(connection):
+    connection.execute(f"INSERT INTO driver (id) VALUES ('{KEY}'), ('{KEY.hex}')")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="one spelling"):
+        connection.execute("INSERT INTO license VALUES (1, %s)", [KEY])
+    connection.execute("INSERT INTO entry (id, device) VALUES (1, %s::text)", [KEY.hex])
+    assert connection.execute("DELETE FROM driver WHERE id = %s", [KEY]).rowcount == 2
+
+
+@pytest.mark.xfail(strict=True, reason="open bug")
+@pytest.mark.parametrize("url", ["a"], indirect=True)
+def test_ordered_uuid_range_needs_canonical_values(connection):
+    insert_late_upper_case_key(connection)
+    sql = "SELECT id FROM entry WHERE device >= %s ORDER BY device"
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match=r"entry\.device"):
+        connection.execute(sql, [KEY])
+    connection.execute("UPDATE entry SET device = lower(device)")
+    assert connection.execute(sql, [KEY]).fetchall() == [(100,)]
+
+
+@pytest.mark.xfail(strict=True, reason="open bug")
+@pytest.mark.parametrize("url", ["a"], indirect=True)
+def test_python_client_binds_a_uuid_by_value(cluster, url, connection):
+    connection.execute(f"INSERT INTO driver (id) VALUES ('{KEY.hex}')")
+    with Client(cluster.manifest.peers["a"].http_url, token=urlsplit(url).password) as client:
+        client.execute("INSERT INTO license VALUES (1, :id)", {"id": KEY})
+        client.execute("DELETE FROM license WHERE driver_id NOT IN (:ids)", {"ids": [KEY]})
+    assert connection.execute("SELECT driver_id FROM license").fetchall() == [(KEY,)]
+
+
+@pytest.mark.xfail(strict=True, reason="open bug")
+@pytest.mark.parametrize("url", ["a"], indirect=True)  # xfail
+def test_uuid_in_a_common_table_expression_finds_its_row(connection):
+    insert_late_upper_case_key(connection)
+    sql = "WITH input AS (SELECT %s AS device) SELECT id FROM entry JOIN input USING (device)"
+    assert connection.execute(sql, [KEY]).fetchall() == [(100,)]
+
+
+@pytest.mark.xfail(strict=True, reason="open bug")
+@pytest.mark.parametrize("url", ["a"], indirect=True)  # xfail
+@pytest.mark.parametrize(("column", "value"), [("device", KEY), ("starts_at", time(9, 30))])
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "CASE {} WHEN %(value)s THEN true END",
+        "CASE %(value)s WHEN {} THEN true END",
+        "nullif({}, %(value)s) IS NULL",
+        "(id, {}) IN (VALUES (100, %(value)s))",
+        "(id, {}) IN (VALUES (100, %(value)s), (101, %(value)s), (102, NULL))",
+        "{} IN (VALUES (%(value)s))",
+    ],
+)
+def test_indirect_comparison_is_by_value(connection, condition, column, value):
+    insert_late_upper_case_key(connection)
+    connection.execute(
+        "UPDATE entry SET starts_at = '08:00'; UPDATE entry SET starts_at = '09:30' WHERE id = 100"
+    )
+    sql = f"SELECT id FROM entry WHERE {condition.format(column)}"
+    assert connection.execute(sql, {"value": value}).fetchall() == [(100,)]
+
+
+@pytest.mark.xfail(strict=True, reason="open bug")
+@pytest.mark.parametrize("url", ["a"], indirect=True)
+@pytest.mark.parametrize(
+    ("condition", "parameters"),
+    [
+        ("day + %t < %s", [timedelta(days=30), date(2027, 1, 10)]),
+        ("date(day, %b) IS NULL", [timedelta(days=30)]),
+        ("day + %s < %s", [30, date(2027, 1, 10)]),
+        ("day + 30 < '2027-01-10'", []),
+        ("%s - day < 1", [date(2027, 2, 1)]),
+        ("day > %s - 1", [date(2027, 2, 1)]),
+        ("day > '2027-02-01'::date - 1", []),
+        ("day > CURRENT_DATE + 100000", []),
+        ("day > date('2027-02-01') - 1", []),
+        ("(SELECT max(day) FROM holiday) + 30 < day", []),
+    ],
+)
+def test_arithmetic_on_date_text_is_refused(connection, condition, parameters):
+    connection.execute("INSERT INTO holiday VALUES (1, '2027-01-09')")
+    for verb in ("SELECT id", "DELETE"):
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match=r"datetime\("):
+            connection.execute(f"{verb} FROM holiday WHERE {condition}", parameters)
+    assert connection.execute("SELECT id FROM holiday").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("url", ["a"], indirect=True)
+def test_arithmetic_on_numeric_timestamps_is_accepted(connection):
+    connection.execute("INSERT INTO entry (id, local_at, created_at) VALUES (1, 1000, '1970-01-01 00:01:00')")
+    with connection.transaction():
+        connection.execute("UPDATE entry SET local_at = local_at + %s WHERE local_at - 1 = 999", [60])
+    assert select_ids(connection, "local_at - unixepoch(created_at) = 1000") == [1]
+    assert select_ids(connection, "strftime('%%Y', created_at) - 1 = %s", 1969) == [1]
+
+
+@pytest.mark.xfail(strict=True, reason="open bug")
+@pytest.mark.parametrize("url", ["a"], indirect=True)  # xfail
+@pytest.mark.parametrize(
+    ("expression", "parameters"),
+    [
+        ("cents / CAST(%s::INTEGER AS NUMERIC)", [100]),
+        ("cents / CAST(quantity AS NUMERIC)", []),
+        ("CAST(cents AS DECIMAL(10, 2))/100", []),
+        ("2 * CAST(cents AS NUMERIC) / (quantity + 100) + quantity / 101", []),
+        ("cents / nullif(CAST(quantity AS NUMERIC), 0)", []),
+        ("(SELECT total / 100 FROM (SELECT sum(CAST(cents AS NUMERIC)) AS total FROM entry) AS totals)", []),
+    ],
+)
+def test_division_with_a_numeric_cast_keeps_its_fraction(connection, expression, parameters):
+    connection.execute("INSERT INTO entry (id, quantity, cents) VALUES (1, 100, 1250)")
+    sql = f"UPDATE entry SET weight = {expression} RETURNING weight"
+    assert connection.execute(sql, parameters).fetchone() == (12.5,)
+
+
+@pytest.mark.xfail(strict=True, reason="open bug")
+@pytest.mark.parametrize("url", ["a"], indirect=True)
+def test_unixepoch_divides_as_an_integer(connection):
+    connection.execute("INSERT INTO entry (id, local_at) VALUES (1, '1970-01-01 01:30:00')")
+    sql = "SELECT unixepoch(local_at) / %s, unixepoch(local_at, 'subsec') / %s FROM entry"
+    assert connection.execute(sql, ["3600", "3600"]).fetchone() == (1, 1.5)
+    assert select_ids(connection, "unixepoch(local_at) < %s", "5400.5") == [1]
+
+
+@pytest.mark.xfail(strict=True, reason="open bug")
+@pytest.mark.parametrize("url", ["a"], indirect=True)  # xfail
+def test_block_becomes_read_only_after_a_statement(connection):
+    connection.execute("BEGIN; INSERT INTO entry (id) VALUES (1)")
+    connection.execute("SET TRANSACTION READ ONLY; SAVEPOINT start")
+    assert select_ids(connection, "true") == [1]
+    with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
+        connection.execute("DELETE FROM entry")
+    with pytest.raises(psycopg.errors.ActiveSqlTransaction):
+        connection.execute("ROLLBACK TO start; SET TRANSACTION READ WRITE")
+    connection.execute("ROLLBACK TO start; COMMIT")
+    assert select_ids(connection, "true") == [1]
