@@ -19,9 +19,7 @@ took 0.55 ms and one by integer 0.34 ms, or 0.34 and 0.29 ms if prepared (median
 **Second fix.** `column = $1` and IN lists missed a UUID in another format beyond the sample. They now list all eight spellings,
 which keeps the index and row locks. Each UUID takes eight key locks, so a list of over 128 locks its table.
 
-**Open.** Other comparisons, such as `>` and `$1 = column`, and statements with over 1,000 UUIDs still rely on the sample, and so
-does a value in mixed case. The port writes none, but a literal, HTTP or a direct connection can. A collation there would make
-each page of a keyset pagination scan its table, and disagree with its `ORDER BY`.
+**Replaced.** The sample [gave one UUID two spellings](bug-uuid-and-time-keys.md), and is gone.
 
 **Test.** `tests/api/test_value_meaning.py::test_time_compares_by_value`, `test_uuid_compares_by_value`,
-`test_equality_finds_a_uuid_beyond_the_sample`, and the expected failure `test_other_comparison_finds_a_uuid_beyond_the_sample`
+`test_equality_finds_a_uuid_beyond_the_sample`, and `test_other_comparison_finds_a_uuid_beyond_the_sample`

@@ -9,7 +9,7 @@ from uuid import UUID
 import psycopg
 import pytest
 
-from dejima.client import Client
+from dejima.client import Client, Statement
 from tests.api.test_typed_values import DIRECTORY, run_program
 from tests.support.alliances import create_item_alliance
 
@@ -26,6 +26,7 @@ CREATE TABLE license (id INTEGER PRIMARY KEY, driver_id UUID REFERENCES driver);
 CREATE TABLE slot (room INTEGER, starts_at TIME, count INTEGER, PRIMARY KEY (room, starts_at));
 CREATE TABLE booking (id INTEGER PRIMARY KEY, room INTEGER, starts_at TIME,
     FOREIGN KEY (room, starts_at) REFERENCES slot);
+CREATE TABLE visit (id INTEGER PRIMARY KEY, driver_id UUID);
 CREATE TABLE holiday (id INTEGER PRIMARY KEY, day DATE);
 CREATE TABLE receipt (id {} PRIMARY KEY, amount INTEGER);"""
 
@@ -262,7 +263,6 @@ def test_equality_finds_a_uuid_beyond_the_sample(connection):
     assert select_ids(connection, f"device = '{OTHER_KEY}'::uuid") == [100]
 
 
-@pytest.mark.xfail(strict=True, reason="only the first 32 values determine the format of a UUID column")
 @pytest.mark.parametrize("url", ["a"], indirect=True)
 @pytest.mark.parametrize("condition", ["device >= %s", "%s = device"])
 def test_other_comparison_finds_a_uuid_beyond_the_sample(connection, condition):
@@ -282,8 +282,6 @@ def test_comparison_by_value_locks_the_rows_that_it_reads(url, connection, colum
             connection.execute("SELECT id FROM entry WHERE id = 1 FOR UPDATE NOWAIT")
 
 
-@pytest.mark.xfail(strict=True, reason="open bug")
-@pytest.mark.parametrize("url", ["a"], indirect=True)  # xfail
 def test_uuid_has_one_spelling_in_parent_and_child(connection):
     connection.execute(f"INSERT INTO driver (id) VALUES ('{str(KEY).upper()}')")
     connection.execute("INSERT INTO driver (id) VALUES (%s)", [OTHER_KEY])
@@ -293,8 +291,6 @@ def test_uuid_has_one_spelling_in_parent_and_child(connection):
     assert select_ids(connection, "device IN (SELECT id FROM driver)") == [0, 1]
 
 
-@pytest.mark.xfail(strict=True, reason="open bug")
-@pytest.mark.parametrize("url", ["a"], indirect=True)  # xfail
 @pytest.mark.parametrize("source", [f"('{KEY.hex}')", f"(CAST(upper('{KEY}') AS {{}})) RETURNING id"])
 def test_uuid_has_the_spelling_of_an_uncommitted_parent(cluster, url, connection, source):
     type_name = "TEXT" if url == cluster.manifest.peers["a"].sql_url else "UUID"
@@ -304,8 +300,6 @@ def test_uuid_has_the_spelling_of_an_uncommitted_parent(cluster, url, connection
         assert connection.execute("UPDATE driver SET count = 1 WHERE %s = id", [KEY]).rowcount == 1
 
 
-@pytest.mark.xfail(strict=True, reason="open bug")
-@pytest.mark.parametrize("url", ["a"], indirect=True)  # xfail
 @pytest.mark.parametrize("text", [str(KEY).upper(), str(KEY).capitalize(), f"{{{KEY.hex}}}"])
 def test_upsert_finds_a_uuid_key(connection, text):
     connection.execute(f"INSERT INTO driver VALUES ('{text}', 0), ('{OTHER_KEY}', 0)")
@@ -315,8 +309,6 @@ def test_upsert_finds_a_uuid_key(connection, text):
     assert connection.execute("DELETE FROM driver WHERE id = %s", [KEY]).rowcount == 1
 
 
-@pytest.mark.xfail(strict=True, reason="open bug")
-@pytest.mark.parametrize("url", ["a"], indirect=True)  # xfail
 @pytest.mark.parametrize("begin_sql", ["SELECT 1", "BEGIN"])
 @pytest.mark.parametrize("values", [("09:30", time(9, 30)), (time(9, 30), "09:30:00.000")])
 def test_upsert_finds_a_time_key(connection, values, begin_sql):
@@ -328,7 +320,6 @@ def test_upsert_finds_a_time_key(connection, values, begin_sql):
     assert connection.execute("SELECT count FROM slot").fetchall() == [(1,)]
 
 
-@pytest.mark.xfail(strict=True, reason="open bug")
 @pytest.mark.parametrize("url", ["a"], indirect=True)
 def test_uuid_with_two_stored_spellings_is_not_stored_again(connection):
     connection.execute(f"INSERT INTO driver (id) VALUES ('{KEY}'), ('{KEY.hex}')")
@@ -338,7 +329,6 @@ def test_uuid_with_two_stored_spellings_is_not_stored_again(connection):
     assert connection.execute("DELETE FROM driver WHERE id = %s", [KEY]).rowcount == 2
 
 
-@pytest.mark.xfail(strict=True, reason="open bug")
 @pytest.mark.parametrize("url", ["a"], indirect=True)
 def test_ordered_uuid_range_needs_canonical_values(connection):
     insert_late_upper_case_key(connection)
@@ -349,26 +339,44 @@ def test_ordered_uuid_range_needs_canonical_values(connection):
     assert connection.execute(sql, [KEY]).fetchall() == [(100,)]
 
 
-@pytest.mark.xfail(strict=True, reason="open bug")
 @pytest.mark.parametrize("url", ["a"], indirect=True)
 def test_python_client_binds_a_uuid_by_value(cluster, url, connection):
     connection.execute(f"INSERT INTO driver (id) VALUES ('{KEY.hex}')")
     with Client(cluster.manifest.peers["a"].http_url, token=urlsplit(url).password) as client:
-        client.execute("INSERT INTO license VALUES (1, :id)", {"id": KEY})
-        client.execute("DELETE FROM license WHERE driver_id NOT IN (:ids)", {"ids": [KEY]})
+        client.execute_transaction([Statement("INSERT INTO license VALUES (1, :id)", {"id": KEY})])
+        client.execute_transaction(
+            [Statement("DELETE FROM license WHERE driver_id NOT IN (:ids)", {"ids": [KEY]})]
+        )
     assert connection.execute("SELECT driver_id FROM license").fetchall() == [(KEY,)]
 
 
-@pytest.mark.xfail(strict=True, reason="open bug")
-@pytest.mark.parametrize("url", ["a"], indirect=True)  # xfail
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a time is spelled before its transaction has locks"
+)
+@pytest.mark.parametrize("url", ["a"], indirect=True)
+def test_concurrent_upserts_store_a_new_time_key_once(url, connection):
+    sql = "INSERT INTO slot VALUES (1, %s, 0) ON CONFLICT DO NOTHING"
+    with psycopg.connect(url) as other:
+        other.execute(sql, ["09:30"])
+        connection.execute(sql, [time(9, 30)])
+    assert connection.execute("SELECT count(*) FROM slot").fetchone() == (1,)
+
+
+def test_spelling_of_a_key_does_not_hide_a_uuid_in_another_table(connection):
+    connection.execute(f"INSERT INTO driver (id) VALUES ('{KEY.hex}')")
+    connection.execute(f"INSERT INTO visit VALUES (1, '{KEY}')")
+    sql = "WITH input AS (SELECT %s AS driver_id) SELECT id FROM visit JOIN input USING (driver_id)"
+    assert connection.execute(sql, [KEY]).fetchall() == [(1,)]
+    sql = "INSERT INTO license SELECT id, %(key)s FROM visit WHERE %(key)s = driver_id"
+    assert connection.execute(sql, {"key": KEY}).rowcount == 1
+
+
 def test_uuid_in_a_common_table_expression_finds_its_row(connection):
     insert_late_upper_case_key(connection)
     sql = "WITH input AS (SELECT %s AS device) SELECT id FROM entry JOIN input USING (device)"
     assert connection.execute(sql, [KEY]).fetchall() == [(100,)]
 
 
-@pytest.mark.xfail(strict=True, reason="open bug")
-@pytest.mark.parametrize("url", ["a"], indirect=True)  # xfail
 @pytest.mark.parametrize(("column", "value"), [("device", KEY), ("starts_at", time(9, 30))])
 @pytest.mark.parametrize(
     "condition",
@@ -378,6 +386,7 @@ def test_uuid_in_a_common_table_expression_finds_its_row(connection):
         "nullif({}, %(value)s) IS NULL",
         "(id, {}) IN (VALUES (100, %(value)s))",
         "(id, {}) IN (VALUES (100, %(value)s), (101, %(value)s), (102, NULL))",
+        "(id, {}) IN ((100, %(value)s), (101, %(value)s))",
         "{} IN (VALUES (%(value)s))",
     ],
 )
@@ -390,7 +399,6 @@ def test_indirect_comparison_is_by_value(connection, condition, column, value):
     assert connection.execute(sql, {"value": value}).fetchall() == [(100,)]
 
 
-@pytest.mark.xfail(strict=True, reason="open bug")
 @pytest.mark.parametrize("url", ["a"], indirect=True)
 @pytest.mark.parametrize(
     ("condition", "parameters"),
@@ -424,8 +432,6 @@ def test_arithmetic_on_numeric_timestamps_is_accepted(connection):
     assert select_ids(connection, "strftime('%%Y', created_at) - 1 = %s", 1969) == [1]
 
 
-@pytest.mark.xfail(strict=True, reason="open bug")
-@pytest.mark.parametrize("url", ["a"], indirect=True)  # xfail
 @pytest.mark.parametrize(
     ("expression", "parameters"),
     [
@@ -443,7 +449,6 @@ def test_division_with_a_numeric_cast_keeps_its_fraction(connection, expression,
     assert connection.execute(sql, parameters).fetchone() == (12.5,)
 
 
-@pytest.mark.xfail(strict=True, reason="open bug")
 @pytest.mark.parametrize("url", ["a"], indirect=True)
 def test_unixepoch_divides_as_an_integer(connection):
     connection.execute("INSERT INTO entry (id, local_at) VALUES (1, '1970-01-01 01:30:00')")
@@ -452,8 +457,6 @@ def test_unixepoch_divides_as_an_integer(connection):
     assert select_ids(connection, "unixepoch(local_at) < %s", "5400.5") == [1]
 
 
-@pytest.mark.xfail(strict=True, reason="open bug")
-@pytest.mark.parametrize("url", ["a"], indirect=True)  # xfail
 def test_block_becomes_read_only_after_a_statement(connection):
     connection.execute("BEGIN; INSERT INTO entry (id) VALUES (1)")
     connection.execute("SET TRANSACTION READ ONLY; SAVEPOINT start")

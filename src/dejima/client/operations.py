@@ -51,7 +51,7 @@ UNPROCESSED_CODES = frozenset(
     )
 )
 """The refusals that precede the lookup of an idempotency key."""
-PARAMETER_TYPES = {Decimal: "decimal", datetime: "timestamp", date: "date"}
+PARAMETER_TYPES = {Decimal: "decimal", datetime: "timestamp", date: "date", uuid.UUID: "uuid"}
 LIST_TYPES = (list, tuple, set, frozenset)
 ERROR_TYPES_BY_STATUS: dict[str, type[errors.RefusedError]] = {
     "rejected": errors.RejectedError,

@@ -25,18 +25,31 @@ def rewrite_timestamp_comparisons(sql: str, collation: str = _COLLATION) -> str:
     spans, names = get_source_spans(tree), _find_timestamp_columns(tree, collation)
     offsets = []
     for node in tree.walk():
-        operands = [each for each in list_operands(node) if not isinstance(each, exp.Tuple)]
-        effective = operands[:1] if isinstance(node, exp.In) else operands
-        if (
-            any(each is node.this for each in operands)
-            and any(_is_timestamp(each, names, collation) for each in operands)
-            and not any(map(_has_collation, effective))
-        ):
-            offsets.append(spans[id(node.this if id(node.this) in spans else node.this.unnest())][1])
+        for operands in _list_comparisons(node):
+            effective = operands[:1] if isinstance(node, exp.In | exp.Anonymous) else operands
+            if any(_is_timestamp(each, names, collation) for each in operands) and not any(
+                map(_has_collation, effective)
+            ):
+                span = spans.get(id(operands[0])) or spans.get(id(operands[0].unnest()))
+                offsets += [span[1]] if span else []
     sql = spans.text
     for offset in sorted(offsets, reverse=True):
         sql = f"{sql[:offset]} COLLATE {collation} {sql[offset:]}"
     return sql
+
+
+def _list_comparisons(node: exp.Expr) -> list[list[exp.Expr]]:
+    """Return each group of scalar expressions that `node` compares, starting with the left operand."""
+    if isinstance(node, exp.Anonymous) and node.name.lower() == "nullif":
+        return [node.expressions]
+    operands = list_operands(node)
+    if not any(each is node.this for each in operands):
+        return []
+    others = [each for each in operands if each is not node.this]
+    if not isinstance(node.this, exp.Tuple):
+        return [[node.this, *(each for each in others if not isinstance(each, exp.Tuple))]]
+    rows = [row for each in others for row in _list_outputs(each)] if isinstance(node, exp.In) else []
+    return list(map(list, zip(node.this.expressions, *rows, strict=False)))
 
 
 def _has_collation(operand: exp.Expr) -> bool:

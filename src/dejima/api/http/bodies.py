@@ -3,7 +3,7 @@
 A value that JSON lacks is an object with one key: {"$bytes": base64}, or {"$float": "Infinity"},
 "-Infinity" or "NaN". A parameter may also be {"$integer": digits}, for clients whose numbers have 53 bits.
 An array in `IN (:name)` is a list of values. Any other array or object parameter is bound as its JSON text.
-`parameter_types` says which strings are decimals, dates or timestamps.
+`parameter_types` says which strings are decimals, dates, timestamps or UUIDs.
 """
 
 import json
@@ -30,7 +30,7 @@ T = TypeVar("T")
 TimeoutMilliseconds = Annotated[int, Meta(ge=1, le=limits.MAX_TIMEOUT_MS)]
 
 
-ParameterTypes = dict[str, Literal["decimal", "date", "timestamp"]]
+ParameterTypes = dict[str, Literal["decimal", "date", "timestamp", "uuid"]]
 """By name, the type of a parameter or of each of its elements."""
 
 

@@ -22,9 +22,8 @@ from dejima.api.http.responses import (
     format_head,
 )
 from dejima.api.monitor import TransactionMonitor
-from dejima.api.postgres.emulation.binding import bind_statement
+from dejima.api.postgres.emulation.binding import bind_statements
 from dejima.api.tokens import READ_ACCESS, WRITE_ACCESS
-from dejima.database.interface import Reader
 from dejima.transactions import Outcome, Refusal, Statement, StatementResult, Status
 
 OUTCOME_PREFIX = b"/v1/transactions/"
@@ -105,10 +104,6 @@ class Router:
     ) -> None:
         """Call `proceed` with the typed parameters in the form that their SQLite columns have."""
 
-        def bind_all(reader: Reader) -> Sequence[Statement]:
-            pairs = zip(statements, types, strict=True)
-            return [bind_statement(reader, each, names) if names else each for each, names in pairs]
-
         def handle_result(result: Sequence[Statement] | Refusal) -> None:
             if isinstance(result, Refusal):
                 connection.send_refusal(result)
@@ -116,7 +111,9 @@ class Router:
                 proceed(result)
 
         if any(types):
-            self._queries.submit_read(bind_all, handle_result)
+            self._queries.submit_read(
+                partial(bind_statements, statements=statements, types=types), handle_result
+            )
         else:
             proceed(statements)
 

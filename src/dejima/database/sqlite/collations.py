@@ -8,7 +8,7 @@ from functools import lru_cache, partial
 
 import apsw
 
-from dejima.database.uuid_formats import UUID_PATTERN
+from dejima.database.sqlite.spellings import UUID_PATTERN
 from dejima.sql.tokens import fold_name
 from dejima.values import COLLATIONS
 

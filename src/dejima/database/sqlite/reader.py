@@ -2,6 +2,8 @@
 
 import math
 import time
+from collections.abc import Iterator
+from contextlib import suppress
 from functools import cached_property, lru_cache
 from itertools import islice
 from typing import Any
@@ -17,6 +19,7 @@ from dejima.database.sqlite.access import InspectedStatement, Inspector
 from dejima.database.sqlite.client_state import ClientState
 from dejima.database.sqlite.connection import STATEMENT_ERRORS, open_connection, translate_error
 from dejima.database.sqlite.parameters import order_parameters
+from dejima.database.sqlite.spellings import ColumnName, get_spelling_tracker
 from dejima.database.sqlite.triggers import (
     VIEW_WRITE_FUNCTION,
     SharedViews,
@@ -24,10 +27,11 @@ from dejima.database.sqlite.triggers import (
     list_named_views,
 )
 from dejima.database.timestamp_formats import TimestampFormat, sample_format
-from dejima.database.uuid_formats import UuidFormat, sample_uuid_formats
 from dejima.sql.catalog import Catalog
 from dejima.sql.literals import LiteralLifter
 from dejima.sql.locking import remove_locking_clauses
+from dejima.sql.text import quote_name
+from dejima.sql.tokens import fold_name
 from dejima.transactions import RefusalError, Statement, StatementResult, Status
 
 _PROGRESS_INTERVAL_INSTRUCTIONS = 1000
@@ -46,7 +50,8 @@ class SqliteReader:
         self.arguments: ReaderArguments = (filename, peer, catalog, shared_views)
         """With these, another process can open an equal reader."""
         self._peer = peer
-        self._catalog = catalog
+        self.catalog = catalog
+        self.spelling_tracker = get_spelling_tracker(filename)
         self._undefined_views = dict(shared_views)
         self._deadline = math.inf
         self._is_canceled = False
@@ -75,7 +80,7 @@ class SqliteReader:
                 self._snapshot_cursor = self._connection.execute("SELECT count(*) FROM main.sqlite_schema")
             return int(self._connection.execute("PRAGMA main.data_version").get)
         except apsw.Error as error:
-            raise self._build_error(error) from None
+            raise self.build_error(error) from None
 
     def end_snapshot(self) -> None:
         cursor, self._snapshot_cursor = self._snapshot_cursor, None
@@ -138,9 +143,9 @@ class SqliteReader:
             code, message = "query_timeout", f"the query exceeds timeout_seconds={timeout_seconds:g}"
             if self._is_canceled:
                 code, message = "query_canceled", "the query was canceled"
-            raise self._build_error(StepError(code, message, status=Status.INVALID)) from None
+            raise self.build_error(StepError(code, message, status=Status.INVALID)) from None
         except (StepError, *STATEMENT_ERRORS) as error:
-            raise self._build_error(error) from None
+            raise self.build_error(error) from None
         finally:
             self._deadline = math.inf
             self._connection.limit(apsw.SQLITE_LIMIT_LENGTH, MAX_RESULT_BYTES)
@@ -154,34 +159,68 @@ class SqliteReader:
             self._refresh_schema()
             inspected = self._get_statement(remove_locking_clauses(sql, "sqlite"))
         except (StepError, *STATEMENT_ERRORS) as error:
-            raise self._build_error(error) from None
+            raise self.build_error(error) from None
         return StatementResult(inspected.columns, [], 0, inspected.column_types)
 
     def find_timestamp_format(self, table: str, column: str) -> TimestampFormat | None:
         """Return how `column` spells its timestamps, if that is known."""
         if (table, column) in self._timestamp_formats:
             return self._timestamp_formats[table, column]
-        start_time, definition = time.thread_time(), self._catalog.tables.get(table)
-        try:
-            found = sample_format(self._fetch_rows, table, column, definition)
-        except (StepError, *STATEMENT_ERRORS) as error:
-            raise self._build_error(error) from None
+        start_time, definition = time.thread_time(), self.catalog.tables.get(table)
+        found = sample_format(self.stream_rows, table, column, definition)
         if found and time.thread_time() - start_time > _MAX_REPEATED_SAMPLE_SECONDS:
             self._timestamp_formats[table, column] = found
         return found
 
-    def find_uuid_formats(self, table: str, column: str) -> set[UuidFormat]:
-        try:
-            return sample_uuid_formats(self._fetch_rows, table, column)
-        except (StepError, *STATEMENT_ERRORS) as error:
-            raise self._build_error(error) from None
+    def find_stored_texts(self, table: str, column: str, encoded_texts: str) -> list[str]:
+        """Return the values of `column` that equal an element of the JSON array `encoded_texts`."""
+        sql = "SELECT DISTINCT {1} COLLATE BINARY FROM {0} WHERE {1} IN (SELECT value FROM json_each(:texts))"
+        rows = self.stream_rows(sql.format(quote_name(table), quote_name(column)), texts=encoded_texts)
+        return [str(text) for (text,) in rows]
+
+    @cached_property
+    def typed_columns(self) -> dict[str | None, frozenset[ColumnName]]:
+        """By type name, the columns of managed tables that are not generated."""
+        columns: dict[str | None, set[ColumnName]] = {}
+        for table in self.catalog.tables.values():
+            types = self._read_column_types(table.name)
+            for column in table.columns:
+                if not column.is_generated:
+                    columns.setdefault(types.get(column.name), set()).add((table.name, column.name))
+        return {type_name: frozenset(each) for type_name, each in columns.items()}
+
+    @cached_property
+    def temporal_names(self) -> set[str]:
+        """The names of the columns that may be dates or times."""
+        return {
+            name
+            for table in (*self.catalog.tables, *self.catalog.views, *self.catalog.unmanaged_tables)
+            for name, type_name in self._read_column_types(table).items()
+            if type_name in (None, "date", "time", "timestamp", "timestamptz")
+        }
+
+    def list_read_tables(self, view: str) -> set[str]:
+        return set(map(fold_name, self._get_statement(f"SELECT * FROM {quote_name(view)}").read_tables))
+
+    def _read_column_types(self, table: str) -> dict[str, str | None]:
+        with suppress(StepError, apsw.SQLError):  # A client cannot read it either.
+            inspected = self._inspect_statement(f"SELECT * FROM {quote_name(table)}")
+            return dict(zip(map(fold_name, inspected.columns), inspected.column_types, strict=True))
+        return {}
 
     def get_views(self) -> dict[str, str]:
         """Return the query of each view."""
-        return self._catalog.views
+        return self.catalog.views
 
-    def _fetch_rows(self, sql: str) -> list[Any]:
-        return self._connection.execute(self._get_statement(sql).sql).fetchall()
+    def stream_rows(self, sql: str, **parameters: str) -> Iterator[Any]:
+        try:
+            yield from self._connection.execute(self._get_statement(sql).sql, parameters)
+        except (StepError, *STATEMENT_ERRORS) as error:
+            raise self.build_error(error) from None
+
+    def read_position(self) -> int:
+        """Return the position of the last applied commit."""
+        return self._connection.execute("SELECT max(position) FROM dejima_commits").get or 0
 
     def read_changes(
         self, after_position: int, limit: int, tables: frozenset[str] = frozenset()
@@ -192,7 +231,7 @@ class SqliteReader:
             batches = cursor.execute(sql, (after_position,))
             return list(islice(decode_batches(batches, after_position, self._feed_schemas, tables), limit))
         except (StepError, *STATEMENT_ERRORS) as error:
-            raise self._build_error(error) from None
+            raise self.build_error(error) from None
         finally:
             cursor.close(True)
 
@@ -201,9 +240,9 @@ class SqliteReader:
         encoded = self._connection.execute(
             "SELECT value FROM dejima_metadata WHERE name = ?", (FEED_SCHEMAS,)
         ).get
-        return list_schemas(encoded or b"", self._catalog.tables.values())
+        return list_schemas(encoded or b"", self.catalog.tables.values())
 
-    def _build_error(self, error: Exception) -> RefusalError:
+    def build_error(self, error: Exception) -> RefusalError:
         if not isinstance(error, StepError):
             error = translate_error(error, self._connection.filename, is_client_sql=True)
         if not isinstance(error, StepError):

@@ -5,24 +5,29 @@ the other types as text.
 """
 
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 from decimal import Decimal
 from functools import cache
-from itertools import chain
 from typing import TYPE_CHECKING, Any, NamedTuple, cast
 
 from msgspec import Struct
 
 from dejima.api.postgres.emulation.inference import Description, describe_statement
+from dejima.api.postgres.emulation.spellings import (
+    SPELLED_TYPES,
+    SPELLING_INFIX,
+    SpellingResolver,
+    UncommittedSpellings,
+)
 from dejima.api.postgres.emulation.type_resolver import DATETIME_RESULT, ParameterTypes, StoredColumn
 from dejima.config.model import ColumnType
 from dejima.database.interface import Reader
 from dejima.database.sqlite.collations import TIME_COLLATION, UUID_COLLATION
+from dejima.database.sqlite.spellings import ColumnName, get_canonical_text
 from dejima.database.timestamp_comparisons import rewrite_timestamp_comparisons
 from dejima.database.timestamp_formats import NATIVE_FORMAT, TimestampFormat
-from dejima.database.uuid_formats import UuidFormat, list_uuid_spellings
-from dejima.sql.tokens import Tokens, replace_parameters
+from dejima.sql.tokens import Tokens, replace_parameters, split_words
 from dejima.transactions import RefusalError, Statement, attach_original
 from dejima.values import InvalidValueError, canonicalize_value, get_collation_name
 
@@ -33,7 +38,7 @@ TEMPORAL_TYPES = ("date", "timestamp", "timestamptz")
 _COLLATION = get_collation_name(ColumnType.TIMESTAMP)
 _MAX_EXPANDED_UUID_COUNT = 1000
 """Per statement. Each of them becomes eight parameters."""
-_FIRST_SPELLING_PATTERN = re.compile(r":\w+_spelling_0")
+_FIRST_SPELLING_PATTERN = re.compile(rf":\w+{SPELLING_INFIX}0")
 _MIDNIGHT_SUFFIX = "T00:00:00+00:00"
 
 
@@ -56,22 +61,17 @@ class Use(NamedTuple):
     is_compared: bool = False
     needs_collation: bool = False
     """No spelling of a timestamp compares by value here."""
-    negation_collation: str | None = None
-    """For a UUID in a negated comparison, which must not select a row that the sample has missed."""
+    is_in_range: bool = False
     is_in_division: bool = False
-    uuid_formats: frozenset[UuidFormat] | None = None
-    """Those of the UUID columns that the parameter is used with, if there is such a column."""
+    columns: frozenset[ColumnName] = frozenset()
+    """Those in which the parameter is stored, or with which it is compared."""
     is_in_untyped_division: bool = False
     is_listed: bool = False
     is_in_equality: bool = False
 
     def get_collation(self, type_name: str) -> str | None:
         """Return the collation that a value of `type_name` needs here. No index serves it."""
-        if type_name == "uuid":
-            if self.is_compared and len(self.uuid_formats or ()) > 1:
-                return UUID_COLLATION
-            return self.negation_collation
-        if not self.needs_collation or type_name == "decimal":
+        if not self.needs_collation or type_name in ("decimal", "uuid"):
             return None
         return TIME_COLLATION if type_name == "time" else _COLLATION
 
@@ -79,11 +79,8 @@ class Use(NamedTuple):
         """Return what to bind for `value`, which has `type_name`."""
         if type_name == "integer":
             return float(value) if self.is_in_division and type(value) is int else value
-        if type(value) is not str or type_name == "time":
+        if type(value) is not str or type_name in SPELLED_TYPES:
             return value
-        if type_name == "uuid":
-            formats = list(self.uuid_formats or ())
-            return formats[0].format_value(value) if len(formats) == 1 else value
         if type_name == "decimal":
             if self.type_name in ("text", "varchar"):
                 return value
@@ -101,6 +98,15 @@ class Use(NamedTuple):
         return value
 
 
+class Binding(NamedTuple):
+    """What replaces one occurrence of a parameter."""
+
+    value: Any
+    collation: str | None = None
+    spellings: Collection[str] = ()
+    """If not empty, the occurrence becomes an IN list of these."""
+
+
 class ParameterBinder(Struct, frozen=True):
     description: Description
     uses: dict[str, list[Use]] = {}
@@ -108,29 +114,107 @@ class ParameterBinder(Struct, frozen=True):
     ambiguous_names: set[str] = set()
     """The parameters that have no type, and are compared with a value to which SQLite converts nothing."""
 
-    def lacks_uuid_formats(self) -> bool:
-        """Return whether a parameter is used with a UUID column that had no values."""
-        return any(use.uuid_formats == frozenset() for uses in self.uses.values() for use in uses)
+    def _bind_uuids(
+        self, statement: Statement, names: Collection[str], resolver: SpellingResolver
+    ) -> dict[tuple[str, Use], Binding]:
+        """A use with a column of another type, such as TEXT, keeps the text that the client sent."""
+        items = [
+            (name, use, get_canonical_text(statement.parameters[name]))
+            for name in names
+            for use in self.uses.get(name, ())
+            if use.type_name == "uuid" or not use.columns
+        ]
+        words = set(split_words(statement.sql, "sqlite"))
+        named_columns = resolver.list_columns("uuid", words)
+        is_sorted = not self.description.sort_types.isdisjoint(("uuid", None))
+        if is_sorted:
+            ranges = (use.columns or named_columns for _, use, _ in items if use.is_in_range)
+            resolver.check_order(frozenset[ColumnName]().union(*ranges))
+        stored = resolver.find_stored_uuids({value for _, use, value in items if not use.is_compared})
+        # USING ignores the collation of a derived table, so the statement's own tables select its spelling.
+        texts = {
+            stored.get(value, value) for _, use, value in items if use.needs_collation and not use.is_compared
+        }
+        derived = stored | (resolver.find_stored_spellings(texts, named_columns, "uuid") if texts else {})
+        bindings = {}
+        for name, use, value in items:
+            is_by_value = use.needs_collation and not (use.is_in_range and is_sorted)
+            candidates = resolver.list_candidates(value, use.columns or named_columns) if is_by_value else []
+            is_lookup = use.columns and (use.is_listed or use.is_in_equality)
+            if is_lookup and len(items) <= _MAX_EXPANDED_UUID_COUNT:
+                bindings[name, use] = Binding(value, spellings=candidates)
+            else:
+                text = (
+                    value
+                    if use.is_compared
+                    else (derived if use.needs_collation else stored).get(value, value)
+                )
+                bindings[name, use] = Binding(text, UUID_COLLATION if candidates else None)
+        return bindings
 
-    def convert_statement(self, statement: Statement, type_names: Mapping[str, str]) -> Statement:
-        """Return `statement` with its parameters of `type_names` converted for each of their uses."""
+    def _bind_time_keys(
+        self, statement: Statement, names: Collection[str], resolver: SpellingResolver
+    ) -> dict[tuple[str, Use], Binding]:
+        """A time that its key does not hold yet has the first spelling in `statement`."""
+        named_columns = resolver.list_columns("time", set(split_words(statement.sql, "sqlite")))
+        groups: dict[frozenset[ColumnName], list[tuple[str, Use, str]]] = {}
+        for name in names:
+            for use in self.uses.get(name, ()):
+                columns = named_columns if use.needs_collation else use.columns  # It is in a derived table.
+                if not use.is_compared and (keys := resolver.list_keys(columns, "time")):
+                    groups.setdefault(keys, []).append(
+                        (name, use, get_canonical_text(statement.parameters[name]))
+                    )
+        bindings = {}
+        for keys, items in groups.items():
+            texts = {statement.parameters[name] for name, _, _ in items}
+            stored = resolver.find_stored_spellings(texts, keys, "time")
+            for name, use, value in items:
+                bindings[name, use] = Binding(stored.setdefault(value, statement.parameters[name]))
+        return bindings
+
+    def resolve_spellings(
+        self,
+        reader: Reader,
+        statement: Statement,
+        type_names: Mapping[str, str],
+        uncommitted: UncommittedSpellings,
+    ) -> dict[tuple[str, Use], Binding]:
+        """Return the bindings that depend on the stored UUIDs and times, by parameter name and use."""
+        resolver = SpellingResolver(reader, uncommitted)
+        times, uuids = (
+            [
+                name
+                for name in type_names
+                if type_names[name] == kind and type(statement.parameters[name]) is str
+            ]
+            for kind in SPELLED_TYPES
+        )
+        bindings = self._bind_uuids(statement, uuids, resolver) if uuids else {}
+        return bindings | (self._bind_time_keys(statement, times, resolver) if times else {})
+
+    def convert_statement(
+        self, statement: Statement, type_names: Mapping[str, str], resolved: Mapping[tuple[str, Use], Binding]
+    ) -> Statement:
+        """Return `statement` with its parameters of `type_names` converted for each of their uses.
+
+        `resolved` is the result of `resolve_spellings`.
+        """
         parameters, texts = statement.parameters.copy(), dict[str, list[str]]()
         collations = set[str]()
-        uuid_count = sum(len(self.uses.get(name, ())) for name in type_names if type_names[name] == "uuid")
         for name, type_name in type_names.items():
-            uses = self.uses.get(name) or [Use()]
-            values = [use.convert_value(statement.parameters[name], type_name) for use in uses]
-            parameters[name] = values[0]
-            for index, (use, value) in enumerate(zip(uses, values, strict=True)):
-                own_name = name if repr(value) == repr(values[0]) else _get_use_name(name, index)
+            bindings = [
+                resolved.get((name, use))
+                or Binding(use.convert_value(parameters[name], type_name), use.get_collation(type_name))
+                for use in self.uses.get(name) or [Use()]
+            ]
+            parameters[name] = bindings[0].value
+            for index, (value, collation, spellings) in enumerate(bindings):
+                own_name = name if repr(value) == repr(bindings[0].value) else _get_use_name(name, index)
                 parameters[own_name] = value
-                collation = use.get_collation(type_name)
-                is_uuid_lookup = type_name == use.type_name == "uuid" and (
-                    use.is_listed or use.is_in_equality
-                )
-                if is_uuid_lookup and value and not collation and uuid_count <= _MAX_EXPANDED_UUID_COUNT:
-                    spellings = list_uuid_spellings(statement.parameters[name])
-                    names = [f"{name}_spelling_{number}" for number in range(len(spellings))]
+                if spellings:
+                    use, prefix = self.uses[name][index], _get_use_name(name, index) + SPELLING_INFIX
+                    names = [f"{prefix}{number}" for number in range(len(spellings))]
                     parameters.update(zip(names, spellings, strict=True))
                     text = ", ".join(f":{each}" for each in names)
                     texts.setdefault(name, []).append(text if use.is_listed else f"({text})")
@@ -146,7 +230,7 @@ class ParameterBinder(Struct, frozen=True):
             sql = replace_parameters(
                 sql, "sqlite", lambda name: next(remaining.get(name, iter(())), f":{name}")
             )
-            sql = _replace_list_equalities(sql) if uuid_count else sql
+            sql = _replace_list_equalities(sql) if resolved else sql
             for collation in sorted(collations):
                 sql = rewrite_timestamp_comparisons(sql, collation)
         return Statement(sql, parameters, statement.expected_row_count)
@@ -182,16 +266,10 @@ def create_binder(
     split_types = tuple((each, kind) for name, kind in parameter_types for each in use_names.get(name, ()))
     split = description if split_sql == sql else describe_statement(reader, split_sql, split_types)
     sqlite_reader = cast("SqliteReader", reader)
-    # The built-in collation is far faster, but the rewrite would also move the statement's own NOCASE.
-    negation_collation = UUID_COLLATION if "nocase" in sql.lower() else "nocase"
 
     @cache
     def find_format(column: StoredColumn) -> TimestampFormat | None:
         return NATIVE_FORMAT if column == DATETIME_RESULT else sqlite_reader.find_timestamp_format(*column)
-
-    @cache
-    def find_uuid_formats(column: StoredColumn) -> set[UuidFormat]:
-        return sqlite_reader.find_uuid_formats(*column) if column != DATETIME_RESULT else set()
 
     def describe_use(name: str, is_temporal: bool) -> Use:
         type_name, is_compared = split.parameter_types.get(name), name in split.compared_parameters
@@ -199,15 +277,14 @@ def create_binder(
         found = formats.pop() if len(formats) == 1 else None
         is_ordered = found is not None and (found.suffix != "Z" or found.min_fraction_digit_count > 0)
         needs_collation = is_compared or name in split.derived_parameters
-        uuid_columns = split.parameter_columns[name] if type_name == "uuid" else ()
         return Use(
             type_name,
             found,
             is_compared,
             needs_collation and not is_ordered and type_name != "date",
-            negation_collation if name in split.negated_parameters else None,
+            name in split.range_parameters,
             name in split.division_parameters,
-            frozenset(chain.from_iterable(map(find_uuid_formats, uuid_columns))) if uuid_columns else None,
+            frozenset(split.parameter_columns.get(name, ())) - {DATETIME_RESULT},
             name in split.untyped_division_parameters,
             name in split.listed_parameters,
             name in split.equality_parameters,
@@ -230,13 +307,29 @@ def create_binder(
     return ParameterBinder(description, uses, ambiguous_names - description.parameter_types.keys())
 
 
-def bind_statement(reader: Reader, statement: Statement, type_names: Mapping[str, str]) -> Statement:
+def bind_statements(
+    reader: Reader, statements: Sequence[Statement], types: Sequence[Mapping[str, str]]
+) -> Sequence[Statement]:
+    """Convert the `statements` of one transaction. Each has its parameters' type names in `types`."""
+    uncommitted, converted = UncommittedSpellings(), list[Statement]()
+    for statement, type_names in zip(statements, types, strict=True):
+        converted.append(
+            _bind_statement(reader, statement, type_names, uncommitted) if type_names else statement
+        )
+        uncommitted.record_statement(converted[-1])
+    return converted
+
+
+def _bind_statement(
+    reader: Reader, statement: Statement, type_names: Mapping[str, str], uncommitted: UncommittedSpellings
+) -> Statement:
     """Return `statement` with its parameters of `type_names` converted."""
     try:
         reader.describe_statement(statement.sql)
     except RefusalError:  # Its execution reports that.
         return statement
-    temporal_names = [name for name in type_names if type_names[name] != "decimal"]
+    temporal_names = [name for name in type_names if type_names[name] in TEMPORAL_TYPES]
     decimal_types = tuple((name, kind) for name, kind in type_names.items() if kind == "decimal")
     binder = create_binder(reader, statement.sql, temporal_names, decimal_types)
-    return attach_original(binder.convert_statement(statement, type_names), statement)
+    resolved = binder.resolve_spellings(reader, statement, type_names, uncommitted)
+    return attach_original(binder.convert_statement(statement, type_names, resolved), statement)

@@ -1,10 +1,10 @@
 """Runs COPY FROM STDIN as multi-row INSERT statements of the current transaction."""
 
 import asyncio
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
-from itertools import chain, islice
+from itertools import chain, cycle, islice
 from typing import Any
 
 from pygwire import messages
@@ -14,6 +14,7 @@ from dejima.api.postgres import errors
 from dejima.api.postgres.connection import SqlConnection
 from dejima.api.postgres.emulation.binding import TEMPORAL_TYPES, ParameterBinder, create_binder
 from dejima.api.postgres.emulation.copy_formats import CopyStatement, parse_copy_statement, parse_rows
+from dejima.api.postgres.emulation.spellings import SPELLED_TYPES
 from dejima.api.postgres.emulation.syntax import get_parameter_name
 from dejima.api.postgres.emulation.transaction import Execution, TransactionManager
 from dejima.api.postgres.emulation.values import CONVERTED_TYPES, OIDS_BY_NAME, decode_value, get_type_oid
@@ -34,20 +35,18 @@ async def receive_copy(
 ) -> tuple[int, Execution | None]:
     """Queue the insertions. Return the row count, and the last execution if there is a row."""
     statement = parse_copy_statement(sql)
-    describe = partial(_describe_columns, statement)
-    description: tuple[dict[str, int], ParameterBinder] = await transactions.wait_for_reply(
-        lambda reply: transactions.context.queries.submit_read(describe, reply)
-    )
-    column_oids, binder = description
+    column_oids = await transactions.call_reader(partial(_describe_columns, statement))
     columns = list(column_oids)
     format_code = int(statement.format == "binary")
     await connection.send_data(messages.CopyInResponse(format_code, [format_code] * len(columns)).to_wire())
     rows = _decode_rows(statement, await _receive_data(connection), list(column_oids.values()))
     row_count, execution = 0, None
+    type_names = [CONVERTED_TYPES.get(oid, "") for oid in column_oids.values()]
+    first_insert = _create_insert(statement.table, columns, [[None] * len(columns)])
+    binder = await transactions.call_reader(partial(create_binder, sql=first_insert.sql, temporal_names=()))
     while batch := list(islice(rows, max(1, VALUES_PER_INSERT // len(columns)))):
-        converted = [_convert_times(row, column_oids.values(), binder) for row in batch]
-        insert = attach_original(
-            *(_create_insert(statement.table, columns, each) for each in (converted, batch))
+        insert = await _convert_insert(
+            _create_insert(statement.table, columns, batch), type_names, binder, transactions
         )
         execution = Execution(insert, is_write=True, tag="INSERT 0")
         transactions.queue_execution(execution)
@@ -59,8 +58,8 @@ async def receive_copy(
     return row_count, execution
 
 
-def _describe_columns(statement: CopyStatement, reader: Reader) -> tuple[dict[str, int], ParameterBinder]:
-    """Return the type of each column of the data, which by default omits generated ones, and a binder."""
+def _describe_columns(statement: CopyStatement, reader: Reader) -> dict[str, int]:
+    """Return the type of each column of the data, which by default omits generated ones."""
     result = reader.describe_statement(f"SELECT {statement.columns} FROM {statement.table}")
     column_oids = {}
     for name, type_name in zip(result.columns, result.column_types, strict=True):
@@ -70,8 +69,7 @@ def _describe_columns(statement: CopyStatement, reader: Reader) -> tuple[dict[st
             column_oids[name] = get_type_oid(type_name or "text")
     if not column_oids:
         raise SqlError(errors.FEATURE_NOT_SUPPORTED, f"{statement.table} has no column that COPY can write")
-    insert = _create_insert(statement.table, list(column_oids), [[None] * len(column_oids)])
-    return column_oids, create_binder(reader, insert.sql, ())
+    return column_oids
 
 
 async def _receive_data(connection: SqlConnection) -> bytes:
@@ -106,13 +104,20 @@ def _decode_rows(statement: CopyStatement, data: bytes, oids: list[int]) -> Iter
         raise SqlError(error.sqlstate, f"COPY {statement.table}, row {row_number}: {error}") from None
 
 
-def _convert_times(row: list[Any], oids: Iterable[int], binder: ParameterBinder) -> list[Any]:
-    return [
-        uses[0].convert_value(value, type_name)
-        if (type_name := CONVERTED_TYPES.get(oid, "")) in (*TEMPORAL_TYPES, "uuid")
-        else value
-        for value, oid, uses in zip(row, oids, binder.uses.values(), strict=True)
-    ]
+async def _convert_insert(
+    insert: Statement, type_names: list[str], row_binder: ParameterBinder, transactions: TransactionManager
+) -> Statement:
+    """`type_names` and `row_binder` describe one row of `insert`."""
+    names = insert.parameters
+    binder = ParameterBinder(row_binder.description, dict(zip(names, cycle(row_binder.uses.values()))))
+    types = {
+        name: kind for name, kind in zip(names, cycle(type_names)) if kind in TEMPORAL_TYPES + SPELLED_TYPES
+    }
+    resolve = partial(
+        binder.resolve_spellings, statement=insert, type_names=types, uncommitted=transactions.spellings
+    )
+    resolved = await transactions.call_reader(resolve) if types else {}
+    return attach_original(binder.convert_statement(insert, types, resolved), insert)
 
 
 def _decode_field(field: bytes | None, oid: int, is_binary: bool) -> Any:

@@ -44,8 +44,10 @@ class Description(Struct, frozen=True):
     """Those without a type that are compared with a computed value."""
     derived_parameters: set[str] = set()
     """Those in a column of a derived table, whose uses are not followed."""
-    negated_parameters: set[str] = set()
-    """Those in a comparison of a WHERE clause that no index serves, such as `<>` or NOT IN."""
+    range_parameters: set[str] = set()
+    """Those in a comparison by order, such as `<` or BETWEEN."""
+    target_columns: dict[str, set[StoredColumn]] = {}
+    """By name, the columns in which a parameter is stored."""
     division_parameters: set[str] = set()
     """Those in a division of decimals."""
     untyped_division_parameters: set[str] = set()
@@ -54,14 +56,21 @@ class Description(Struct, frozen=True):
     """Those that are an element of an IN list."""
     equality_parameters: set[str] = set()
     """Those that are the right operand of a comparison with `=`."""
+    sort_types: set[str | None] = set()
+    """Of the terms of ORDER BY. None stands for an unknown type, such as that of a column number."""
     condition_indexes: list[int] = []
     """Of the result columns whose values are those of conditions."""
 
 
 def describe_statement(reader: Reader, sql: str, parameter_types: ParameterTypes = ()) -> Description:
     """The inference is cached by all that it uses of the schema, so no change of that outdates it."""
-    is_cached = len(sql) <= MAX_CACHED_SQL_LENGTH
-    columns, relations = _read_columns(reader, sql), dict[str, Relation]()
+    infer_types = _infer_types if len(sql) <= MAX_CACHED_SQL_LENGTH else _infer_types.__wrapped__
+    return infer_types(sql, _read_columns(reader, sql), list_relations(reader, sql), parameter_types)
+
+
+def list_relations(reader: Reader, sql: str) -> tuple[Relation, ...]:
+    """Return the tables and the views that determine the types in `sql`."""
+    is_cached, relations = len(sql) <= MAX_CACHED_SQL_LENGTH, dict[str, Relation]()
     views = cast("SqliteReader", reader).get_views()
     pending = list((_list_table_queries if is_cached else _list_table_queries.__wrapped__)(sql))
     while pending:
@@ -72,9 +81,7 @@ def describe_statement(reader: Reader, sql: str, parameter_types: ParameterTypes
                 view_sql = "" if all(declared for _, declared in own_columns) else views.get(name, "")
                 relations[name] = Relation(name, own_columns, view_sql)
                 pending += _list_table_queries(view_sql) if view_sql else ()
-    return (_infer_types if is_cached else _infer_types.__wrapped__)(
-        sql, columns, tuple(relations.values()), parameter_types
-    )
+    return tuple(relations.values())
 
 
 def find_nested_conditions(reader: Reader, sql: str) -> list[int]:
@@ -133,6 +140,8 @@ def _infer_types(
             if resolver.is_in_untyped_division(placeholder):
                 description.untyped_division_parameters.add(placeholder.name)
         description.condition_indexes.extend(resolver.list_condition_indexes(statement))
+        for term in statement.find_all(exp.Ordered):
+            description.sort_types.add(None if term.this.is_int else resolver.get_type(term.this))
         outputs = _get_outputs(statement)
         if len(outputs) == len(column_types):
             column_types = [
@@ -155,7 +164,8 @@ def _describe_parameter(placeholder: exp.Expr, resolver: TypeResolver, descripti
         description.parameter_types.setdefault(name, parameter_type)
     elif resolver.is_compared_untyped(placeholder):
         description.ambiguous_parameters.add(name)
-    description.parameter_columns.setdefault(name, set()).update(resolver.find_columns(placeholder))
+    columns = set(resolver.find_columns(placeholder))
+    description.parameter_columns.setdefault(name, set()).update(columns)
     if predicate := find_predicate(placeholder):
         description.compared_parameters.add(name)
         if (
@@ -166,19 +176,12 @@ def _describe_parameter(placeholder: exp.Expr, resolver: TypeResolver, descripti
             description.listed_parameters.add(name)
         elif isinstance(predicate, exp.EQ) and predicate.expression is placeholder:
             description.equality_parameters.add(name)
-        if _is_negated_filter(predicate):
-            description.negated_parameters.add(name)
+        if isinstance(predicate, exp.LT | exp.LTE | exp.GT | exp.GTE | exp.Between):
+            description.range_parameters.add(name)
+    elif columns:
+        description.target_columns.setdefault(name, set()).update(columns)
     elif not description.parameter_columns[name] and placeholder.find_ancestor(exp.CTE, exp.From, exp.Join):
         description.derived_parameters.add(name)
-
-
-def _is_negated_filter(node: exp.Expr) -> bool:
-    """Outside a WHERE clause, SQLite would also apply the collation of `node` to an enclosing expression."""
-    is_negated = isinstance(node, exp.NEQ | exp.NullSafeNEQ)
-    while isinstance(node.parent, exp.Paren | exp.Connector | exp.Not):
-        node = node.parent
-        is_negated |= isinstance(node, exp.Not)
-    return is_negated and isinstance(node.parent, exp.Where)
 
 
 def _get_outputs(statement: exp.Expr) -> list[exp.Expr]:

@@ -1,5 +1,6 @@
 """Prepared statements and portals."""
 
+import re
 from collections.abc import Iterator, Sequence
 from copy import copy
 from functools import lru_cache, partial
@@ -11,6 +12,7 @@ from pygwire import messages
 
 from dejima.api.postgres import errors
 from dejima.api.postgres.emulation import syntax, values
+from dejima.api.postgres.emulation.arithmetic import OPERATOR_PATTERN, may_need_rewrite, rewrite_arithmetic
 from dejima.api.postgres.emulation.binding import TEMPORAL_TYPES, ParameterBinder, create_binder
 from dejima.api.postgres.emulation.commands import parse_command
 from dejima.api.postgres.emulation.conditions import find_boolean_columns
@@ -20,9 +22,11 @@ from dejima.api.postgres.emulation.inference import (
     Description,
     find_nested_conditions,
 )
+from dejima.api.postgres.emulation.spellings import SPELLED_TYPES
 from dejima.api.postgres.emulation.transaction import Execution, TransactionManager
 from dejima.api.postgres.errors import SqlError
 from dejima.api.queries import QueryExecutor
+from dejima.database.sqlite.arithmetic import ARITHMETIC_REMEDY
 from dejima.transactions import Refusal, Statement, StatementResult, attach_original
 
 WRITE_TAGS = {
@@ -64,6 +68,7 @@ class PreparedStatement:
         self.sent_columns: tuple[list[str], list[str]] | None = None
         """The names and the types in the latest RowDescription. A driver may decode later results by it."""
         self._binder: ParameterBinder | None = None
+        self._rewritten_sql = ""
         self._untyped_indexes = frozenset(index for index, oid in enumerate(self.parameter_oids) if not oid)
 
     async def describe(self, transactions: TransactionManager) -> Description:
@@ -88,9 +93,19 @@ class PreparedStatement:
             temporal_names=self._find_temporal_names(),
             parameter_types=self._fractional_types,
         )
-        submit_read = transactions.context.queries.submit_read
-        binder: ParameterBinder = await transactions.wait_for_reply(lambda reply: submit_read(read, reply))
-        return binder
+        return await transactions.call_reader(read)
+
+    async def _rewrite_arithmetic(self, transactions: TransactionManager) -> str:
+        sql = self.translation.sql
+        if self.command or self.tag == "COPY" or not OPERATOR_PATTERN.search(re.sub(syntax.STRING, "0", sql)):
+            return sql
+        names = [
+            name for name, kind in self._find_converted_types().items() if kind in (*TEMPORAL_TYPES, "time")
+        ]
+        is_candidate = transactions.context.queries.read_inline(partial(may_need_rewrite, sql=sql))
+        if names or is_candidate:
+            return await transactions.call_reader(partial(rewrite_arithmetic, sql=sql, temporal_names=names))
+        return sql
 
     def _list_effective_oids(self) -> list[int]:
         """Return the type of each parameter after its cast."""
@@ -117,7 +132,7 @@ class PreparedStatement:
         if len(data) != len(self.parameter_oids):
             message = f"the statement has {len(self.parameter_oids)} parameters, but {len(data)} were given"
             raise SqlError(errors.PROTOCOL_VIOLATION, message)
-        if self._binder and (self._find_temporal_names() or self._binder.lacks_uuid_formats()):
+        if self._binder and self._find_temporal_names():
             binder = await self._fetch_binder(transactions)  # A column may have got its first values since.
             self._binder = structs.replace(self._binder, uses=binder.uses)
         elif self._untyped_indexes or self._find_converted_types():
@@ -128,14 +143,29 @@ class PreparedStatement:
             value = values.decode_value(data[index], oid, is_binary)
             if (cast := self.translation.casts.get(index)) and cast != (oid, ()):
                 value = cast.convert_value(value)
+            if value is not None and (cast.oid if cast else oid) == values.OIDS_BY_NAME["interval"]:
+                message = f"parameter ${index + 1} is an interval, which SQLite lacks: {ARITHMETIC_REMEDY}"
+                raise SqlError(
+                    errors.FEATURE_NOT_SUPPORTED, f"{message}; to store it, write ${index + 1}::text"
+                )
             parameters[syntax.get_parameter_name(index)] = value
         statement = Statement(self.translation.sql, parameters)
+        self._rewritten_sql = self._rewritten_sql or await self._rewrite_arithmetic(transactions)
+        rewritten = Statement(self._rewritten_sql, parameters.copy())
         if self._binder is None:
-            return statement
+            return attach_original(rewritten, statement)
         self._check_untyped_values(parameters, self._binder.ambiguous_names)
         self._check_untyped_divisions(parameters, self._binder.description.untyped_division_parameters)
         types = self._find_converted_types()
-        converted = self._binder.convert_statement(statement, types)
+        resolve = partial(
+            self._binder.resolve_spellings,
+            statement=statement,
+            type_names=types,
+            uncommitted=transactions.spellings,
+        )
+        has_spellings = any(kind in SPELLED_TYPES for kind in types.values())
+        resolved = await transactions.call_reader(resolve) if has_spellings else {}
+        converted = self._binder.convert_statement(rewritten, types, resolved)
         # A stored key's fingerprint has a decimal as it was bound, which depends only on the schema.
         parameters |= {name: converted.parameters[name] for name in types if types[name] == "decimal"}
         return attach_original(converted, statement)

@@ -19,10 +19,12 @@ from dejima.api import limits
 from dejima.api.context import ApiContext
 from dejima.api.postgres import errors
 from dejima.api.postgres.emulation.settings import TRANSACTION_MODES, Settings, SettingValues
+from dejima.api.postgres.emulation.spellings import UncommittedSpellings
 from dejima.api.postgres.emulation.syntax import Translation
 from dejima.api.postgres.errors import SqlError, check_limit, check_outcome, convert_refusal
 from dejima.api.postgres.tasks import InlineTask
 from dejima.api.snapshots import Snapshot
+from dejima.database.interface import Reader
 from dejima.protocol.interface import Captured
 from dejima.sql.tokens import split_words
 from dejima.transactions import (
@@ -97,6 +99,7 @@ class TransactionManager:
         self._initial_settings = self.settings.values
         self.status = TransactionStatus.IDLE
         self._queue: list[Execution] = []
+        self.spellings = UncommittedSpellings()
         self._savepoints: list[Savepoint] = []
         self._session_statement_count = 0
         self._write_results: list[StatementResult] = []
@@ -124,7 +127,8 @@ class TransactionManager:
         return self.settings.get_value(name)
 
     def set_parameter(self, name: str, value: str | None, *, is_local: bool) -> None:
-        if name.lower() in TRANSACTION_MODES and self._has_statements:
+        sets_read_only = name.lower() == "transaction_read_only" and (value or "").lower() in ("on", "true")
+        if name.lower() in TRANSACTION_MODES and self._has_statements and not sets_read_only:
             raise SqlError(errors.ACTIVE_SQL_TRANSACTION, "set transaction modes before the first statement")
         if name.lower() == "transaction_isolation" and self._savepoints:
             raise SqlError(errors.ACTIVE_SQL_TRANSACTION, "set the isolation level before any savepoint")
@@ -142,6 +146,8 @@ class TransactionManager:
         check_limit("statement_count", len(self._queue) + 1, limits.MAX_STATEMENT_COUNT)
         self._has_statements = True
         self._has_write |= execution.is_write
+        if execution.is_write:
+            self.spellings.record_statement(execution.statement)
         if not self._has_table_read and not self._has_write:
             self._has_table_read = "from" in split_words(execution.statement.sql, "sqlite")
         is_writable_block = self.status is not TransactionStatus.IDLE and self._may_write_later()
@@ -274,6 +280,10 @@ class TransactionManager:
             raise convert_refusal(result)
         return result
 
+    async def call_reader(self, read: Callable[[Reader], T]) -> T:
+        """Return the result of `read`, which runs on a worker thread."""
+        return await self.wait_for_reply(lambda reply: self.context.queries.submit_read(read, reply))
+
     def _is_read_only(self) -> bool:
         return not self._has_write_access or self.settings.get_mode("transaction_read_only") == "on"
 
@@ -308,6 +318,8 @@ class TransactionManager:
 
     def _set_result(self, execution: Execution, result: StatementResult) -> None:
         execution.result = result
+        if self._has_write:
+            self.spellings.record_result(result)
         if execution.tag != "SELECT":
             self._client_state[CHANGES_PARAMETER] = result.row_count
         if result.last_insert_rowid is not None:

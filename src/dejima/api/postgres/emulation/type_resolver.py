@@ -118,6 +118,8 @@ class TypeResolver:
             return self.get_type(node.this)
         if isinstance(node, exp.Count):
             return "bigint"
+        if self._widens_sums and _counts_whole_seconds(node):
+            return "bigint"
         if isinstance(node, exp.Anonymous) and node.name.lower() in FUNCTION_TYPES:
             return FUNCTION_TYPES[node.name.lower()]
         copy = exp.paren(node)
@@ -316,6 +318,16 @@ class TypeResolver:
         return self._resolve_reference(value) if isinstance(value, Reference) else self._resolve_value(value)
 
 
+def _counts_whole_seconds(node: exp.Expr) -> bool:
+    """Return whether `node` calls `unixepoch` without the modifier `subsec`."""
+    return (
+        isinstance(node, exp.Anonymous)
+        and node.name.lower() == "unixepoch"
+        and all(isinstance(each, exp.Literal) for each in node.expressions[1:])
+        and not any(each.is_string and "subsec" in each.name.lower() for each in node.expressions)
+    )
+
+
 def _find_division(node: exp.Expr) -> exp.Div | None:
     while isinstance(node.parent, TYPE_PRESERVING_NODES):
         node = node.parent
@@ -342,10 +354,14 @@ def _list_rows(node: exp.Expr) -> Iterator[exp.Expr]:
 
 def find_predicate(node: exp.Expr) -> exp.Expr | None:
     """Return the comparison that receives the value of `node`. An assignment is none."""
-    while isinstance(
-        node.parent, (*TYPE_PRESERVING_NODES, exp.Tuple, exp.If, exp.Case, exp.Select, exp.Subquery)
-    ):
-        node = node.parent
+    containers = (exp.Tuple, exp.Values, exp.If, exp.Case, exp.Select, exp.Subquery)
+    while isinstance(node.parent, (*TYPE_PRESERVING_NODES, *containers)):
+        is_first, node = node.arg_key == "this", node.parent
+        case = node.parent if isinstance(node, exp.If) and node.arg_key == "ifs" else node
+        if is_first and isinstance(case, exp.Case) and case.this:
+            return case
+        if isinstance(node, exp.Nullif) and not is_first:
+            return node
     parent = node.parent
     is_assignment = parent is not None and isinstance(parent.parent, exp.Update | exp.OnConflict)
     return parent if isinstance(parent, exp.Predicate) and not is_assignment else None

@@ -1,0 +1,34 @@
+# One UUID or time got two spellings
+
+**Found by.** Independent tester (a model), clients and connectors
+
+**Symptom.** At a SQLite member, one parameter was stored in upper case in a parent and in lower case in its empty child, so a
+deletion of orphans removed the child. An upsert duplicated a UUID or TIME key. A UUID in a common table expression, and a time in
+`CASE`, `nullif` or a row's IN list, missed their rows.
+
+**Cause.** A sample of 32 other values selected a UUID's spelling, per column. A time was stored as sent. Indexes compare text.
+
+**Fix.** A value keeps the spelling that the database has for that same value, a new UUID is canonical, and two spellings are
+refused. That includes what the open transaction has sent or read. One scan and then the change feed tell exactly which columns
+have non-canonical text. Only those need a search, a list of spellings or a collation. The Python client sends its UUIDs' type.
+
+| Rejected option | Why |
+|---|---|
+| Always bind the canonical text | A child misses an existing upper-case parent, and an upsert duplicates it. |
+| Refuse columns with non-canonical text | The empty child has none. For the whole database, one literal would stop every client. |
+| Rewrite stored values | The member's literals and text parameters would miss their rows. |
+
+**Cost.** Each execution with such a parameter takes a thread handoff. With 500,000 rows, the first lookup took 201 ms instead
+of 14 ms, and later ones about 1 ms. With a non-canonical value in an unindexed column of that size, an insert took 149 ms
+instead of 9 ms (one run on a busy machine). Keyset pagination over non-canonical UUIDs is refused.
+
+**Open.**
+
+- Two concurrent transactions can insert one new time key in two spellings. A canonical spelling of keys would separate them from
+  columns that have no foreign key, and one of all times would hide `09:30` from the literal that finds it today.
+- An incoming shared UUID is canonical, even if a private table has it in upper case. A foreign key rejects that row, but a plain
+  join misses it. Shared keys must be canonical, so no spelling suits both tables in general.
+- Unmanaged tables and generated columns are not in the feed. They are compared by value, but `=` and IN miss mixed case there.
+
+**Test.** `tests/api/test_value_meaning.py::test_uuid_has_one_spelling_in_parent_and_child` and the tests after it. Expected failures:
+`test_concurrent_upserts_store_a_new_time_key_once`, and `tests/database/test_known_storage.py::test_incoming_uuid_joins_an_upper_case_key`

@@ -1,0 +1,85 @@
+"""Rewrites the arithmetic that PostgreSQL clients generate, and to which SQLite gives another meaning."""
+
+import re
+from collections.abc import Collection
+from contextlib import suppress
+from functools import lru_cache
+from typing import TYPE_CHECKING, cast
+
+from dejima.api.postgres.emulation.inference import (
+    CACHED_STATEMENT_COUNT,
+    MAX_CACHED_SQL_LENGTH,
+    list_relations,
+)
+from dejima.api.postgres.emulation.type_resolver import Relation, TypeResolver
+from dejima.database.interface import Reader
+from dejima.database.sqlite.arithmetic import OPERAND_FUNCTION
+from dejima.sql.errors import StatementError
+from dejima.sql.expressions.source_text import get_source_spans
+from dejima.sql.parsing import parse_sql
+from dejima.sql.tokens import split_words
+from dejima.sql.tree import exp
+from dejima.sql.types import translate_calls
+
+if TYPE_CHECKING:
+    from dejima.database.sqlite.reader import SqliteReader
+
+OPERATOR_PATTERN = re.compile(r"[-+/%]|[\w\")]\s*\*(?!\s*from\b)\s*[\w\"(:]", re.IGNORECASE)
+_CLOCK_WORDS = {"current_date", "current_time", "current_timestamp", "date", "datetime", "time"}
+_NUMERIC_CAST_PATTERN = re.compile(r"\bas\s+(numeric|decimal)\b", re.IGNORECASE)
+_OPERATORS = (exp.Add, exp.Sub, exp.Mul, exp.Div, exp.Mod)
+_NUMBER_TYPES = ("smallint", "int", "integer", "bigint", "float", "decimal", "boolean")
+_OPERAND_SPANS = "operand_spans"
+
+
+def may_need_rewrite(reader: Reader, sql: str) -> bool:
+    """Return whether `sql` names a date or a time, or casts to NUMERIC. This is far faster than parsing."""
+    words = set(split_words(sql, "sqlite"))
+    names = cast("SqliteReader", reader).temporal_names
+    return bool(words & _CLOCK_WORDS or words & names or _NUMERIC_CAST_PATTERN.search(sql))
+
+
+def rewrite_arithmetic(reader: Reader, sql: str, temporal_names: Collection[str]) -> str:
+    """Return `sql` with a check of each operand that may be a date or a time, and with decimal divisions.
+
+    `temporal_names` are the parameters of those types. The check runs on each value, because a TIMESTAMP
+    column may hold numbers.
+    """
+    rewrite = _rewrite_operators if len(sql) <= MAX_CACHED_SQL_LENGTH else _rewrite_operators.__wrapped__
+    return rewrite(sql, list_relations(reader, sql), frozenset(temporal_names))
+
+
+@lru_cache(CACHED_STATEMENT_COUNT)
+def _rewrite_operators(sql: str, tables: tuple[Relation, ...], temporal_names: frozenset[str]) -> str:
+    with suppress(StatementError, RecursionError):
+        tree = parse_sql(sql, "sqlite", keeps_text=True)
+        spans = get_source_spans(tree)
+        for node in tree.find_all(*_OPERATORS):  # `translate_calls` copies nodes, with their `meta`.
+            node.meta[_OPERAND_SPANS] = spans.get(id(node.this)), spans.get(id(node.expression))
+        translate_calls(tree, "sqlite")
+        resolver, insertions = TypeResolver(tables), list[tuple[int, str]]()
+        has_numeric_cast = _NUMERIC_CAST_PATTERN.search(sql)
+        for node in tree.find_all(*_OPERATORS):
+            left_span, right_span = node.meta.get(_OPERAND_SPANS, (None, None))
+            for operand, span in ((node.this, left_span), (node.expression, right_span)):
+                if span and _may_be_temporal(operand, resolver, temporal_names):
+                    insertions += (span[0], f" {OPERAND_FUNCTION}("), (span[1], ")")
+            is_division = isinstance(node, exp.Div) and has_numeric_cast
+            if is_division and right_span and "decimal" in map(resolver.get_type, node.iter_expressions()):
+                # SQLite's cast to NUMERIC keeps an integer, whose division truncates.
+                insertions.append((right_span[0], "1.0 / "))
+        text = spans.text
+        for offset, inserted in sorted(
+            insertions, key=lambda each: (each[0], each[1][0] == " "), reverse=True
+        ):
+            text = text[:offset] + inserted + text[offset:]
+        return text if insertions else sql
+    return sql
+
+
+def _may_be_temporal(operand: exp.Expr, resolver: TypeResolver, temporal_names: frozenset[str]) -> bool:
+    if isinstance(operand.unnest(), _OPERATORS) or resolver.get_type(operand) in _NUMBER_TYPES:
+        return False
+    if isinstance(operand.unnest(), exp.Placeholder):
+        return operand.unnest().name in temporal_names
+    return True
