@@ -44,14 +44,14 @@ class Peer(PeerAssembly):
 
     def install_files(self, files: Files, recovered: RecoveredState) -> Procedure[None]:
         """Compile the rules that are in effect. Raise `ConfigurationError` if that fails."""
-        self._runner.on_partitions_changed = self.check_server
+        self._runner.on_partitions_changed = self.submit_server_check
         return self.reconfiguration.install_at_start(files, recovered.installed)
 
     def set_trial_concurrency(self, job_count: int) -> None:
         """Tell how many trial jobs the driver can run at once without slowing each other."""
         self._runner.concurrent_job_count = job_count
 
-    def check_server(self) -> None:
+    def submit_server_check(self) -> None:
         """Emit a `CheckServer` job, unless one is running."""
         if not (self._is_checking_server or self._runner.is_paused):
             self._is_checking_server = True

@@ -223,7 +223,7 @@ class RunningPeer:
             has_problem = bool(self._database.adapter.get_problem())
             refusal = self._create_refusal("database_unavailable", "cannot write to its database")
             self._peer.refuse_new_attempts(refusal if has_problem else None)
-            self._call_peer(self._peer.check_server)
+            self._call_peer(self._peer.submit_server_check)
             await asyncio.sleep(DATABASE_CHECK_SECONDS)
 
     async def verify_groups(self, groups: dict[str, Group]) -> list[TableReport]:
