@@ -17,6 +17,7 @@ from dejima.database.interface import Commit
 from dejima.database.managed import ManagedDatabase
 from dejima.database.migration import check_migration
 from dejima.database.migration_steps import NewMigration
+from dejima.database.postgresql import migration_recording  # noqa: F401  It must not copy patched limits.
 from dejima.sql.catalog import Column, Table
 from dejima.transactions import RefusalError
 

@@ -239,8 +239,6 @@ def test_reconfigure_keeps_its_timeout_at_a_promoted_standby_without_a_second_lo
     process = run_command("reconfigure", standby.directory, "--timeout=1")
 
     assert (process.returncode, "Not in effect yet" in process.stdout) == (3, True)
-    print(process.stdout)
-    assert 0, process.stdout
 
 
 @pytest.mark.parametrize("credential", ["token", "key", "member"])
