@@ -337,8 +337,9 @@ def test_directly_changed_indexes_survive_a_failover_and_block_no_migration(star
     assert cluster.query_database(find_primary(cluster, standbys), query) == [("retained",), ("reused",)]
 
 
+@pytest.mark.parametrize("restarts_all", [False, pytest.param(True, marks=pytest.mark.xfail)])
 def test_standby_replaces_a_primary_that_alone_cannot_reach_postgresql(
-    create_postgresql_database, start_alliance, request
+    create_postgresql_database, start_alliance, request, restarts_all
 ):
     url = create_postgresql_database()
     port = httpx.URL(url).port
@@ -347,14 +348,24 @@ def test_standby_replaces_a_primary_that_alone_cannot_reach_postgresql(
         cluster.kill_node(name)
     peer_file = cluster.directory / "peers/a/peer.toml"
     peer_text, proxies = peer_file.read_text(), {}
+
+    def start_behind_proxy(name):
+        address = proxies[name].addresses[name, "database"]
+        peer_file.write_text(peer_text.replace(f"127.0.0.1:{port}", address))
+        cluster.start_node(name, wait=False)
+
     for name in REPLICAS:
         proxies[name] = proxy = Proxy({(name, "database"): port})
         request.addfinalizer(proxy.close)
-        peer_file.write_text(peer_text.replace(f"127.0.0.1:{port}", proxy.addresses[name, "database"]))
-        cluster.start_node(name, wait=False)
+        start_behind_proxy(name)
     primary = wait_until_in_sync(cluster)
 
+    restarted_names = REPLICAS if restarts_all else ()
+    for stop_node, name in itertools.product((cluster.pause_node, cluster.kill_node), restarted_names):
+        stop_node(name)
     proxies[primary].close()
+    for name in restarted_names:
+        start_behind_proxy(name)
 
     successor = find_primary(cluster, [name for name in REPLICAS if name != primary])
     cluster.commit_when_available(successor, INCREMENT.format(1))
