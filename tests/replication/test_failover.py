@@ -337,7 +337,7 @@ def test_directly_changed_indexes_survive_a_failover_and_block_no_migration(star
     assert cluster.query_database(find_primary(cluster, standbys), query) == [("retained",), ("reused",)]
 
 
-@pytest.mark.parametrize("restarts_all", [False, pytest.param(True, marks=pytest.mark.xfail)])
+@pytest.mark.parametrize("restarts_all", [False, True])
 def test_standby_replaces_a_primary_that_alone_cannot_reach_postgresql(
     create_postgresql_database, start_alliance, request, restarts_all
 ):

@@ -110,7 +110,7 @@ class StandbyState(_Message):
     is_warm: bool = False
     """See `StandbyStore.is_warm`."""
     has_database: bool = False
-    """Set only in the reply to `Inspect`."""
+    """The SQLite file is intact, or PostgreSQL is reachable. Set only in the reply to `Inspect`."""
     is_database_reachable: bool = False
     """Set only in the reply to `ProbeDatabase`."""
     verified_epoch: int = 0

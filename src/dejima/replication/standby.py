@@ -18,6 +18,7 @@ from dejima.runtime.mirror_protocol import MirrorRequest, RequestChunk, RetainSe
 from dejima.runtime.mirror_server import MirrorServer
 from dejima.runtime.tls import TlsIdentity
 
+PROBE_INTERVAL_SECONDS = 1.0
 _DECODER = msgpack.Decoder(MirrorRequest | RequestChunk | messages.StandbyRequest | messages.UploadRequest)
 
 logger = logging.getLogger(__name__)
@@ -37,6 +38,7 @@ class StandbyServer(MirrorServer):
         self._store = store
         self._digests = digests
         self._probe_database = probe_database
+        self._is_database_reachable = True
         self._probe_task: asyncio.Task[None] | None = None
         self._upload_connection: Connection | None = None
         self._upload_task: asyncio.Task[None] | None = None
@@ -72,7 +74,18 @@ class StandbyServer(MirrorServer):
         )
 
     def inspect_state(self) -> messages.StandbyState:
-        return replace(self.describe_state(), has_database=self._store.has_database())
+        has_database = self._is_database_reachable and self._store.has_database()
+        return replace(self.describe_state(), has_database=has_database)
+
+    async def update_database_reachability(self) -> None:
+        self._is_database_reachable = await self._probe_database()
+
+    async def watch_database_reachability(self) -> None:
+        """Keep `inspect_state` current while an election may compare it. It is for PostgreSQL only."""
+        while True:
+            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+            if not (self.is_verified and self._is_database_reachable):
+                await self.update_database_reachability()
 
     def handle_database_failure(self, error: Exception) -> None:
         """Make the primary store the database again, and until then give way to other standbys."""

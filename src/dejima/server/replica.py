@@ -138,13 +138,16 @@ async def _run_standby(
             store, process.identity, process.failure, digests, partial(probe_database, launch.database_url)
         )
         server.primary_epoch = read_primary_epoch(process.data_directory)
+        if get_sqlite_path(launch.database_url) is None:
+            await server.update_database_reachability()
+            resources.callback(asyncio.create_task(server.watch_database_reachability()).cancel)
         loop = asyncio.get_running_loop()
         store.on_failure = lambda error: loop.call_soon_threadsafe(server.handle_database_failure, error)
         resources.callback(asyncio.create_task(run_standby_sweeps(launch)).cancel)
         resources.push_async_callback(server.wait_for_upload)
         resources.callback(server.close)
         resources.callback((await start_listener(server.create_connection, launch.listen_address)).close)
-        context = await start_standby_api(launch, resources)
+        context = await start_standby_api(_get_launch(process), resources)
 
         def load_credentials(new_launch: Launch) -> Activation:
             assert isinstance(new_launch, PeerLaunch)
