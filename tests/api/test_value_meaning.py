@@ -467,3 +467,13 @@ def test_block_becomes_read_only_after_a_statement(connection):
         connection.execute("ROLLBACK TO start; SET TRANSACTION READ WRITE")
     connection.execute("ROLLBACK TO start; COMMIT")
     assert select_ids(connection, "true") == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only managed tables' spellings are tracked")
+def test_equality_finds_a_mixed_case_uuid_in_an_unmanaged_table(start_alliance):
+    alliance = create_item_alliance("ab")
+    alliance.peers["a"]["exempt_tables"] = ["entry"]
+    alliance.schemas["a"] += f"""CREATE TABLE entry (id INTEGER PRIMARY KEY, device UUID);
+        INSERT INTO entry VALUES (1, '{str(KEY).upper()}'), (2, '{str(KEY).capitalize()}');"""
+    with psycopg.connect(start_alliance(alliance).manifest.peers["a"].sql_url, autocommit=True) as connection:
+        assert select_ids(connection, "device = %s", KEY) == [1, 2]

@@ -1,11 +1,14 @@
 """Known bugs of what a member's database stores: its change feed, erased values and timestamps."""
 
 from contextlib import closing
+from uuid import uuid4
 
 import pytest
+from psycopg.conninfo import make_conninfo
 
 from dejima.database.feed import MAX_FEED_ROW_COUNT
 from dejima.database.interface import Commit
+from dejima.database.postgresql.statistics import StatisticsRefresher
 from dejima.transactions import RefusalError
 from tests.database.members import Member, define_share
 from tests.database.test_feed_space import expire_all_rows, set_free_bytes
@@ -81,3 +84,18 @@ def test_incoming_uuid_joins_an_upper_case_key(sqlite_url):
         member.apply_trial(member.run_incoming(("g", [("t", (1,), None, (1, key))])))
 
         assert member.select_rows("SELECT job.id FROM job JOIN driver ON driver.id = driver_id") == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ANALYZE skips another role's table")
+def test_erased_value_leaves_the_statistics_of_another_roles_table(postgresql_url, connect_directly):
+    schema = f"{NOTE_SCHEMA} INSERT INTO note VALUES (1, '{ERASED_VALUE}'), (2, 'other'); ANALYZE note"
+    with closing(Member(postgresql_url, schema)) as member:
+        member.commit_statements("DELETE FROM note WHERE id = 1")
+    connection, role = connect_directly(), f"peer_{uuid4().hex}"
+    connection.execute(f"CREATE USER {role} PASSWORD 'secret'; GRANT SELECT, DELETE ON note TO {role}")
+    connection.execute(f"GRANT ALL ON DATABASE {connection.info.dbname} TO {role}")
+
+    StatisticsRefresher(make_conninfo(postgresql_url, user=role, password="secret"))._analyze_tables()
+
+    statistics = connection.execute("SELECT s::text FROM pg_stats AS s WHERE tablename = 'note'").fetchall()
+    assert ERASED_VALUE not in str(statistics)

@@ -68,3 +68,18 @@ def test_peer_notices_a_rollback_of_all_its_copies_by_one_private_write(start_al
     start_error = try_start(cluster)
 
     assert "fenced" in start_error or cluster.query_rows("a", "SELECT id FROM note") == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="direct DDL is copied asynchronously")
+def test_mirror_has_direct_ddl_from_just_before_a_disk_loss(start_alliance):
+    cluster = start_alliance(create_note_alliance("ab", mirror="directory"))
+    cluster.commit_transaction("a", INSERT_NOTE)
+    cluster.kill_node("a")  # The copy that would follow the DDL never ends.
+    with cluster.connect_database("a") as connection:
+        connection.execute("CREATE VIEW inbox AS SELECT body FROM note")
+
+    list_storage_parts(cluster, "a")["database"].restore_copy(None)
+    cluster.start_node("a")
+
+    query = "SELECT body, (SELECT count(*) FROM sqlite_schema WHERE name = 'inbox') FROM note"
+    assert cluster.query_database("a", query) == [("acknowledged", 1)]

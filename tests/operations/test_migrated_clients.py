@@ -10,7 +10,7 @@ import pytest
 from dejima.client import Client
 from dejima.errors import DejimaError
 from tests.support.alliances import create_note_alliance
-from tests.support.clusters import run_command, wait_until
+from tests.support.clusters import RunningCluster, run_command, wait_until
 from tests.support.storage import list_storage_parts
 
 both_databases = pytest.mark.parametrize(
@@ -127,8 +127,7 @@ def test_migration_is_refused_with_files_that_manage_a_locked_table(start_allian
     assert cluster.query_rows("a", "SELECT name, body FROM login LEFT JOIN note ON true") == [("ann", None)]
 
 
-@pytest.mark.parametrize("postgresql_peers", [("a",)], indirect=True)
-def test_migration_does_not_deadlock_with_queries(start_alliance, postgresql_peers):
+def run_migration_during_queries(start_alliance, run_query):
     alliance = create_note_alliance("ab")
     alliance.schemas["a"] += "CREATE TABLE zone (id INTEGER PRIMARY KEY);"
     cluster = start_alliance(alliance)
@@ -138,9 +137,15 @@ def test_migration_does_not_deadlock_with_queries(start_alliance, postgresql_pee
     with ThreadPoolExecutor() as pool:
         migration = pool.submit(run_migration, cluster, script)
         while not migration.done():
-            assert cluster.query_rows("a", "SELECT count(*) FROM zone, note") == [(0,)]
+            assert run_query(cluster, "a", "SELECT count(*) FROM zone, note") == [(0,)]
             time.sleep(0.01)
-    assert migration.result().returncode == 0, migration.result()
+    return migration.result()
+
+
+@pytest.mark.parametrize("postgresql_peers", [("a",)], indirect=True)
+def test_migration_does_not_deadlock_with_queries(start_alliance, postgresql_peers):
+    result = run_migration_during_queries(start_alliance, RunningCluster.query_rows)
+    assert result.returncode == 0, result
 
 
 @both_databases
@@ -214,3 +219,10 @@ def test_migration_copies_each_row_that_it_marks_despite_direct_writes(start_all
     marked_rows = cluster.query_rows("a", "SELECT id FROM inbox WHERE is_copied = 1 ORDER BY id")
     assert cluster.query_rows("a", "SELECT id FROM note ORDER BY id") == marked_rows != []
     cluster.assert_copies_equal()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the server aborts the migration, which waits last")
+@pytest.mark.parametrize("postgresql_peers", [("a",)], indirect=True)
+def test_migration_does_not_deadlock_with_direct_queries(start_alliance, postgresql_peers):
+    result = run_migration_during_queries(start_alliance, RunningCluster.query_database)
+    assert result.returncode == 0, result

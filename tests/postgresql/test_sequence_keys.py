@@ -11,14 +11,18 @@ from tests.support.alliances import ITEM_VIEW, AllianceBuilder
 INSERT = "INSERT INTO item (value) SELECT generate_series(1, {})"
 
 
-@pytest.fixture(scope="module")
-def cluster(start_module_alliance):
+def create_alliance(extra_schema=""):
     alliance = AllianceBuilder()
     schema = "CREATE TABLE item (id serial PRIMARY KEY, value bigint); CREATE TABLE visit (item_id int)"
-    alliance.add_peer("a", schema, database="postgresql", exempt_tables=["visit"])
+    alliance.add_peer("a", f"{schema}; {extra_schema}", database="postgresql", exempt_tables=["visit"])
     alliance.add_peer("b", "CREATE TABLE item (id INTEGER PRIMARY KEY, value BIGINT)")
     alliance.add_group("ab", dict.fromkeys("ab", ITEM_VIEW))
-    return start_module_alliance(alliance)
+    return alliance
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_alliance):
+    return start_module_alliance(create_alliance())
 
 
 @pytest.fixture
@@ -182,15 +186,30 @@ def test_insert_follows_ddl_on_its_key(connection, ddl):
         assert get_result(connection, INSERT.format(2)) == "INSERT 0 2"
 
 
-@pytest.mark.parametrize("call", ["currval('item_id_seq')", "lastval()"])
-def test_keyed_retry_does_not_commit_after_reading_another_key(connection, call):
+def commit_keyed_transaction_twice(connection, call):
     results = []
     for _ in range(2):
         connection.execute("SELECT set_config('dejima.idempotency_key', %s, false)", [call])
         for sql in ("BEGIN", INSERT.format(1), f"SELECT {call}"):
             connection.execute(sql)
         results.append(get_result(connection, "COMMIT"))
-    assert results == ["COMMIT", "42000"]
+    return results
+
+
+@pytest.mark.parametrize("call", ["currval('item_id_seq')", "lastval()"])
+def test_keyed_retry_does_not_commit_after_reading_another_key(connection, call):
+    assert commit_keyed_transaction_twice(connection, call) == ["COMMIT", "42000"]
+
+
+@pytest.mark.xfail(strict=True, reason="only direct calls are compared")
+def test_keyed_retry_does_not_commit_after_reading_another_key_indirectly(start_alliance):
+    cluster = start_alliance(
+        create_alliance("""CREATE VIEW last_item AS SELECT currval('item_id_seq');
+        CREATE FUNCTION get_last_key() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT lastval()'""")
+    )
+    with psycopg.connect(cluster.manifest.peers["a"].sql_url, autocommit=True) as connection:
+        for call in ("(TABLE last_item)", "get_last_key()"):
+            assert commit_keyed_transaction_twice(connection, call) == ["COMMIT", "42000"]
 
 
 @pytest.mark.parametrize("clause", ["", "RETURNING id"])

@@ -97,3 +97,11 @@ def test_concurrent_writes_of_a_delegated_row_return_its_amended_value(start_all
     with ThreadPoolExecutor(4) as pool:
         replies = list(pool.map(partial(cluster.commit_transaction, "a"), statements))
     assert [reply["results"][0]["rows"] for reply in replies] == [[[99]]] * len(statements)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the port relays the server's result")
+@pytest.mark.parametrize("postgresql_peers", [("a",)], indirect=True)
+def test_returning_on_a_postgresql_members_sql_port_shows_the_amended_row(cluster, postgresql_peers):
+    with psycopg.connect(cluster.manifest.peers["a"].sql_url, autocommit=True) as connection:
+        rows = connection.execute("UPDATE item SET value = 120 WHERE id = 1 RETURNING value").fetchall()
+    assert rows == cluster.query_rows("a", "SELECT value FROM item WHERE id = 1")

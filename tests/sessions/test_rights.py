@@ -440,6 +440,31 @@ def test_read_only_token_cannot_commit_the_notification_of_an_operator(administr
         wait_until(lambda: get_result(reader, "SET app.team = 'day'; SELECT 1") == "SET")
 
 
+@pytest.mark.xfail(strict=True, reason="the check follows neither policies nor domains")
+@pytest.mark.parametrize(
+    ("name", "definition", "query"),
+    [
+        ("DOMAIN job_name", "AS text CHECK (pg_notify('jobs', '')::text = '')", "SELECT 'first'::job_name"),
+        ("POLICY announce ON alert", "USING (run_command('NOTIFY jobs')::text = '')", "TABLE alert"),
+    ],
+    ids=["domain", "policy"],
+)
+def test_read_only_token_cannot_commit_the_notification_of_a_condition(
+    administrator, connect, read_token, name, definition, query
+):
+    reader, sql = connect(password=read_token), f"SET app.team = 'day'; {query}"
+    administrator.execute(f"""CREATE TABLE alert AS SELECT 1 AS id; GRANT SELECT ON alert TO PUBLIC;
+        ALTER TABLE alert ENABLE ROW LEVEL SECURITY; CREATE {name} {definition}""")
+    try:
+        # WAIT
+        administrator.execute("LISTEN jobs")
+        assert reader.execute(query).rowcount == 1
+        assert (get_result(reader, sql), receive_payloads(administrator)) == ("25006", [])
+    finally:
+        administrator.execute(f"DROP {name}; DROP TABLE alert")
+        wait_until(lambda: get_result(reader, "SET app.team = 'day'; SELECT 1") == "SET")
+
+
 def test_role_lacks_a_privileged_default_of_the_peers_role(connect, create_role):
     login = create_role("ALTER ROLE {peer} SET deadlock_timeout = '7s'")
     with pytest.raises(psycopg.OperationalError, match="GRANT SET ON PARAMETER deadlock_timeout"):
