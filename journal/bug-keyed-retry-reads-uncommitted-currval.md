@@ -6,8 +6,9 @@
 
 **Cause.** Only the results of writes were compared with the first run, and a rollback keeps a session's sequence state.
 
-**Fix.** The result of a statement that names either function is compared too. A repeated key runs `DISCARD SEQUENCES`.
+**Fix.** The result of a statement that reaches either function, also through a view or another function, is compared too.
+A repeated key runs `DISCARD SEQUENCES`.
 
-**Cost.** A keyed transaction that inserts rows looks up its key once more. A call inside a view or a `STABLE` function is not compared.
+**Cost.** A keyed transaction that inserts rows looks up its key once more.
 
-**Test.** `tests/postgresql/test_sequence_keys.py`: the two tests of keyed retries
+**Test.** `tests/postgresql/test_sequence_keys.py`: the tests of keyed retries

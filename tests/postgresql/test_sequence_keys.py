@@ -201,7 +201,6 @@ def test_keyed_retry_does_not_commit_after_reading_another_key(connection, call)
     assert commit_keyed_transaction_twice(connection, call) == ["COMMIT", "42000"]
 
 
-@pytest.mark.xfail(strict=True, reason="only direct calls are compared")
 def test_keyed_retry_does_not_commit_after_reading_another_key_indirectly(start_alliance):
     cluster = start_alliance(
         create_alliance("""CREATE VIEW last_item AS SELECT currval('item_id_seq');

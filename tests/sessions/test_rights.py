@@ -440,12 +440,11 @@ def test_read_only_token_cannot_commit_the_notification_of_an_operator(administr
         wait_until(lambda: get_result(reader, "SET app.team = 'day'; SELECT 1") == "SET")
 
 
-@pytest.mark.xfail(strict=True, reason="the check follows neither policies nor domains")
 @pytest.mark.parametrize(
     ("name", "definition", "query"),
     [
         ("DOMAIN job_name", "AS text CHECK (pg_notify('jobs', '')::text = '')", "SELECT 'first'::job_name"),
-        ("POLICY announce ON alert", "USING (run_command('NOTIFY jobs')::text = '')", "TABLE alert"),
+        ("POLICY announce ON alert", "USING (run_command('NOTIFY jobs')::text = '')", "TABLE open_alert"),
     ],
     ids=["domain", "policy"],
 )
@@ -454,14 +453,17 @@ def test_read_only_token_cannot_commit_the_notification_of_a_condition(
 ):
     reader, sql = connect(password=read_token), f"SET app.team = 'day'; {query}"
     administrator.execute(f"""CREATE TABLE alert AS SELECT 1 AS id; GRANT SELECT ON alert TO PUBLIC;
+        CREATE VIEW open_alert AS TABLE alert; ALTER VIEW open_alert OWNER TO pg_monitor;
         ALTER TABLE alert ENABLE ROW LEVEL SECURITY; CREATE {name} {definition}""")
     try:
-        # WAIT
+        wait_until(lambda: get_result(reader, sql) == "25006", 20)
         administrator.execute("LISTEN jobs")
+        administrator.execute(query)
+        assert len(list(administrator.notifies(timeout=5, stop_after=1))) == 1
         assert reader.execute(query).rowcount == 1
         assert (get_result(reader, sql), receive_payloads(administrator)) == ("25006", [])
     finally:
-        administrator.execute(f"DROP {name}; DROP TABLE alert")
+        administrator.execute(f"DROP {name}; DROP TABLE alert CASCADE")
         wait_until(lambda: get_result(reader, "SET app.team = 'day'; SELECT 1") == "SET")
 
 

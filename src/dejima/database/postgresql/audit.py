@@ -46,7 +46,7 @@ GROUP BY root"""
 CODE_VERSION_SQL = """SELECT count(*), sum(xmin::text::bigint) FROM (
     SELECT xmin FROM pg_proc WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
     UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384 UNION ALL SELECT xmin FROM pg_policy
-    UNION ALL SELECT xmin FROM pg_rewrite
+    UNION ALL SELECT xmin FROM pg_constraint WHERE contypid >= 16384 UNION ALL SELECT xmin FROM pg_rewrite
     WHERE oid >= 16384 AND (SELECT relpersistence FROM pg_class WHERE oid = ev_class) <> 't') AS code"""
 _EXTENSIONS_WITHOUT_QUERIES = (
     "btree_gin,btree_gist,citext,cube,earthdistance,fuzzystrmatch,hstore,intarray,isn,ltree,moddatetime,"

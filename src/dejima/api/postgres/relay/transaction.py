@@ -528,7 +528,7 @@ class Transaction:
         if statement.may_write and (statement.keyword == "declare" or statement.calls_volatile_code):
             self._may_have_writing_cursor = True  # A function can open one too.
         is_write = statement.may_write or (self._may_have_writing_cursor and statement.keyword == "fetch")
-        is_write |= not statement.names.isdisjoint(("currval", "lastval"))  # They return a write's result.
+        is_write |= statement.reads_sequence_value
         if response is None:
             self.transcript.responses = None
             if is_write:

@@ -63,6 +63,10 @@ A volatile function of an extension counts as a write. Functions that run withou
 which is a word of every statement. A statement trigger also belongs to each table whose foreign-key actions
 fire it, because it runs even if they change no row.
 """
+_QUERY_CONDITIONS_SQL = """SELECT relname, pg_get_expr(polqual, polrelid)
+FROM pg_policy JOIN pg_class ON pg_class.oid = polrelid WHERE polcmd IN ('r', '*') AND polqual IS NOT NULL
+UNION ALL SELECT ';', pg_get_constraintdef(oid) FROM pg_constraint WHERE contypid >= 16384"""
+"""The conditions that a query can evaluate. It converts values to a domain without naming that."""
 
 
 class MemberNames:
@@ -118,11 +122,15 @@ class MemberNames:
         """The functions and views that may change the session beyond the end of a transaction."""
         self.write_token_names = add_referrers(write_token_names, [references])
         """Those that lead to NOTIFY or LOCK, which the server permits in a read-only transaction."""
-        implicit_references = {";": table_references.get(";", set())}
+        implicit_references = {";": set(table_references.get(";", ()))}
+        for name, text in connection.fetch_rows(_QUERY_CONDITIONS_SQL):
+            implicit_references.setdefault(name, set()).update(split_words(text or ""))
         self.possible_notifier_names = add_referrers(
-            notifier_names | write_token_names, [references, implicit_references]
+            {"pg_notify", *notifier_names, *write_token_names}, [references, implicit_references]
         )
         """Also those that lead to a command which is computed at run time."""
+        self.sequence_reader_names = add_referrers({"currval", "lastval"}, [references])
+        """The functions and views that may return the session's last value of a sequence."""
         self.session_names = add_referrers(
             {*_SESSION_WORDS, *self.opaque_names, *dynamic_names}, self.references
         )

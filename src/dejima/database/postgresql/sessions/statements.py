@@ -77,7 +77,9 @@ class SessionStatement(Struct):
     """A rollback undoes all that it does, apart from advancing sequences."""
     needs_write_token: bool = False
     may_notify: bool = False
-    """It has the name of a function or a view of the member that may send a notification."""
+    """It can reach a function, a view, a policy or a domain that may send a notification."""
+    reads_sequence_value: bool = False
+    """It can reach `currval` or `lastval`, which return the result of an earlier write."""
     may_change_session: bool = False
     """It names a function of the member that may change a setting, listen, or hold a cursor."""
     assignments: list[Assignment] = []
@@ -271,6 +273,7 @@ class StatementClassifier:
         statement.may_notify = statement.kind is Kind.DATA and not names.isdisjoint(
             self._names.possible_notifier_names
         )
+        statement.reads_sequence_value = not names.isdisjoint(self._names.sequence_reader_names)
         statement.may_change_session = not names.isdisjoint(self._names.setter_names)
         if not names.isdisjoint(restricted_names := self._names.write_token_names):
             statement.needs_write_token |= any(
