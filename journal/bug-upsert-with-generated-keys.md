@@ -21,7 +21,6 @@ one-shot transaction runs again.
 An INSERT of 50,000 rows took 3.5 to 5.3 s instead of 1.7 to 2.2 s (six runs each, on a busy machine).
 Under `SERIALIZABLE` the lookup takes a predicate lock in the server; concurrent inserts still commit in the tests.
 
-**Open.** A key that an earlier statement drew is an explicit value to the INSERT. If a client draws about 200 or more before it
-inserts one, it can still meet a stored key. The server keeps no record of the values that a session has drawn.
+A key that an earlier statement drew is [another bug](bug-drawn-key-is-stored.md).
 
 **Test.** `tests/postgresql/test_sequence_keys.py`: `test_large_upsert_passes_a_distant_key` and the tests after it

@@ -1,5 +1,6 @@
 """The sequence of a shared key never makes a write fail on a key that another member has inserted."""
 
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 
 import psycopg
@@ -9,6 +10,7 @@ from tests.sessions.member import get_result
 from tests.support.alliances import ITEM_VIEW, AllianceBuilder
 
 INSERT = "INSERT INTO item (value) SELECT generate_series(1, {})"
+DRAW_KEYS = "SELECT nextval('item_id_seq') FROM generate_series(1, {})"
 
 
 def create_alliance(extra_schema=""):
@@ -122,12 +124,67 @@ def test_large_serializable_transaction_passes_a_distant_key(cluster, connection
     assert [get_result(connection, INSERT.format(50)) for _ in range(7)] == ["INSERT 0 50"] * 7
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the INSERT gets the keys as explicit values")
 def test_keys_of_an_earlier_statement_pass_a_distant_key(cluster, connection):
     insert_distant_keys(cluster, [300])
     [(keys,)] = connection.execute("SELECT array_agg(nextval('item_id_seq')) FROM generate_series(1, 350)")
     sql = "INSERT INTO item SELECT unnest(%s::int[]), 0 ON CONFLICT DO NOTHING"
     assert connection.execute(sql, [keys]).rowcount == 350
+
+
+def insert_drawn_keys(connection, rows):
+    sql = "INSERT INTO item SELECT unnest(%s::int[]), 0 ON CONFLICT DO NOTHING"
+    return connection.execute(sql, [[key for (key,) in rows]]).rowcount
+
+
+def test_transaction_draws_single_keys_past_distant_keys(cluster, connection):
+    insert_distant_keys(cluster, [300, 301, 340])
+    with connection.transaction():
+        rows = [connection.execute("SELECT nextval('item_id_seq')").fetchone() for _ in range(350)]
+        assert connection.execute("SELECT lastval()").fetchone() == rows[-1]
+        assert insert_drawn_keys(connection, rows) == 350
+
+
+def test_transaction_that_draws_a_stored_key_can_run_again(cluster, connection):
+    insert_distant_keys(cluster, range(300, 900))
+    with pytest.raises(psycopg.errors.SerializationFailure), connection.transaction():
+        connection.execute(DRAW_KEYS.format(350))
+    with connection.transaction():
+        assert insert_drawn_keys(connection, connection.execute(DRAW_KEYS.format(350))) == 350
+
+
+def test_unused_sequence_skips_only_the_keys_that_clients_reach(start_alliance):
+    cluster = start_alliance(create_alliance())
+    cluster.commit_transaction("b", "INSERT INTO item (id) VALUES (300), (1000000)")
+    url = cluster.manifest.peers["a"].sql_url
+
+    def insert_rows(key_count):
+        with psycopg.connect(url, autocommit=True) as connection:
+            with connection.transaction():
+                rows = connection.execute(DRAW_KEYS.format(key_count)).fetchall()
+            connection.execute(f"INSERT INTO visit {DRAW_KEYS.format(1)}")
+            return insert_drawn_keys(connection, rows)
+
+    with psycopg.connect(url, autocommit=True) as connection, ThreadPoolExecutor(4) as pool:
+        assert insert_drawn_keys(connection, connection.execute(DRAW_KEYS.format(350))) == 350
+        assert list(pool.map(insert_rows, [3] * 12)) == [3] * 12
+        with connection.transaction():
+            connection.execute("LOCK item")
+            assert connection.execute(DRAW_KEYS.format(1)).fetchall() == [(700 + 4 * 12 + 1,)]
+        assert connection.execute("TABLE visit").rowcount == 12
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the SQL port checks drawn keys")
+def test_keys_of_an_http_transaction_pass_a_distant_key(cluster, connection):
+    insert_distant_keys(cluster, [300])
+    [result] = cluster.commit_transaction("a", DRAW_KEYS.format(350))["results"]
+    assert insert_drawn_keys(connection, result["rows"]) == 350
+
+
+@pytest.mark.parametrize("argument", ["pg_get_serial_sequence('item', %s)", "'item_' || %s || '_seq'"])
+def test_computed_sequence_passes_a_distant_key(cluster, connection, argument):
+    insert_distant_keys(cluster, [300])
+    rows = connection.execute(f"SELECT nextval({argument}) FROM generate_series(1, 350)", ["id"])
+    assert insert_drawn_keys(connection, rows) == 350
 
 
 def test_currval_is_the_key_of_the_inserted_row(cluster, connection):

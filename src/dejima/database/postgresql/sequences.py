@@ -41,10 +41,16 @@ WITH RECURSIVE taken(key, is_stored) AS (
     FROM taken WHERE key IS NOT NULL)
 SELECT max(key) FILTER (WHERE is_stored), min(key) FROM taken"""
 """Returns the end of the run of keys that begins just ahead of the sequence, and its last value."""
+_NEXT_TAKEN_KEY_SQL = """SELECT min(stored.{column})::bigint FROM {table} AS stored
+WHERE stored.{column} > (SELECT {position}) AND (stored.{column}::numeric - {start}) % {step} = 0"""
+"""Its snapshot precedes the read of the sequence, so the key is not one that the sequence has generated."""
+_POSITION_SQL = "CASE WHEN is_called THEN last_value ELSE last_value - 1 END FROM {}"
+"""Unlike `pg_sequence_last_value`, it works for an unused sequence, but needs the SELECT privilege."""
 _DUPLICATE_KEY_PATTERN = re.compile(r'\("?([^()"]+)"?\)=\((-?[0-9]{1,19})\)')
 _SEQUENCES_SQL = """
 SELECT format('%s.%I', relnamespace::regnamespace, relname), lower(relname),
-    seqstart, seqincrement, seqmax, seqmin, seqrelid::bigint, seqcycle
+    seqstart, seqincrement, seqmax, seqmin, has_sequence_privilege(seqrelid, 'SELECT'),
+    seqrelid::bigint, seqcycle
 FROM pg_sequence JOIN pg_class ON oid = seqrelid
 WHERE relpersistence <> 't' AND has_schema_privilege(relnamespace, 'USAGE')
     AND has_sequence_privilege(seqrelid, 'UPDATE') AND has_sequence_privilege(seqrelid, 'USAGE, SELECT')"""
@@ -75,15 +81,17 @@ class SequenceTracker:
             name: range(start, end + 1, step) for name, _, start, step, end, *_ in rows if step > 0
         }
         self._oids = {name: oid for name, *_, oid, _ in rows}
+        self._readable_names = {name for name, *_, is_readable, _, _ in rows if is_readable}
         self._cycles = {
             name: (1 if step > 0 else -1, maximum - minimum + 1)
-            for name, _, _, step, maximum, minimum, _, is_cyclic in rows
+            for name, _, _, step, maximum, minimum, *_, is_cyclic in rows
             if is_cyclic
         }
         """The direction and size of each. They are not searched, as the keys ahead of them are their own."""
         self._key_columns = {name: self._list_key_columns(table) for name, table in self._tables.items()}
         self._key_queries: dict[str, tuple[str, str]] = {}
         """By sequence, the name of its key column in a shared table, and its `_LAST_TAKEN_KEY_SQL`."""
+        self._next_key_queries: dict[str, str] = {}
         self._searched_values: dict[str, int] = {}
         self.logged_names = set(self._unqualified_names)
         """The sequences that something other than an INSERT into their own table may advance."""
@@ -106,17 +114,42 @@ class SequenceTracker:
             for name, index, _ in self._key_columns[table.name]:
                 column, values = table.definition.columns[index], self._generated_values[name]
                 if column.declared_type in ("smallint", "integer", "bigint") and name not in self._cycles:
-                    self._key_queries[name] = (
-                        column.name,
-                        _LAST_TAKEN_KEY_SQL.format(
-                            table=table.sql_name,
-                            column=quote_name(column.name),
-                            distance=_MAX_SKIPPED_VALUE_COUNT * values.step,
-                            maximum=values.stop - 1,
-                            start=values.start,
-                            step=values.step,
-                        ),
-                    )
+                    fields = {
+                        "table": table.sql_name,
+                        "column": quote_name(column.name),
+                        "distance": _MAX_SKIPPED_VALUE_COUNT * values.step,
+                        "maximum": values.stop - 1,
+                        "start": values.start,
+                        "step": values.step,
+                        "position": _POSITION_SQL.format(name)
+                        if name in self._readable_names
+                        else f"pg_sequence_last_value({self._oids[name]})",
+                    }
+                    self._key_queries[name] = column.name, _LAST_TAKEN_KEY_SQL.format_map(fields)
+                    self._next_key_queries[name] = _NEXT_TAKEN_KEY_SQL.format_map(fields)
+
+    def list_key_sequences(self, sql: str, written_tables: Collection[str]) -> list[str]:
+        """Return the sequences of shared keys that `sql` may advance, except those of `written_tables`."""
+        names = self._list_drawn_sequences(sql)
+        return [
+            name
+            for table in self._tables.values()
+            if table.relation_name not in written_tables
+            for name in table.sequences
+            if name in self._key_queries and name in names
+        ]
+
+    def find_next_stored_keys(self, connection: Connection, names: Iterable[str]) -> dict[str, int]:
+        """Move each sequence past the keys just ahead of it. Return the next stored key of each, if any."""
+        next_keys = {}
+        for name in names:
+            [(last_key, _)] = connection.fetch_rows(self._key_queries[name][1], name)
+            if last_key is not None:
+                self._advance_to_values(connection, [(name, last_key)])
+            [(next_key,)] = connection.fetch_rows(self._next_key_queries[name])
+            if next_key is not None:
+                next_keys[name] = next_key
+        return next_keys
 
     def complete_results(
         self,
@@ -211,12 +244,18 @@ class SequenceTracker:
                 last_values[name] = key
         return [(SEQUENCE_TABLE, None, item) for item in last_values.items()]
 
+    def _list_drawn_sequences(self, sql: str) -> Collection[str]:
+        """Return the sequences that `sql` names, or all of them if it computes the argument of `nextval`."""
+        sql = sql.lower()
+        return [
+            name for name, text in self._unqualified_names.items() if text in sql
+        ] or self._unqualified_names
+
     def observe_sql(self, sql: str) -> None:
         """Add the sequences that `sql` may advance to `logged_names`."""
         words = set(split_words(sql))
         if "nextval" in words:
-            named = [name for name, text in self._unqualified_names.items() if text in sql.lower()]
-            self.logged_names.update(named or self._unqualified_names)
+            self.logged_names.update(self._list_drawn_sequences(sql))
         if {"update", "default"} <= words:
             for table in (table for table in self._tables.values() if table.relation_name in words):
                 self.logged_names.update(self._unqualified_names.keys() & table.sequences)

@@ -7,13 +7,14 @@ import asyncio
 import math
 import re
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from functools import cached_property, partial
 
 from dejima.api.context import RelayContext
 from dejima.api.postgres import errors
 from dejima.api.postgres.errors import FatalError, SqlError, check_outcome, convert_refusal
-from dejima.api.postgres.relay.channel import BackendLostError, Channel, RelayedError
+from dejima.api.postgres.relay.channel import BackendLostError, Channel, RelayedError, T
 from dejima.api.postgres.relay.commands import (
     MAX_INLINE_SQL_BYTES,
     Command,
@@ -28,7 +29,7 @@ from dejima.api.postgres.relay.state import SessionState
 from dejima.api.postgres.relay.transaction import Transaction
 from dejima.api.tokens import WRITE_ACCESS
 from dejima.database.postgresql.sessions import calls, guard
-from dejima.database.postgresql.sessions.database import SessionDatabase
+from dejima.database.postgresql.sessions.database import SessionDatabase, build_ended_session_error
 from dejima.database.postgresql.sessions.encodings import encode_losslessly
 from dejima.database.postgresql.sessions.held_cursors import build_stored_cursor
 from dejima.database.postgresql.sessions.statements import Kind, SessionStatement
@@ -115,6 +116,10 @@ class Dispatcher:
             await self._check_partial_copy(transaction)
         if statement.execute_arguments is not None:
             statement = self.statements.resolve_execute(statement, state.database)
+        next_keys, drawn_keys = dict[str, int](), state.database.drawn_keys
+        if command.execution and self._has_write_token and (names := drawn_keys.list_sequences(statement)):
+            next_keys = await self._run_key_check(partial(drawn_keys.find_next_stored_keys, names))
+            is_alone &= not next_keys  # Only a statement in a transaction block can run again.
         if statement.is_unmanaged and self._has_write_token:
             if transaction is None and is_alone and not statement.may_write:
                 return await self.statements.send_command(command, prepared)
@@ -134,6 +139,8 @@ class Dispatcher:
             await self.statements.send_command(command, prepared)
         else:
             await self._run_statement(Execution(command, prepared, statement, [], []), is_alone=is_alone)
+        if next_keys:
+            await self._run_key_check(partial(drawn_keys.check_sequences, next_keys))
         if (transaction := self.transaction) is None:
             return
         if statement.kind in _ENDING_KINDS and command.execution:
@@ -144,6 +151,12 @@ class Dispatcher:
             transaction.record_savepoint_command(statement)
         elif command.execution and not transaction.is_implicit and self._may_become_read_only(statement):
             await self._raise_isolation(transaction)
+
+    async def _run_key_check(self, call: Callable[[], T]) -> T:
+        async with self._state.database.drawn_keys.lock:
+            if self._state.database.is_closed:
+                raise build_ended_session_error()
+            return await self._channel.run_in_lane(call)
 
     def _is_read_only_by_default(self) -> bool:
         default = self._backend.parameters.get(b"default_transaction_read_only")

@@ -22,6 +22,7 @@ from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.sessions import protection
 from dejima.database.postgresql.sessions.calls import CATALOG_PATH, ROLLBACK
 from dejima.database.postgresql.sessions.connection import SessionConnection
+from dejima.database.postgresql.sessions.drawn_keys import DrawnKeyChecker
 from dejima.database.postgresql.sessions.dump import match_dump_statement
 from dejima.database.postgresql.sessions.guard import (
     IDEMPOTENCY_KEY,
@@ -119,6 +120,7 @@ class SessionDatabase:
         self.planner = SessionPlanner(
             store.connection, schema, engine.executor, pool.auditor, store.sequences
         )
+        self.drawn_keys = DrawnKeyChecker(store.sequences, pool)
         self.deferred_sql = schema.deferred_sql
         self.server_check_call = wire.build_call(
             b"SELECT WHERE pg_try_advisory_xact_lock_shared(%d)" % store.session_key
