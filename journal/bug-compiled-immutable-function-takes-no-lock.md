@@ -10,8 +10,12 @@
 
 **Cost.** Such a statement, as with most PostGIS functions, takes the audit's round trips, and locks the tables that it scans as a whole.
 
-**Open.** Operators and casts stay exempt. They run without being named, so installing such an extension would give every statement
-that cost. PostgreSQL's own indexes and plans are also wrong for an immutable operator that reads a table.
+**Operators and casts** run without being named. Treating them like functions would give every statement that cost. So a statement is
+audited if it names their type, a column of it or a view that uses them, and it keeps its row locks. For operands of built-in types,
+the symbol counts. A one-row trial that names such a column took 2.3 and 2.9 ms instead of 0.5 and 1.3 ms (two runs of 100, on a busy machine).
+
+**Open.** The report cannot tell an operator's scans of the statement's own tables, or of those linked by foreign keys, from the
+statement's. An operand that only `*` names is not audited. PostgreSQL's own indexes and plans are also wrong for such an operator.
 
 **Test.** `tests/postgresql/test_hidden_reads.py::test_compiled_immutable_function_of_an_extension_locks_the_table_that_it_reads`, and the
-test after it, with an expected failure
+tests after it, with an expected failure

@@ -22,5 +22,9 @@ first or give the column such a default.
 | Convert the column when the member first writes | A one-row write would update every row, including some that the member wrote in the old format. Earlier queries stay wrong. |
 | Refuse the second format | SQLite accepts it, and applications that mix a default with their own text would stop. |
 
+**Failed attempts.** Both conversions were tried as triggers, with an incoming 10:00 and a local 18:00. Each corrects the order, and
+makes a query return a further wrong row. After converting the member's text, `at = datetime('... 18:00')` finds nothing, and
+`at > datetime('... 20:00')` also returns 18:00. After converting the column, `at < '...T09:00:00+00:00'` also returns 10:00.
+
 **Test.** `test_column_whose_first_value_is_incoming_gets_the_members_format`, and an expected failure in
 `tests/database/test_known_storage.py`

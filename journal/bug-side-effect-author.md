@@ -19,6 +19,10 @@ unchanged. A side effect to which the origin's write contributes, such as a trig
 | Unknown keys, or a putback that takes several authors' rows at once | No row can be told from the others. |
 | The feed | Its `origin` belongs to a transaction. An author for each change needs another log and feed format. |
 
+No value of the feed's `origin` can be right for each row: a transaction is one event, and may have rows of two authors. The field is
+documented as the client's member, so only a new field could fix this. It was not built. Deltas name authors by view row, and the feed has
+base rows, for which joins, aggregates and triggers on private tables leave no author.
+
 **Cost.** One lookup per single-row side effect, at members that use `dejima_origin()`.
 
 **Test.** `tests/protocol/test_side_effect_authors.py`, `tests/promises/test_side_effect_authors.py`

@@ -104,18 +104,7 @@ def test_compiled_immutable_function_of_an_extension_locks_the_table_that_it_rea
     assert have_conflict(trial, member.run_statements("UPDATE driver SET is_on_duty = false WHERE id = 1"))
 
 
-@pytest.mark.parametrize(
-    "call",
-    [
-        "crosstab2",
-        pytest.param(
-            "@@@",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="such operators are not audited"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("call", ["crosstab2", "@@@"])
 def test_immutable_c_function_locks_the_table_that_it_reads(open_member, call):
     member = open_member(f"""{FLEET} CREATE EXTENSION tablefunc; ALTER FUNCTION crosstab2 IMMUTABLE;
         CREATE OPERATOR @@@ (FUNCTION = crosstab2, RIGHTARG = text)""")
@@ -123,6 +112,47 @@ def test_immutable_c_function_locks_the_table_that_it_reads(open_member, call):
     if trial.steps[0].refusal:
         pytest.fail(f"the query is refused: {trial.steps[0].refusal}")
     assert have_conflict(trial, member.run_statements("UPDATE driver SET is_on_duty = false WHERE id = 1"))
+
+
+REPORTS = f"""{FLEET} CREATE DOMAIN query_text AS text; CREATE TYPE pair AS (name text, value text);
+CREATE FUNCTION run_query(query_text) RETURNS SETOF pair IMMUTABLE LANGUAGE c AS 'tablefunc', 'crosstab';
+ALTER EXTENSION plpgsql ADD FUNCTION run_query;
+CREATE OPERATOR + (FUNCTION = run_query, RIGHTARG = query_text);
+CREATE TABLE report (id int PRIMARY KEY, title text, source query_text);
+INSERT INTO report VALUES (1, '', 'SELECT id::text, ''a'', ''b'' FROM driver'),
+    (2, '', 'SELECT id::text, ''a'', title FROM report');
+CREATE VIEW result AS SELECT id, (+source)::text AS line FROM report;"""
+
+
+@pytest.mark.parametrize("query", ["SELECT (+source)::text FROM report", "SELECT line FROM result"])
+def test_operator_of_an_extensions_type_locks_only_what_it_reads(open_member, query):
+    member = open_member(REPORTS)
+    trial, update = (
+        member.run_statements(f"{query} WHERE id = 1"),
+        "UPDATE report SET title = 'x' WHERE id = 2",
+    )
+    assert trial.steps[0].refusal is None
+    assert have_conflict(trial, member.run_statements("DELETE FROM driver WHERE id = 1"))
+    assert not have_conflict(trial, member.run_statements(update))
+    assert member.database.pool.auditor.find_scope(f"{update} + 0") is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the scans count as those of the statement")
+def test_operator_locks_other_rows_of_its_statements_table(open_member):
+    member = open_member(REPORTS)
+    trial = member.run_statements("SELECT (+source)::text FROM report WHERE id = 2")
+    if trial.steps[0].refusal:
+        pytest.fail(f"the query is refused: {trial.steps[0].refusal}")
+    assert have_conflict(trial, member.run_statements("UPDATE report SET title = 'x' WHERE id = 1"))
+
+
+def test_compiled_cast_of_an_extension_is_audited(open_member):
+    member = open_member(f"""{FLEET} CREATE TYPE pair AS (name text, value text);
+        CREATE FUNCTION convert_pair(pair) RETURNS bytea IMMUTABLE LANGUAGE c AS 'fuzzystrmatch', 'soundex';
+        ALTER EXTENSION plpgsql ADD FUNCTION convert_pair;
+        CREATE CAST (pair AS bytea) WITH FUNCTION convert_pair""")
+    assert member.database.pool.auditor.find_scope("SELECT '(a,b)'::pair::bytea") is not None
+    assert member.database.pool.auditor.find_scope("SELECT 'a'::bytea") is None
 
 
 CLAIM_SCHEMA = """CREATE TABLE ride (id int PRIMARY KEY);

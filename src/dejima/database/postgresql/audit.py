@@ -76,6 +76,20 @@ JOIN pg_depend ON refclassid = 'pg_proc'::regclass AND refobjid = function.oid
         SELECT objid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND deptype = 'e'))
 WHERE classid IN ('pg_operator'::regclass, 'pg_cast'::regclass, 'pg_type'::regclass)
     OR classid = 'pg_constraint'::regclass AND objid IN (SELECT oid FROM pg_constraint WHERE contypid <> 0)
+UNION ALL SELECT kind, name, '' FROM function JOIN (
+    SELECT oid, oprcode::oid, oprname, ARRAY[oprleft, oprright] FROM pg_operator
+    UNION ALL SELECT oid, castfunc, '', ARRAY[castsource, casttarget] FROM pg_cast
+) AS caller (oid, function_oid, symbol, types) ON function_oid = function.oid, LATERAL (
+    WITH operand AS (SELECT oid, typarray, typname FROM pg_type WHERE oid = ANY (types) AND oid >= 16384)
+    SELECT 'symbol', symbol WHERE NOT EXISTS (TABLE operand)
+    UNION SELECT 'operand', typname FROM operand
+    UNION SELECT 'operand', attname FROM operand
+    JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid IN (operand.oid, typarray)
+    JOIN pg_attribute ON (attrelid, attnum) = (objid, objsubid)
+    UNION SELECT 'operand', relname FROM pg_depend JOIN pg_rewrite AS rule ON rule.oid = objid
+    JOIN pg_class ON pg_class.oid = ev_class
+    WHERE (refclassid, refobjid) = ('pg_operator'::regclass, caller.oid)
+) AS uses (kind, name) WHERE lanname = 'c'
 UNION ALL SELECT 'view', relname, to_json(ARRAY(
     SELECT coalesce(proname, used.relname) FROM pg_depend
     LEFT JOIN pg_proc ON (pg_proc.tableoid, pg_proc.oid) = (refclassid, refobjid)
@@ -92,6 +106,8 @@ FROM pg_policy AS policy JOIN pg_class ON pg_class.oid = polrelid"""
 """The kind, the name and the text of each object. An implicit function runs without being named.
 
 An extension's compiled IMMUTABLE operators are not implicit, or every statement would lock whole tables.
+A statement is audited if it names an operand: their type, a column of it, or a view that uses them. For
+operands of built-in types, it is audited if it has the characters of the symbol.
 """
 
 _WRITE_WORDS = ("insert", "update", "delete", "merge", "copy", "constraints")
@@ -226,9 +242,10 @@ class Auditor:
         )
         calls_writer = not called.isdisjoint(_WRITE_WORDS)  # Its table may be newer than the peer's schema.
         may_bypass_capture = calls_writer or (is_write and self._has_unguarded_target(word_list, reached))
-        if not (reachable_tables or uses_session or may_bypass_capture) and reached.isdisjoint(
-            code.complex_functions
-        ):
+        uses_operator = not reached.isdisjoint(code.operands) or any(map(reached.issuperset, code.symbols))
+        if not (
+            reachable_tables or uses_session or may_bypass_capture or uses_operator
+        ) and reached.isdisjoint(code.complex_functions):
             return None
         planned_tables = (self._linked_tables[name] for name in self._find_tables(reached))
         return AuditScope(frozenset().union(*planned_tables), reachable_tables)
@@ -326,6 +343,8 @@ class _MemberCode:
         self.targets: dict[str, set[str]] = {}
         """By function, the relations that it writes."""
         self.implicit_functions: set[str] = set()
+        self.operands: set[str] = set()
+        self.symbols: set[str] = set()
         self.opaque_functions: set[str] = set()
         """They can access objects that they do not name."""
         bodies = []
@@ -335,6 +354,8 @@ class _MemberCode:
                 definitions.setdefault(name, set()).update(filter(None, json.decode(text)))
             elif kind == "implicit":
                 self.implicit_functions.add(name)
+            elif kind in ("operand", "symbol"):
+                (self.operands if kind == "operand" else self.symbols).add(name)
             else:
                 bodies.append((name, words := split_words(text)))
                 self.functions.setdefault(name, set()).update(words)
