@@ -9,11 +9,11 @@ from tests.protocol.test_amendments import AUDIT_TRIGGER, CAP, create_scenario, 
 from tests.protocol.test_side_effects import OTHER_UPDATE, define_trigger
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a subquery is not evaluated again")
-def test_subquery_in_returning_shows_the_amended_row():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the result precedes the amendment")
+def test_returning_shows_the_amended_row():
     scenario = create_scenario("ab", b=CAP)
 
-    outcome = run_write(scenario, "UPDATE entry SET value = 120 WHERE id = 1 RETURNING (SELECT value)")
+    outcome = run_write(scenario, "UPDATE entry SET value = 120 WHERE id = 1 RETURNING value")
 
     assert outcome.results[0].rows == scenario.select_rows("a", "SELECT value FROM entry WHERE id = 1")
 

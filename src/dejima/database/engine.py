@@ -101,7 +101,7 @@ class Engine:
 
     def _capture_statements(self, statements: Sequence[Statement], operations: ChunkList) -> Trial:
         backend, steps = self._backend, [Step(statements=statements, is_partial=True)]
-        with self._executor.allow_spans(), self._executor.include_spilled_operations(operations):
+        with self._executor.allow_spans():
             if isinstance(backend, SupportsSpilling) and not self._names_shared_table(statements):
                 with backend.spill_operations(operations):
                     trial, spilled_count = self.run_trial(steps), backend.get_spilled_count()
@@ -111,15 +111,7 @@ class Engine:
         if isinstance(result := trial.steps[0], Accepted):
             operations.on_chunk = yield_if_due
             operations.add_rows(result.operations[spilled_count:])
-            trial.steps = [
-                Accepted(
-                    [],
-                    {},
-                    result.results,
-                    chunks=tuple(operations.chunks),
-                    returning_writes=result.returning_writes,
-                )
-            ]
+            trial.steps = [Accepted([], {}, result.results, chunks=tuple(operations.chunks))]
         return trial
 
     def list_final_tables(self, group: str | None, chunks: Sequence[bytes]) -> list[tuple[str, str]]:

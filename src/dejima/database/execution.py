@@ -8,8 +8,8 @@ from functools import partial
 from typing import Any, NamedTuple, Protocol, runtime_checkable
 
 from dejima.changes import EXCLUSIVE, READ, LockSet, Row
-from dejima.database.backend import Backend, SupportsBatches, SupportsSpilling, ViewWrite
-from dejima.database.chunks import ChunkList, unpack_operations
+from dejima.database.backend import Backend, SupportsBatches, ViewWrite
+from dejima.database.chunks import unpack_operations
 from dejima.database.claims import ClaimRegistry, ClaimRunner
 from dejima.database.ordered_claims import OrderedClaimRunner
 from dejima.database.refusals import StepError
@@ -30,7 +30,6 @@ _MAX_RULE_COUNT = 4096
 _locks: ContextVar[LockSet] = ContextVar("locks")
 _allows_spans = ContextVar("allows_spans", default=False)
 """Set in the trial of a large transaction, whose operations may be spilled to chunks as they arrive."""
-_spilled_operations: ContextVar[ChunkList | None] = ContextVar("spilled_operations", default=None)
 
 
 @runtime_checkable
@@ -263,23 +262,6 @@ class SqlExecutor:
             yield
         finally:
             _allows_spans.reset(token)
-
-    @contextmanager
-    def include_spilled_operations(self, chunks: ChunkList) -> Iterator[None]:
-        """Let `count_operations` include those that the enclosed trial moves to `chunks`."""
-        token = _spilled_operations.set(chunks)
-        try:
-            yield
-        finally:
-            _spilled_operations.reset(token)
-
-    def count_operations(self) -> int:
-        """Return the number of operations in the current trial."""
-        backend = self.backend
-        if (chunks := _spilled_operations.get()) is None:
-            return len(backend.operations)
-        copied_count = backend.get_spilled_count() if isinstance(backend, SupportsSpilling) else 0
-        return chunks.row_count + len(backend.operations) - copied_count
 
     def lock_chunks(self, statements: Sequence[Statement], chunks: Sequence[bytes], locks: LockSet) -> None:
         """Lock the operations that a finished trial of `statements` moved to `chunks` while it ran."""

@@ -30,17 +30,6 @@ MISPREDICTED = "mispredicted"
 """The refusal code of a step whose `expected` update differs from its actual change."""
 
 
-class ReturningWrite(Struct, gc=False):
-    """A client's statement that has written rows and returned some."""
-
-    statement: Statement
-    result: StatementResult
-    operation_range: tuple[int, int]
-    """The start and the stop index of its operations among those of the step."""
-    view_rows: list[Row]
-    """The canonical rows that it has written to a shared table, in order."""
-
-
 class Step(Struct, gc=False):
     """One client transaction's work at this peer. The fields take effect in their order."""
 
@@ -78,8 +67,6 @@ class Step(Struct, gc=False):
     """`incoming` is a subset of contradicting inputs, so none of its columns is known to be final."""
     replaced_keys: Sequence[tuple[str, Sequence[RowChange]]] = ()
     """The `Accepted.replaced_keys` that belong to `replay`."""
-    returning_writes: dict[int, ReturningWrite] | None = None
-    """The `Accepted.returning_writes` that belong to `replay`."""
 
 
 class Accepted(Struct, gc=False):
@@ -114,10 +101,6 @@ class Accepted(Struct, gc=False):
     """Like `awaited_groups`, for the tables whose missing input could hide or alter the changed rows."""
     key_changes: Sequence[KeyChanges] | None = None
     """Set for a large step, whose `changes` are packed and omit the incoming ones."""
-    returning_writes: dict[int, ReturningWrite] | None = None
-    """By statement index."""
-    amended_results: dict[int, StatementResult] | None = None
-    """The results of `returning_writes` after the amendments."""
     refusal: ClassVar[None] = None
 
     def get_net_changes(self) -> dict[str, list[RowChange]]:

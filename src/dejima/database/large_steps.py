@@ -19,7 +19,7 @@ from dejima.database.chunks import (
     unpack_changes,
     unpack_operations,
 )
-from dejima.database.interface import Accepted, Database, Refused, ReturningWrite, Step, Trial, TrialRequest
+from dejima.database.interface import Accepted, Database, Refused, Step, Trial, TrialRequest
 from dejima.database.jobs import RunLargeStep
 from dejima.database.memory import MemoryBudget
 from dejima.database.waiting import yield_if_due
@@ -55,7 +55,6 @@ class TrialMerger(PackedEffects):
         super().__init__(settings)
         self.awaited_groups: dict[str, tuple[str, ...]] = {}
         self.completing_groups: dict[str, tuple[str, ...]] = {}
-        self.returning_writes: dict[int, ReturningWrite] | None = None
 
     def add_result(self, step: Step, result: Accepted, source_chunk: bytes = b"") -> None:
         """`source_chunk` is the packed form of `step`. An equal chunk of the result shares its memory."""
@@ -80,7 +79,6 @@ class TrialMerger(PackedEffects):
         result = Accepted([], changes, results, [], tuple(self.operations.chunks), self.awaited_groups)
         result.side_effects, result.replaced_keys = self.side_effects or None, replaced_keys
         result.completing_groups, result.key_changes = self.completing_groups, list(self.key_changes.values())
-        result.returning_writes = self.returning_writes
         return Trial([result], locks)
 
     def _build_changes(self, chunks: ChunkList) -> list[RowChange]:
@@ -126,5 +124,4 @@ def run_large_step(database: Database, settings: Settings, job: RunLargeStep) ->
         return trial
     merger = TrialMerger(settings)
     merger.add_result(step, result)
-    merger.returning_writes = result.returning_writes
     return merger.build_trial(result.results, trial.locks, result.replaced_keys)

@@ -16,7 +16,6 @@ from dejima.changes import (
 )
 from dejima.config.model import Settings
 from dejima.database import refusals
-from dejima.database.amendments.returning import amend_result
 from dejima.database.amendments.steps import AmendedStepRunner
 from dejima.database.amendments.versions import has_amendment
 from dejima.database.authorship import attribute_side_effects
@@ -24,7 +23,7 @@ from dejima.database.backend import Operation
 from dejima.database.chunks import MAX_INLINE_BYTES
 from dejima.database.deltas import ViewMaintainer
 from dejima.database.execution import SqlExecutor
-from dejima.database.interface import MISPREDICTED, Accepted, Refused, ReturningWrite, Step, StepResult
+from dejima.database.interface import MISPREDICTED, Accepted, Refused, Step, StepResult
 from dejima.database.key_updates import (
     Markers,
     Request,
@@ -140,9 +139,7 @@ class StepRunner:
                     raise build_row_limit_error(self._max_changed_rows)
                 backend.replay_operations([_decode_operation(*operation) for operation in step.replay])
             self._list_requests(step.replaced_keys, markers)
-            writes = dict(step.returning_writes or ())
-            result.results = self._execute_statements(step, None if step.is_partial else markers, writes)
-            result.returning_writes = writes
+            result.results = self._execute_statements(step, None if step.is_partial else markers)
             result.replaced_keys = [(view.group, found.copy()) for view, found in markers.items()]
             backend.run_deferred_triggers()
             result.client_operations = backend.operations[start:]
@@ -213,10 +210,6 @@ class StepRunner:
             if not is_origin:
                 self._check_amended_key_updates(step, changes, result)
             self._amendments.complete_result(step, rounds, result, is_origin=is_origin)
-            result.amended_results = {
-                index: amend_result(write, result, rounds, self._views_by_sql_name, executor)
-                for index, write in (result.returning_writes or {}).items()
-            }
             return result
         if self._has_preconditions and not is_origin:
             self._check_remaining_preconditions(
@@ -336,19 +329,11 @@ class StepRunner:
         self._executor.lock_operations(start)
         return self.maintainer.compute_changes(self._backend.operations[start:])
 
-    def _execute_statements(
-        self, step: Step, markers: Markers | None, writes: dict[int, ReturningWrite]
-    ) -> list[StatementResult]:
-        """Return the results, and add the statements with RETURNING to `writes`."""
+    def _execute_statements(self, step: Step, markers: Markers | None) -> list[StatementResult]:
         results, byte_count = [], 0
-        start = self._executor.count_operations()
         try:
-            for index, statement in enumerate(step.statements):
-                first_index = self._executor.count_operations() - start
-                result, view_rows = self._execute_statement(statement, markers)
-                results.append(result)
-                if result.rows and (stop_index := self._executor.count_operations() - start) > first_index:
-                    writes[index] = ReturningWrite(statement, result, (first_index, stop_index), view_rows)
+            for index, statement in enumerate(step.statements):  # noqa: B007
+                results.append(result := self._execute_statement(statement, markers))
                 byte_count += sum(map(refusals.estimate_row_bytes, result.rows))
                 if byte_count > refusals.MAX_RESULT_BYTES:
                     raise refusals.build_result_limit_error()
@@ -362,10 +347,7 @@ class StepRunner:
             # The refusal would reach the queue host. The origin runs a mispredicted write again by itself.
             raise _build_misprediction_error(step.expected) from None
 
-    def _execute_statement(
-        self, statement: Statement, markers: Markers | None
-    ) -> tuple[StatementResult, list[Row]]:
-        """Return the result and, if it has rows, `ReturningWrite.view_rows`."""
+    def _execute_statement(self, statement: Statement, markers: Markers | None) -> StatementResult:
         result, target, view_writes = self._executor.execute_statement(statement)
         if view_writes:
             if target not in self._views_by_sql_name:
@@ -375,8 +357,7 @@ class StepRunner:
         if expected_row_count is not None and result.row_count != expected_row_count:
             message = f"row_count={result.row_count} differs from expected_row_count={expected_row_count}"
             raise StepError("unexpected_row_count", message)
-        view = self._views_by_sql_name.get(target) if result.rows else None
-        return result, [view.convert_row(new)[1] for _, new in view_writes if new] if view else []
+        return result
 
     def _list_requests(self, incoming: _Incoming, markers: Markers) -> list[Request]:
         """Return a request for each table in each item of `incoming`, and add its markers to `markers`."""

@@ -4,16 +4,7 @@ from collections.abc import Sequence
 from functools import cache
 from typing import NamedTuple
 
-from dejima.simulation.actions import (
-    Action,
-    AnnotateItem,
-    CopyItem,
-    RejectionError,
-    Rows,
-    UnlistItem,
-    UpdateItem,
-    UpsertItem,
-)
+from dejima.simulation.actions import Action, RejectionError, Rows
 from dejima.simulation.layout import DISTRUSTED_MODULUS, PAIR_SIDES, Layout, amend_value
 from dejima.simulation.state import Item, State, create_initial_state, get_listed_item, get_zone, upsert_item
 from dejima.simulation.tags import get_zone_scope
@@ -27,15 +18,6 @@ class Execution(NamedTuple):
     """Peers that refuse an unamended value may keep it from reaching the amender."""
 
 
-def _amend_result(action: Action, rows: Rows, client_state: State, final_state: State) -> Rows:
-    """A write that returned the client's last value of an item returns the committed value instead."""
-    if isinstance(action, UpdateItem | CopyItem | UpsertItem | UnlistItem | AnnotateItem):
-        key = "item", action.item_id
-        if key in client_state and rows == [(client_state[key].value,)]:
-            return [(final_state[key].value,)]
-    return rows
-
-
 class ReferenceModel:
     def __init__(self, layout: Layout) -> None:
         self.states = {name: create_initial_state() for name in layout.peers}
@@ -43,9 +25,7 @@ class ReferenceModel:
         self._peers = layout.peers
         self._find_reached_peers = cache(layout.find_reached_peers)
 
-    def execute_transaction(
-        self, origin: str, actions: Sequence[Action], number: int, *, is_interactive: bool = False
-    ) -> Execution:
+    def execute_transaction(self, origin: str, actions: Sequence[Action], number: int) -> Execution:
         """Return the effect of a transaction on `states` without storing it, or raise `RejectionError`."""
         states = {origin: self.states[origin].copy()}
         before, after = self.states[origin], states[origin]
@@ -53,17 +33,12 @@ class ReferenceModel:
         for action in actions:
             results.append(action.update_state(after, number))
             self._check_constraint(origin, after)
-        client_state = after.copy()
         for (table, key), row in after.items():
             if row != before.get((table, key)):
                 if table == "item":
                     self._propagate_item(states, origin, key, unamended_items)
                 elif table == "pair":
                     self._propagate_pair(states, origin, key)
-        if unamended_items and not is_interactive:
-            results = [
-                _amend_result(*each, client_state, after) for each in zip(actions, results, strict=True)
-            ]
         return Execution(
             {name: state for name, state in states.items() if state != self.states[name]},
             results,

@@ -125,12 +125,7 @@ class _SafetyChecker:
             self._check_state(name, commit)
 
     def _execute_transaction(self, transaction: Transaction) -> Execution:
-        return self._model.execute_transaction(
-            transaction.origin,
-            transaction.actions,
-            transaction.number,
-            is_interactive=transaction.session_results is not None,
-        )
+        return self._model.execute_transaction(transaction.origin, transaction.actions, transaction.number)
 
     def _replay_transaction(self, transaction: Transaction, commits: Mapping[str, AppliedCommit]) -> None:
         try:

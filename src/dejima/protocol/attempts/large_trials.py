@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from dejima.changes import LockSet
 from dejima.database.amendments.versions import AMENDMENT_PENDING, check_delta_sizes
 from dejima.database.chunks import get_chunks
-from dejima.database.interface import Accepted, Refused, ReturningWrite, Step, Trial
+from dejima.database.interface import Refused, Step, Trial
 from dejima.database.jobs import CaptureStep, LockEstimator, RunLargeStep
 from dejima.database.key_updates import UNSUPPORTED_KEY_UPDATE
 from dejima.database.refusals import StepError
@@ -22,13 +22,6 @@ from dejima.transactions import StatementResult
 
 _MAX_TABLE_KEY_COUNT = 64
 """An indivisible step with more lock keys in one table locks the table."""
-
-
-def _add_returning_writes(trial: Trial, writes: dict[int, ReturningWrite] | None) -> Trial:
-    """Give `trial` the `writes` of the captured statements, unless it has run those again."""
-    if isinstance(result := trial.steps[0], Accepted) and result.returning_writes is None:
-        result.returning_writes = writes
-    return trial
 
 
 @dataclass(eq=False)
@@ -64,7 +57,6 @@ class LargeTrials:
         """Run the chunks independently, or else serially, or else the undivided step."""
         results: list[StatementResult] = []
         chunks: Sequence[bytes] = ()
-        writes = None
         if step.incoming:
             chunks = get_chunks(step.incoming[0][1])
         elif participation.connection_id is None and not step.replaced_keys:
@@ -72,7 +64,7 @@ class LargeTrials:
                 yield from self._chunk_trials.run_until_valid(participation, CaptureStep(step), step)
             ).steps
             if not isinstance(captured, Refused):
-                chunks, results, writes = captured.chunks, captured.results, captured.returning_writes
+                chunks, results = captured.chunks, captured.results
             elif captured.refusal.code != UNSUPPORTED_KEY_UPDATE:
                 return Trial([captured], {})
         if chunks:
@@ -81,7 +73,7 @@ class LargeTrials:
                 check_delta_sizes(changes for _, changes in step.incoming)
             # At the origin, only the statement itself can tell the client why it is refused.
             if trial is not None and (step.incoming or trial.steps[0].refusal is None):
-                return _add_returning_writes(trial, writes)
+                return trial
         self._outbox.counters["indivisible_large_trials"] += 1
         held_locks = {key: mode for key, mode in participation.held_locks.items() if key != PEER_LOCK}
         for locks in (expected_locks, held_locks):
@@ -89,8 +81,7 @@ class LargeTrials:
                 participation, self._estimator.coarsen_locks(locks, _MAX_TABLE_KEY_COUNT)
             )
         job = RunLargeStep(step, chunks, results, participation.connection_id)
-        trial = yield from self._chunk_trials.run_until_valid(participation, job, step)
-        return _add_returning_writes(trial, writes)
+        return (yield from self._chunk_trials.run_until_valid(participation, job, step))
 
     def _merge_trials(
         self,

@@ -109,6 +109,6 @@ def _add_transaction(
         step.replay = result.client_operations or [
             operation for chunk in result.chunks for operation in unpack_operations(chunk)
         ]
-        step.replaced_keys, step.returning_writes = result.replaced_keys, result.returning_writes
+        step.replaced_keys = result.replaced_keys
     else:
         step.statements = transaction.statements

@@ -377,11 +377,9 @@ def _build_commit(
             continue
         commit.is_prepared |= transaction.captured is not None and transaction.captured.needs_prepare
         replayed = participation.client_run.get_replayed_result(index) if participation.client_run else None
-        statement_results = (transaction.captured or replayed or result).results
-        if result.amended_results:
-            statement_results = [result.amended_results.get(*each) for each in enumerate(statement_results)]
+        source = transaction.captured or replayed or result
         outcome = outcomes[transaction] = Outcome(
-            Status.COMMITTED, commit.format_step_id(index), statement_results, amendments=result.amended_rows
+            Status.COMMITTED, commit.format_step_id(index), source.results, amendments=result.amended_rows
         )
         if transaction.key is not None:
             stored = StoredResult(transaction.fingerprint, shared_attempt_id, outcome)
