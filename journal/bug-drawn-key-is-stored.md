@@ -6,16 +6,16 @@
 
 **Cause.** A sequence skipped stored keys only around an INSERT, to which such a key is an explicit value.
 
-**Fix.** Before a statement with `nextval`, the SQL port skips the near keys and finds the next stored one. If the sequence has reached
+**Fix.** Before a statement with `nextval`, the peer skips the near keys and finds the next stored one. If the sequence has reached
 that key afterwards, the statement runs again, or gets 40001 in an interactive transaction. A search after the statement would not do:
 it would also find the keys that concurrent clients have just drawn and inserted.
 
 **Cost.** Two or three queries for each such statement and sequence, which the sessions of a process run on one connection. Not measured.
 A computed sequence name checks the sequences of all shared tables.
 
-**Open.** Nothing checks a draw over HTTP, inside a function, through `FETCH` or under an exclusive table lock, nor the first draw from a
+**Open.** Nothing checks a draw inside a function, through `FETCH` or under an exclusive table lock, nor the first draw from a
 sequence on which the peer lacks `SELECT`. Another member can also insert a key between its draw and its INSERT, as another client of a
 plain server can. Only separate ranges prevent that.
 
 **Test.** `tests/postgresql/test_sequence_keys.py::test_keys_of_an_earlier_statement_pass_a_distant_key` and the tests after it, with an
-expected failure for HTTP
+expected failure for the table lock

@@ -173,7 +173,15 @@ def test_unused_sequence_skips_only_the_keys_that_clients_reach(start_alliance):
         assert connection.execute("TABLE visit").rowcount == 12
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the SQL port checks drawn keys")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the peer cannot read the locked table")
+def test_keys_drawn_under_a_table_lock_pass_a_distant_key(cluster, connection):
+    insert_distant_keys(cluster, [300])
+    with connection.transaction():
+        connection.execute("LOCK item")
+        rows = connection.execute(DRAW_KEYS.format(350)).fetchall()
+    assert insert_drawn_keys(connection, rows) == 350
+
+
 def test_keys_of_an_http_transaction_pass_a_distant_key(cluster, connection):
     insert_distant_keys(cluster, [300])
     [result] = cluster.commit_transaction("a", DRAW_KEYS.format(350))["results"]

@@ -30,6 +30,7 @@ from dejima.database.postgresql.prerequisites import list_server_errors
 from dejima.database.postgresql.requests import RequestRunner
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.sessions.database import SessionDatabase, build_ended_session_error
+from dejima.database.postgresql.sessions.drawn_keys import DrawnKeyChecker
 from dejima.database.postgresql.sessions.host import SessionHost
 from dejima.database.postgresql.staging import StagedWrites
 from dejima.database.postgresql.store import AttachedStore, PostgresqlStore
@@ -82,6 +83,7 @@ class PostgresqlDatabase(Engine):
             table for view in self.views.values() for table in view.base_tables
         }
         self.store.sequences.set_shared_tables(self.pool.monitor.shared_tables)
+        self._drawn_keys = DrawnKeyChecker(self.store.sequences, self.pool)
         self.is_closed = False
         self.close_listeners: dict[object, Callable[[], None]] = {}
         self.attached_backend_pids: dict[object, list[int]] = {}
@@ -172,9 +174,11 @@ class PostgresqlDatabase(Engine):
             detached = list(map(self._bases.detach_base, requests))
             tried_details: set[str] = set()
             is_partial = any(step.is_partial for request in requests for step in request.steps)
-            trials = self._executor.claims.run_batch(detached, self._run_complete_trials)
+            run_batch = partial(self._executor.claims.run_batch, detached, self._run_complete_trials)
+            statements = (each for request in requests for step in request.steps for each in step.statements)
+            trials = self._drawn_keys.run_trials(() if is_partial else statements, run_batch)
             while not is_partial and self._skip_duplicate_keys(trials, tried_details):
-                trials = self._executor.claims.run_batch(detached, self._run_complete_trials)
+                trials = run_batch()
             if indexes := [n for n, each in enumerate(detached) if not self._bases.is_valid(each, trials[n])]:
                 repeated = self._executor.claims.run_batch(
                     [requests[n] for n in indexes], self._run_complete_trials
@@ -187,7 +191,7 @@ class PostgresqlDatabase(Engine):
 
     def capture_statements(self, statements: Sequence[Statement]) -> Trial:
         tried_details: set[str] = set()
-        trial = super().capture_statements(statements)
+        trial = self._drawn_keys.run_trials(statements, partial(super().capture_statements, statements))
         while self._skip_duplicate_keys([trial], tried_details):
             trial = super().capture_statements(statements)
         return trial

@@ -1,17 +1,23 @@
 """Keeps `nextval` from returning a key that a shared table has. A later INSERT cannot tell its source."""
 
 import asyncio
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
+from typing import TypeVar
 
 from dejima.database.postgresql.errors import STORED_KEY_MESSAGE, translate_error
 from dejima.database.postgresql.pool import RunnerPool
 from dejima.database.postgresql.sequences import SequenceTracker
 from dejima.database.postgresql.sessions.statements import Kind, SessionStatement
 from dejima.database.refusals import StepError
+from dejima.database.sql_analysis import run_analysis
 from dejima.errors import StorageError
-from dejima.transactions import Status
+from dejima.sql.tokens import split_words
+from dejima.transactions import Statement, Status
 
+T = TypeVar("T")
+
+_MAX_RETRY_COUNT = 16
 _HAS_REACHED_SQL = "SELECT 1 WHERE pg_sequence_last_value(to_regclass($1)) >= $2"
 
 
@@ -45,3 +51,22 @@ class DrawnKeyChecker:
             raise translate_error(error, is_client_sql=False) from None
         if has_reached:
             raise StepError("conflict", STORED_KEY_MESSAGE, status=Status.OVERLOADED)
+
+    def run_trials(self, statements: Iterable[Statement], run: Callable[[], T]) -> T:
+        """Repeat `run`, which executes `statements`, until they have drawn no stored key."""
+        names = set[str]()
+        for sql in {each.sql for each in statements if "nextval" in each.sql.lower()}:
+            words = set(run_analysis(split_words, sql))
+            is_query = words.isdisjoint(("insert", "merge", "update"))
+            if "nextval" in words:
+                names.update(self._sequences.list_key_sequences(sql, () if is_query else words))
+        retry_count = 0
+        while names and (next_keys := self.find_next_stored_keys(sorted(names))):
+            result = run()
+            try:
+                self.check_sequences(next_keys)
+                return result
+            except StepError:
+                if (retry_count := retry_count + 1) > _MAX_RETRY_COUNT:
+                    raise
+        return run()
