@@ -76,3 +76,33 @@ def test_pragma_of_the_initial_schema_does_not_affect_writes(tmp_path, pragma):
     schema = f"CREATE TABLE cab (id INTEGER PRIMARY KEY CHECK (id > 0)); PRAGMA {pragma} = ON"
     with closing(members.Member(f"sqlite:///{tmp_path}/a.db", schema)) as member:
         assert member.get_refusal("INSERT INTO cab SELECT 0 WHERE 'a' LIKE 'A'").code == "check_violation"
+
+
+@pytest.mark.xfail(strict=True, reason="the replay does not reload the schema")
+def test_replay_uses_the_schema_that_a_script_has_edited(tmp_path):
+    member = Member(f"sqlite:///{tmp_path}/a.db", f"{SCHEMA} CREATE TABLE staging (id INTEGER);")
+    script = """CREATE TABLE cab (id INTEGER PRIMARY KEY, plate TEXT NOT NULL); PRAGMA writable_schema = ON;
+    UPDATE sqlite_schema SET sql = replace(sql, ' NOT NULL', '') WHERE name = 'cab';
+    PRAGMA writable_schema = OFF"""
+
+    with closing(open_snapshot(tmp_path / "a.db")) as snapshot:
+        snapshot.apply_migration(Commit("edit", [], [], migration=script), 1, 0.0)
+        snapshot.apply_commits([Commit("write", [("cab", None, (9, None))], [])], 2, 0.0)
+
+    assert member.query_rows("SELECT * FROM cab") == [(9, None)]
+
+
+@pytest.mark.xfail(strict=True, reason="the check does not verify constraints")
+@pytest.mark.parametrize(
+    "script",
+    [
+        "PRAGMA ignore_check_constraints = ON; INSERT INTO cab VALUES (1, 0)",
+        """INSERT INTO cab VALUES (1, NULL); PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET sql = replace(sql, 'CHECK', 'NOT NULL CHECK') WHERE name = 'cab'""",
+    ],
+)
+def test_check_refuses_a_violation_that_a_pragma_permits(tmp_path, script):
+    schema = "CREATE TABLE cab (id INTEGER PRIMARY KEY, seats INTEGER CHECK (seats > 0));"
+    member = Member(f"sqlite:///{tmp_path}/a.db", f"{schema} CREATE TABLE staging (id INTEGER);")
+    assert not member.check_script(f"{script}; UPDATE cab SET seats = 4").refusal
+    assert "would violate a constraint" in member.check_script(script).refusal

@@ -149,3 +149,37 @@ def test_backup_is_refused_without_its_segments(start_alliance, tmp_path, low_di
     if mirror != "none":
         erase_part(cluster, "mirror")
     check_restores([(BODY,), (BODY,)])
+
+
+@pytest.mark.xfail(strict=True, reason="low disk space deletes the archive")
+@pytest.mark.parametrize("postgresql_peers", [("a",)], indirect=True)
+def test_low_disk_space_keeps_the_segments_that_a_rebuilt_mirror_lacks(
+    start_alliance, tmp_path, postgresql_peers, low_disk_space
+):
+    cluster, backup = start_and_release_note(start_alliance, tmp_path, "directory")
+    erase_part(cluster, "mirror")
+    cluster.start_node("a")
+    commit_and_release_note(cluster, 2)
+
+    assert restore_and_list_notes(cluster, backup) == [(BODY,), (BODY,)]
+
+
+@pytest.mark.xfail(strict=True, reason="a replay stores its own time")
+def test_replay_does_not_restart_the_retention_of_a_commit(start_alliance, tmp_path):
+    alliance = create_note_alliance("ab", mirror="none")
+    alliance.document["settings"]["idempotency_retention_seconds"] = 10
+    cluster = start_alliance(alliance)
+    cluster.stop_node("a")
+    backup = list_storage_parts(cluster, "a")["database"].save_copy(tmp_path / "backup")
+    cluster.start_node("a")
+    cluster.commit_when_available("a", "INSERT INTO note VALUES (0, 'erased')")
+    for note_id in (1, 2):
+        commit_and_release_note(cluster, note_id)
+        cluster.start_node("a")
+    sql = "SELECT max(applied_at) FROM dejima_commits WHERE instr(commits, CAST('{}' AS BLOB))"
+    commit_time, last_time = (cluster.query_database("a", sql.format(body)) for body in ("erased", BODY))
+    cluster.stop_node("a")
+
+    restore_and_list_notes(cluster, backup)
+
+    assert commit_time <= cluster.query_database("a", sql.format("erased")) < last_time

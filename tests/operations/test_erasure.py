@@ -8,6 +8,7 @@ import apsw
 import psycopg
 import pytest
 
+from dejima.database.sqlite.direct_changes import export_tables, import_tables
 from dejima.database.sqlite.snapshots import copy_database
 from tests.database.test_derived_values import ERASED_WORD, SEARCH_SCHEMA
 from tests.support.alliances import AllianceBuilder, create_note_alliance
@@ -114,3 +115,16 @@ def test_backup_is_replayed_from_archived_segments(start_alliance, postgresql_ur
 
     assert cluster.query_rows("a", "SELECT body FROM note") == [(RIDER_NAME,)]
     cluster.assert_copies_equal()
+
+
+@pytest.mark.xfail(strict=True, reason="the import does not set secure_delete")
+def test_import_overwrites_the_rows_that_it_deletes(tmp_path):
+    for name, row_count in (("source.db", 0), ("target.db", 500)):
+        with closing(apsw.Connection(str(tmp_path / name))) as connection, connection:
+            connection.execute(RIDER_SCHEMA)
+            connection.executemany("INSERT INTO rider (name) VALUES (?)", [(RIDER_NAME,)] * row_count)
+    export_tables(tmp_path / "source.db", ["rider"], tmp_path / "export.db")
+
+    import_tables(tmp_path / "target.db", tmp_path / "export.db")
+
+    assert list_files_with_name(tmp_path) == []

@@ -3,7 +3,11 @@
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
+from dejima.server.publications import PublicationStore
+from dejima.server.reloads import Reloader
+from dejima.tools.deployment import Deployment
 from tests.operations.test_reconfigure import INCREMENT, install_files
 from tests.operations.test_revocations import accepts_key, publish
 from tests.support.alliances import create_item_alliance
@@ -118,3 +122,24 @@ def test_isolated_node_with_an_empty_disk_refuses_a_key_that_a_publication_has_r
 
     key_file = cluster.get_private_directory("b") / "node.pem"
     assert not accepts_key(cluster, document["witnesses"][witness]["address"], key_file)
+
+
+@pytest.mark.xfail(strict=True, reason="only the start time makes a publication late")
+def test_publication_does_not_replace_an_address_that_was_reloaded_after_its_signing(
+    start_alliance, tmp_path
+):
+    cluster = start_alliance(create_item_alliance("ab"), deployed=True)
+    launch = Deployment(cluster.directory / "a", "a").create_peer_launch()
+    witness = next(iter(cluster.manifest.witnesses))
+    store = PublicationStore(tmp_path)
+    reloader = Reloader(launch, store)
+    publish(cluster)
+    partner_store = PublicationStore(cluster.get_private_directory("b") / "data")
+    addresses = launch.alliance.addresses | {witness: allocate_address()}
+    edited_launch = replace(launch, alliance=replace(launch.alliance, addresses=addresses))
+
+    reloader.reload_files(edited_launch)
+    reloader.adopt_publication(partner_store.signed_publication)
+    reloader.adopt_report("b", partner_store.build_report(edited_launch))
+
+    assert store.merge_into(edited_launch).alliance.addresses == addresses

@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from dejima.errors import DejimaError
 from dejima.storage.mirror import read_definitions
 from tests.support.alliances import create_note_alliance
 from tests.support.clusters import run_command, wait_until
@@ -14,6 +15,17 @@ SCHEMA = """ALTER TABLE note ADD title TEXT; CREATE VIEW summary AS SELECT title
 CREATE VIEW inbox AS SELECT body FROM note;
 CREATE TRIGGER add_note INSTEAD OF INSERT ON inbox
 BEGIN INSERT INTO note (body) SELECT title FROM note; END;"""
+DRIVER_SCHEMA = """CREATE TABLE driver (id INTEGER PRIMARY KEY, name TEXT);
+CREATE TABLE shift (id INTEGER PRIMARY KEY, driver_id INTEGER REFERENCES driver);
+CREATE TRIGGER add_shift AFTER INSERT ON driver BEGIN INSERT INTO shift VALUES (NULL, new.id); END;"""
+OFFLINE_STATEMENTS = [
+    "ALTER TABLE driver RENAME TO employee",
+    "CREATE UNIQUE INDEX by_name ON driver (name)",
+    "CREATE TRIGGER keep_driver BEFORE DELETE ON driver BEGIN SELECT raise(ABORT, 'kept'); END",
+    "DROP TRIGGER add_shift",
+]
+DEFINITIONS_SQL = """SELECT sql FROM sqlite_schema
+WHERE name NOT GLOB 'dejima_*' AND name NOT GLOB 'sqlite_*' AND name <> 'by_body' ORDER BY name"""
 DIRECT_SQL = "DROP TRIGGER add_note; DROP VIEW summary; CREATE VIEW summary AS SELECT body FROM note"
 
 
@@ -39,3 +51,45 @@ def test_mirror_has_a_dropped_trigger_and_a_redefined_view(start_alliance, has_p
 
     assert read_definitions(path) == expected_definitions
     assert cluster.query_rows("a", "SELECT * FROM summary") == [("kept",)]
+
+
+def restore_after_offline_change(start_alliance, tmp_path, mirror, sql):
+    """Return the cluster, in which a is stopped, and the definitions that a had before the restore."""
+    alliance = create_note_alliance("ab", mirror=mirror)
+    alliance.schemas["a"] += DRIVER_SCHEMA
+    cluster = start_alliance(alliance)
+    cluster.stop_node("a")
+    database = list_storage_parts(cluster, "a")["database"]
+    backup = database.save_copy(tmp_path / "backup")
+    for note_id, offline_sql in enumerate(["CREATE INDEX by_body ON note (body)", sql]):
+        cluster.query_database("a", offline_sql)
+        cluster.start_node("a")
+        cluster.commit_when_available("a", f"INSERT INTO note VALUES ({note_id}, {note_id})")
+        cluster.stop_node("a")
+    definitions = cluster.query_database("a", DEFINITIONS_SQL)
+    database.restore_copy(backup)
+    return cluster, definitions
+
+
+@pytest.mark.xfail(strict=True, reason="the replay compares only columns")
+@pytest.mark.parametrize("sql", OFFLINE_STATEMENTS)
+def test_restore_takes_an_offline_change_from_the_mirror(start_alliance, tmp_path, sql):
+    cluster, expected_definitions = restore_after_offline_change(start_alliance, tmp_path, "directory", sql)
+
+    cluster.start_node("a")
+
+    assert cluster.query_database("a", DEFINITIONS_SQL) == expected_definitions
+
+
+@pytest.mark.xfail(strict=True, reason="the replay compares only columns")
+@pytest.mark.parametrize("sql", OFFLINE_STATEMENTS[:2])
+def test_replay_stops_until_an_offline_change_is_repeated(start_alliance, tmp_path, sql):
+    cluster, _ = restore_after_offline_change(start_alliance, tmp_path, "none", sql)
+    for _ in range(2):
+        with pytest.raises(DejimaError, match="table driver"):
+            cluster.start_node("a")
+
+    cluster.query_database("a", sql.lower())
+    cluster.start_node("a")
+
+    assert cluster.query_rows("a", "SELECT id FROM note ORDER BY id") == [(0,), (1,)]

@@ -3,7 +3,10 @@
 import itertools
 import shutil
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
+
+import pytest
 
 from tests.support.clusters import wait_until
 from tests.support.deployments import invoke_command
@@ -98,3 +101,50 @@ def test_rebuilt_replica_replays_a_backup_from_the_archive_of_another(
     cluster.start_all_nodes()
 
     assert cluster.query_rows(find_primary(cluster), SELECT_NOTES) == [("archived",)]
+
+
+@pytest.mark.xfail(strict=True, reason="a repair deletes the archive")
+def test_backup_is_replayed_after_a_rolling_restart(start_alliance, postgresql_url, tmp_path):
+    keys = {"database": postgresql_url, "feed_retention_seconds": 1, "min_log_copies": 1}
+    cluster, replicas = start_alliance(create_replicated_alliance(1, **keys)), REPLICAS[:2]
+    database = list_storage_parts(cluster, "a")["database"]
+    dump = database.save_copy(tmp_path / "dump")
+    wait_until_in_sync(cluster, replicas)
+
+    def is_archived(name):
+        with suppress(FileNotFoundError):
+            paths = Path(cluster.manifest.nodes[name].data_directory).glob("log/*.log")
+            return not any(b"archived" in path.read_bytes() for path in paths)
+
+    for stopped, running in itertools.permutations(replicas):
+        cluster.stop_node(stopped)
+        cluster.commit_when_available(running, "INSERT INTO note SELECT count(*), 'archived' FROM note")
+        wait_until(partial(is_archived, running))
+        cluster.start_node(stopped)
+        wait_until_in_sync(cluster, replicas)
+    for stop_node, name in itertools.product((cluster.pause_node, cluster.kill_node), replicas):
+        stop_node(name)
+
+    database.restore_copy(dump)
+    cluster.start_all_nodes()
+
+    assert cluster.query_rows(find_primary(cluster, replicas), SELECT_NOTES) == [("archived",)] * 2
+
+
+@pytest.mark.xfail(strict=True, reason="only a former primary keeps its file")
+def test_standby_keeps_its_direct_rows_before_a_copy_overwrites_them(start_alliance):
+    cluster = start_alliance(create_replicated_alliance(exempt_tables=["note"]))
+    primary = wait_until_in_sync(cluster)
+    standby = next(name for name in REPLICAS if name != primary)
+
+    def copy_note(note_id):
+        cluster.query_database(primary, f"INSERT INTO note VALUES ({note_id}, 'copied')")
+        wait_until(lambda: cluster.query_database(standby, f"SELECT 1 FROM note WHERE id = {note_id}"))
+
+    copy_note(1)
+    cluster.query_database(standby, "INSERT INTO note VALUES (0, 'written at the standby')")
+    copy_note(2)
+    copy_note(3)
+
+    paths = list(cluster.directory.rglob("*.replaced*"))
+    assert [b"written at the standby" in path.read_bytes() for path in paths] == [True]
