@@ -221,7 +221,6 @@ def test_standby_shows_its_role_until_it_takes_over(page, start_alliance):
     expect(page.locator("#state .failed")).to_contain_text("degraded")
 
 
-@pytest.mark.xfail(strict=True, reason="the count ignores nodes_with_database_problem")
 def test_group_takes_no_writes_while_the_database_of_a_partner_fails(page, peer):
     peer.alliance = replace(peer.alliance, groups={name: Group(("fleet", name), {}) for name in "ab"})
     peer.status.nodes_with_database_problem = ["b"]

@@ -166,7 +166,8 @@ function renderHealth() {
   const placeholder = createElement("li", { class: "muted" }, isCurrent ? "None" : "Unknown");
   setChildren("findings", isCurrent && findings.length ? findings : [placeholder]);
   const canCommit = status.state === "ready" && !status.database_problem && hasWitnessMajority();
-  const isWritable = (group) => canCommit && !status.groups[group] && members[group].every(isReachable);
+  const canVote = (name) => isReachable(name) && !status.nodes_with_database_problem.includes(name);
+  const isWritable = (group) => canCommit && !status.groups[group] && members[group].every(canVote);
   const groups = Object.keys(members);
   setChildren("group-count", isCurrent ? [`${groups.filter(isWritable).length} of ${groups.length} take writes`] : []);
   renderTable("groups", ["Group", "Other members"], groups
