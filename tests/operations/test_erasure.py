@@ -117,11 +117,10 @@ def test_backup_is_replayed_from_archived_segments(start_alliance, postgresql_ur
     cluster.assert_copies_equal()
 
 
-@pytest.mark.xfail(strict=True, reason="the import does not set secure_delete")
 def test_import_overwrites_the_rows_that_it_deletes(tmp_path):
     for name, row_count in (("source.db", 0), ("target.db", 500)):
         with closing(apsw.Connection(str(tmp_path / name))) as connection, connection:
-            connection.execute(RIDER_SCHEMA)
+            connection.execute(f"PRAGMA secure_delete = on; {RIDER_SCHEMA}").fetchall()
             connection.executemany("INSERT INTO rider (name) VALUES (?)", [(RIDER_NAME,)] * row_count)
     export_tables(tmp_path / "source.db", ["rider"], tmp_path / "export.db")
 

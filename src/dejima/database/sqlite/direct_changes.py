@@ -41,6 +41,7 @@ def _open_file(path: Path, attached_path: Path | None = None) -> Iterator[apsw.C
     """Yield a connection in a transaction. `attached_path` becomes its schema `copy`."""
     try:
         with closing(open_connection(str(path), apsw.SQLITE_OPEN_READWRITE)) as connection:
+            connection.pragma("secure_delete", True, schema="main")
             if attached_path is not None:
                 connection.execute("ATTACH ? AS copy", (str(attached_path),))
                 connection.execute("PRAGMA copy.synchronous = OFF; PRAGMA copy.journal_mode = OFF").fetchall()
