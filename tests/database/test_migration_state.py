@@ -78,7 +78,6 @@ def test_pragma_of_the_initial_schema_does_not_affect_writes(tmp_path, pragma):
         assert member.get_refusal("INSERT INTO cab SELECT 0 WHERE 'a' LIKE 'A'").code == "check_violation"
 
 
-@pytest.mark.xfail(strict=True, reason="the replay does not reload the schema")
 def test_replay_uses_the_schema_that_a_script_has_edited(tmp_path):
     member = Member(f"sqlite:///{tmp_path}/a.db", f"{SCHEMA} CREATE TABLE staging (id INTEGER);")
     script = """CREATE TABLE cab (id INTEGER PRIMARY KEY, plate TEXT NOT NULL); PRAGMA writable_schema = ON;
@@ -92,7 +91,6 @@ def test_replay_uses_the_schema_that_a_script_has_edited(tmp_path):
     assert member.query_rows("SELECT * FROM cab") == [(9, None)]
 
 
-@pytest.mark.xfail(strict=True, reason="the check does not verify constraints")
 @pytest.mark.parametrize(
     "script",
     [

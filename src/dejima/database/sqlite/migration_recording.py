@@ -1,8 +1,8 @@
 """Runs a migration statement by statement without committing it, and records the rows that each changes."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -51,6 +51,8 @@ _WRITE_ACTIONS = (apsw.SQLITE_DELETE, apsw.SQLITE_INSERT, apsw.SQLITE_UPDATE)
 _QUERY_KEYWORDS = ("delete", "insert", "replace", "update", "with")
 _SOURCE_ENDS = ("order", "where", ";")
 _COUNTER_FUNCTIONS = frozenset(("changes", "last_insert_rowid"))
+_CONSTRAINT_BYPASS_PRAGMAS = ("ignore_check_constraints", "writable_schema")
+_VIOLATIONS_SQL = f"PRAGMA main.integrity_check({2**31 - 1})"
 _TEMPORARY_TRIGGERS_SQL = "SELECT name FROM temp.sqlite_schema WHERE type = 'trigger'"
 
 
@@ -62,8 +64,9 @@ def record_migration(path: Path, alliance: Alliance, config: PeerConfig) -> Reco
         script = config.migration_sql or ""
         reads_counters = not _COUNTER_FUNCTIONS.isdisjoint(split_words(script, "sqlite"))
         recorder = _Recorder(connection, managed_names, reads_counters=reads_counters)
-        for sql in split_statements(script, "sqlite"):
-            recorder.run_statement(sql)
+        with _verify_constraints(connection, script):
+            for sql in split_statements(script, "sqlite"):
+                recorder.run_statement(sql)
         for table, *_ in connection.execute("PRAGMA foreign_key_check"):
             raise DejimaError(f"it would violate a foreign key of table {table}")
         schema_sql = "\n;".join(str(sql) for (sql,) in connection.execute(DEFINITIONS_SQL))
@@ -86,6 +89,21 @@ def record_migration(path: Path, alliance: Alliance, config: PeerConfig) -> Reco
         list(recording.list_unmanaged_ids()),
         [recording.names[table_id] for table_id in recording.list_adopted_ids()],
     )
+
+
+@contextmanager
+def _verify_constraints(connection: apsw.Connection, script: str) -> Iterator[None]:
+    """Raise `DejimaError` if the block, which runs `script`, adds a violation that SQLite has not refused."""
+    if not any(name in script.lower() for name in _CONSTRAINT_BYPASS_PRAGMAS):
+        yield
+        return
+    old_violations = Counter(connection.execute(_VIOLATIONS_SQL, can_cache=False))
+    yield
+    connection.pragma("ignore_check_constraints", False)
+    connection.pragma("writable_schema", "RESET")
+    for (violation,) in Counter(connection.execute(_VIOLATIONS_SQL, can_cache=False)) - old_violations:
+        if violation != "ok":
+            raise DejimaError(f"it would violate a constraint: {violation}")
 
 
 class _Recorder:

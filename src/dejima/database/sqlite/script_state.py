@@ -54,7 +54,7 @@ def check_pragma(tokens: Tokens) -> None:
 
 @contextmanager
 def discard_script_state(connection: apsw.Connection) -> Iterator[None]:
-    """Restore the pragmas and, unless the block fails, drop the temporary objects that it has created."""
+    """Restore the pragmas and, unless the block fails, reload the schema and drop new temporary objects."""
     values = {name: connection.pragma(name) for name in _RESTORED_PRAGMAS}
     old_objects = set(connection.execute(_TEMPORARY_OBJECTS_SQL))
     try:
@@ -65,6 +65,7 @@ def discard_script_state(connection: apsw.Connection) -> Iterator[None]:
         # The log of an earlier release may have this pragma, which SQLite cannot read back.
         if connection.execute(_IS_LIKE_CASE_SENSITIVE_SQL, can_cache=False).get:
             connection.pragma("case_sensitive_like", False)
+    connection.pragma("writable_schema", "RESET")  # The script may have edited sqlite_schema.
     objects: list[Any] = connection.execute(_TEMPORARY_OBJECTS_SQL).fetchall()
     for object_type, name in objects:
         if (object_type, name) not in old_objects:
