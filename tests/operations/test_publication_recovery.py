@@ -124,7 +124,6 @@ def test_isolated_node_with_an_empty_disk_refuses_a_key_that_a_publication_has_r
     assert not accepts_key(cluster, document["witnesses"][witness]["address"], key_file)
 
 
-@pytest.mark.xfail(strict=True, reason="only the start time makes a publication late")
 def test_publication_does_not_replace_an_address_that_was_reloaded_after_its_signing(
     start_alliance, tmp_path
 ):

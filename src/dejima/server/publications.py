@@ -30,7 +30,7 @@ class _Adoption(Struct):
     base: dict[str, Node] = {}
     """The entries of this node's own file at the time of the adoption. A later edit prevails."""
     is_late: bool = False
-    """It was signed before the adopting process started, so `base` may be newer."""
+    """It was signed before the adopting process read its current entries, so `base` may be newer."""
     generations: dict[str, int] = {}
     """The highest of all earlier publications."""
     revocations: tuple[bytes, ...] = ()
@@ -89,7 +89,7 @@ class PublicationStore:
     def __init__(self, data_directory: Path) -> None:
         self._file = data_directory / "publication"
         self._adoption = _Adoption()
-        self._start_time_ms = 1000 * time.time()
+        self._read_time_ms = 1000 * time.time()
         if self._file.exists():
             self._adoption = msgpack.decode(self._file.read_bytes(), type=_Adoption)
 
@@ -105,6 +105,11 @@ class PublicationStore:
     @property
     def revocations(self) -> tuple[bytes, ...]:
         return self._adoption.revocations
+
+    def record_reload(self, old_launch: Launch, new_launch: Launch) -> None:
+        """Edited entries may be newer than any publication that has been signed until now."""
+        if describe_nodes(old_launch.alliance) != describe_nodes(new_launch.alliance):
+            self._read_time_ms = 1000 * time.time()
 
     def merge_into(self, launch: Launch) -> Launch:
         """Return `launch`, which comes from the node's own files, with the published nodes."""
@@ -180,7 +185,7 @@ class PublicationStore:
             signed_publication=signed_publication,
             nodes=publication.nodes,
             base=self._adoption.base | describe_nodes(launch.alliance),
-            is_late=publication.version < self._start_time_ms,
+            is_late=publication.version < self._read_time_ms,
             generations=self._adoption.collect_generations(),
             partners=publication.partners,
         )

@@ -66,6 +66,7 @@ class Reloader:
     def reload_files(self, launch: Launch, report: Callable[[str], object] = lambda _: None) -> None:
         """Raise `DejimaError`, or call `report` with "" at the activation and with the cause at a refusal."""
         activation = self._prepare_activation(launch)
+        self._publications.record_reload(self._launch, launch)
         previous, self._latest = self._latest, _Reload(launch, activation, report)
         try:
             self.install_launch(
