@@ -28,10 +28,8 @@ ON_EACH_KIND_OF_MIRROR = pytest.mark.parametrize(
 
 @pytest.fixture
 def low_disk_space(tmp_path, monkeypatch):
-    """The path of the module. Nodes that start after its deletion see the real free space."""
-    (module_path := tmp_path / "sitecustomize.py").write_text(LOW_DISK_MODULE)
+    (tmp_path / "sitecustomize.py").write_text(LOW_DISK_MODULE)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
-    return module_path
 
 
 def start_and_release_note(start_alliance, tmp_path, mirror):
@@ -126,17 +124,14 @@ def test_backup_is_replayed_despite_low_disk_space(start_alliance, tmp_path, low
 
 
 @ON_EACH_KIND_OF_MIRROR
-def test_backup_is_refused_without_its_segments(start_alliance, tmp_path, low_disk_space, mirror):
-    """Once the disk has free space, the peer's own archive covers a later backup again."""
+def test_backup_is_refused_without_its_segments(start_alliance, tmp_path, mirror):
+    """The peer's own archive covers a later backup again."""
     cluster, old_backup = start_and_release_note(start_alliance, tmp_path, mirror)
     new_backup = list_storage_parts(cluster, "a")["database"].save_copy(tmp_path / "new")
-    if mirror == "none":
-        for path in Path(cluster.manifest.peers["a"].data_directory, "log").glob("*.gz"):
-            path.unlink()
-    else:
-        assert "log_retention_shortened" in str(cluster.read_log("a"))
+    for path in Path(cluster.manifest.peers["a"].data_directory, "log").glob("*.gz"):
+        path.unlink()
+    if mirror != "none":
         erase_part(cluster, "mirror")
-    low_disk_space.unlink()
 
     def check_restores(expected_rows):
         with pytest.raises(DejimaError, match="error: the database is at position=0"):
@@ -151,7 +146,6 @@ def test_backup_is_refused_without_its_segments(start_alliance, tmp_path, low_di
     check_restores([(BODY,), (BODY,)])
 
 
-@pytest.mark.xfail(strict=True, reason="low disk space deletes the archive")
 @pytest.mark.parametrize("postgresql_peers", [("a",)], indirect=True)
 def test_low_disk_space_keeps_the_segments_that_a_rebuilt_mirror_lacks(
     start_alliance, tmp_path, postgresql_peers, low_disk_space
@@ -164,7 +158,6 @@ def test_low_disk_space_keeps_the_segments_that_a_rebuilt_mirror_lacks(
     assert restore_and_list_notes(cluster, backup) == [(BODY,), (BODY,)]
 
 
-@pytest.mark.xfail(strict=True, reason="a replay stores its own time")
 def test_replay_does_not_restart_the_retention_of_a_commit(start_alliance, tmp_path):
     alliance = create_note_alliance("ab", mirror="none")
     alliance.document["settings"]["idempotency_retention_seconds"] = 10

@@ -103,7 +103,6 @@ def test_rebuilt_replica_replays_a_backup_from_the_archive_of_another(
     assert cluster.query_rows(find_primary(cluster), SELECT_NOTES) == [("archived",)]
 
 
-@pytest.mark.xfail(strict=True, reason="a repair deletes the archive")
 def test_backup_is_replayed_after_a_rolling_restart(start_alliance, postgresql_url, tmp_path):
     keys = {"database": postgresql_url, "feed_retention_seconds": 1, "min_log_copies": 1}
     cluster, replicas = start_alliance(create_replicated_alliance(1, **keys)), REPLICAS[:2]

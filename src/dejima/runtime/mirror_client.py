@@ -103,6 +103,9 @@ class RemoteMirror:
     def retain_segments(self, first_sequences: list[int]) -> None:
         self._execute(requests.RetainSegments(first_sequences))
 
+    def erase_archive(self) -> None:
+        self._execute(requests.EraseArchive())
+
     def erase_files(self) -> None:
         self._execute(requests.EraseFiles())
 

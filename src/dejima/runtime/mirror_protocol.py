@@ -101,6 +101,11 @@ class EraseFiles(_Request, tag=14):
         mirror.erase_files()
 
 
+class EraseArchive(_Request, tag=16):
+    def execute(self, mirror: DirectoryMirror) -> None:
+        mirror.erase_archive()
+
+
 MirrorRequest = (
     WriteFrames
     | DescribeLog
@@ -113,6 +118,7 @@ MirrorRequest = (
     | InstallStagedSnapshot
     | Ping
     | EraseFiles
+    | EraseArchive
     | ListArchivedSegments
     | ReadArchivedChunk
 )

@@ -116,6 +116,7 @@ def prepare_resynchronization(
             Installed({}, {}, migration_digests),
         ]
         for copy in copies:
+            copy.erase_archive()
             copy.retain_segments([])
             copy.install_segment(first_sequence, [msgpack.encode([records])])
         return surviving._replace(applied_time=applied_time and applied_time + storage.history.clock_offset)

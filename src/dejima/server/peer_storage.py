@@ -91,7 +91,6 @@ class PeerStorage:
                 retained_count,
                 # Only a SQLite member's mirror has a snapshot, which a rebuild stores again.
                 archives_segments=launch.mirror == NO_MIRROR or self._database_path is None,
-                has_mirror=launch.mirror != NO_MIRROR,
             )
             resources.callback(self.local.close)
             if self._database_path is not None and self._database_path.parent.is_dir():

@@ -12,7 +12,7 @@ from dejima.storage.files import replace_file
 from dejima.storage.segments import CorruptLogError, decode_segment
 
 MIN_FREE_BYTES = 1 << 30
-"""Below this, an archive warns, and a redundant one deletes its oldest segments early."""
+"""Below this, an archive warns. It deletes nothing early, because it may have the only copy of a segment."""
 
 _READ_BYTES = 1 << 20
 
@@ -22,10 +22,8 @@ logger = logging.getLogger(__name__)
 class SegmentArchive:
     """The files `SEQUENCE-TIME.gz` in a log's directory. One background thread changes them in order."""
 
-    def __init__(self, directory: Path, *, is_redundant: bool = False) -> None:
-        """With `is_redundant`, another archive has the same segments, and these need not fill the disk."""
+    def __init__(self, directory: Path) -> None:
         self._directory = directory
-        self._is_redundant = is_redundant
         self._staging_path = directory / "archive.tmp"
         self._staging_path.unlink(missing_ok=True)
         self._paths = {_parse_name(path)[0]: path for path in sorted(directory.glob("[0-9]*-[0-9]*.gz"))}
@@ -77,21 +75,11 @@ class SegmentArchive:
         self._check_free_space()
 
     def _check_free_space(self) -> None:
-        was_short, self._is_short_of_space = self._is_short_of_space, self._lacks_space()
-        while self._is_redundant and self._paths and self._lacks_space():
-            self._paths.pop(min(self._paths)).unlink(missing_ok=True)
+        was_short = self._is_short_of_space
+        self._is_short_of_space = shutil.disk_usage(self._directory).free < MIN_FREE_BYTES
         if self._is_short_of_space and not was_short:
-            event = "log_retention_shortened" if self._is_redundant else "log_disk_nearly_full"
-            effect = (
-                "only the mirror keeps the oldest segments"
-                if self._is_redundant
-                else "a full disk stops the node"
-            )
-            cause = f"{self._directory} has under {MIN_FREE_BYTES} free bytes, and {effect}; add space"
-            logger.warning(event, extra={"cause": cause})
-
-    def _lacks_space(self) -> bool:
-        return shutil.disk_usage(self._directory).free < MIN_FREE_BYTES
+            cause = f"{self._directory} has under {MIN_FREE_BYTES} free bytes, and a full disk stops the node"
+            logger.warning("log_disk_nearly_full", extra={"cause": f"{cause}; add space"})
 
     def _expire_segments(self, end_time: float) -> None:
         for first_sequence, added_time in list(map(_parse_name, self._paths.values())):

@@ -5,10 +5,10 @@ from enum import IntEnum
 
 from dejima.database.interface import CommitStore
 from dejima.database.timelines import TimelineHistory, read_history
-from dejima.protocol.records import PeerCheckpoint
 from dejima.protocol.recovery import recover_state
 from dejima.storage.interface import LogCopy
-from dejima.storage.replay import read_current_records, read_records_after
+from dejima.storage.merged_log import MergedLog
+from dejima.storage.replay import read_current_records
 
 
 class Coverage(IntEnum):
@@ -40,8 +40,7 @@ def _compare_copy(copy: LogCopy, database: CommitStore | None) -> Coverage:
     log_history = state.header.history if state.header else TimelineHistory()
     if position >= state.position:
         return Coverage.COMPLETE if history.has_state(log_history, state.position) else Coverage.UNRELATED
-    records = next(read_records_after(copy, position))
-    start_position = next((each.position for each in records if isinstance(each, PeerCheckpoint)), 0)
+    start_position = MergedLog(copy).select_segments(position)[0].start_position
     if position < start_position and history.installation_id == log_history.installation_id:
         return Coverage.TOO_OLD
     return Coverage.REPLAYABLE if log_history.has_state(history, position) else Coverage.UNRELATED

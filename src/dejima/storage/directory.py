@@ -37,12 +37,8 @@ class LogDirectory:
         retained_segment_count: int = 0,
         *,
         archives_segments: bool = False,
-        has_mirror: bool = False,
     ) -> None:
-        """With `archives_segments`, those beyond `retained_segment_count` stay for the log's retention.
-
-        With `has_mirror`, they are deleted earlier if the disk is nearly full.
-        """
+        """With `archives_segments`, those beyond `retained_segment_count` stay for the log's retention."""
         self.lock_descriptor = lock_directory(path, owner)
         self.full_segment = -1
         """The first sequence number of the newest segment that has filled up."""
@@ -59,7 +55,7 @@ class LogDirectory:
         create_directory(self._path)
         self._spares = SparePool(self._path, MAX_SEGMENT_BYTES)
         self._next_spare: Future[Path] | None = None
-        self.archive = SegmentArchive(self._path, is_redundant=has_mirror)
+        self.archive = SegmentArchive(self._path)
         self._archives_segments = archives_segments
         self._expiry: Expiry | None = None
         """That of the last checkpoint."""
@@ -139,8 +135,6 @@ class LogDirectory:
         self._run_steps(self._write_segment(first_sequence, payloads))
 
     def retain_segments(self, first_sequences: list[int]) -> None:
-        if not first_sequences:
-            self.archive.expire_segments(math.inf)
         self.archive.wait_until_idle()
         self._spares.wait_until_idle()
         for first_sequence in set(self._list_segment_files()).difference(first_sequences):
@@ -150,7 +144,12 @@ class LogDirectory:
         self._corruption = ""
         self._open_tail()
 
+    def erase_archive(self) -> None:
+        self.archive.expire_segments(math.inf)
+        self.archive.wait_until_idle()
+
     def erase_files(self) -> None:
+        self.erase_archive()
         self.retain_segments([])
         self._next_spare = None
         self._spares.delete_spares(includes_requested=True)

@@ -60,7 +60,10 @@ class LogCopy(ReadableLog, Protocol):
         """Atomically add or replace a segment."""
 
     def retain_segments(self, first_sequences: list[int]) -> None:
-        """Delete all other segments, corrupt ones included. With none left, delete the archived ones too."""
+        """Delete all other live segments, corrupt ones included."""
+
+    def erase_archive(self) -> None:
+        """Delete all archived segments."""
 
     def erase_files(self) -> None:
         """Delete every file that may hold row values."""

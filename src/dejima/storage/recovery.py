@@ -70,7 +70,9 @@ def recover_database(
             raise LogGapError(f"the database {database_path} is missing, empty or corrupt")
         recovery = _open_and_replay(open_database, local, state, follower, mirror)
     except (LogGapError, CorruptDatabaseError) as error:
-        if not is_missing and (recovery_from_archive := _replay_archives(open_database, standbys, state)):
+        if not is_missing and (
+            recovery_from_archive := _replay_archives(open_database, local, standbys, state)
+        ):
             return recovery_from_archive
         # The operator of a fenced peer restores a backup on purpose, before resynchronizing.
         if database_path is None or (state.identity.fence_reason and not (is_missing or state.position)):
@@ -117,7 +119,7 @@ def _open_and_replay(
     copy: LogCopy,
     state: RecoveredState,
     follower: LogFollower | None = None,
-    mirror: LogCopy | None = None,
+    *other_copies: LogCopy | None,
 ) -> Recovery:
     with ExitStack() as cleanup:
         database = cleanup.enter_context(closing(open_database()))
@@ -128,7 +130,7 @@ def _open_and_replay(
             if follower and 0 < follower.state.position <= database.get_applied_position():
                 follower.replay_frames(len(follower.payloads), database, clock.read_time())
             else:
-                replay_segments(merge_copies(copy, mirror), database, clock.read_time())
+                replay_segments(merge_copies(copy, *other_copies), database, clock.read_time())
             if header is not None:
                 prepared = [record for revisions in state.prepared.values() for record in revisions.values()]
                 adopt_header(database, header, [record.commit for record in prepared])
@@ -139,12 +141,15 @@ def _open_and_replay(
 
 
 def _replay_archives(
-    open_database: Callable[[], CommitStore], standbys: Sequence[LogCopy], state: RecoveredState
+    open_database: Callable[[], CommitStore],
+    local: LogCopy,
+    standbys: Sequence[LogCopy],
+    state: RecoveredState,
 ) -> Recovery | None:
-    """A replica that was rebuilt lacks the older segments, which a standby may still have."""
-    for standby in standbys:
+    """A replica that was rebuilt or stopped lacks segments, which the standbys may have."""
+    if standbys:
         with suppress(LogGapError, CorruptDatabaseError, CorruptLogError):
-            return _open_and_replay(open_database, standby, state)
+            return _open_and_replay(open_database, local, state, None, *standbys)
     return None
 
 

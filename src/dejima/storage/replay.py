@@ -1,8 +1,6 @@
 """Brings a database up to date from log records, if they continue its history and fit its schema."""
 
-from bisect import bisect_right
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from functools import partial
+from collections.abc import Iterable, Iterator, Sequence
 from hashlib import blake2b
 
 from msgspec import msgpack
@@ -11,10 +9,11 @@ from dejima.database.chunks import iterate_operations
 from dejima.database.interface import Commit, CommitStore, apply_in_order
 from dejima.database.timelines import TimelineHistory, read_history, write_history
 from dejima.errors import LogGapError
-from dejima.protocol.records import LogHeader, PeerCheckpoint, Record
+from dejima.protocol.records import LogHeader, Record
 from dejima.protocol.recovery import RecoveredState
 from dejima.storage.interface import ReadableLog
 from dejima.storage.log import decode_records, list_segments
+from dejima.storage.merged_log import MergedLog, find_start_position
 
 
 class ColumnChangeError(LogGapError):
@@ -121,50 +120,33 @@ def adopt_header(database: CommitStore, header: LogHeader, commits: Sequence[Com
         write_history(database, header.history)
 
 
-def replay_segments(copy: ReadableLog, database: CommitStore, now: float) -> None:
-    """Advance `database` to the end of `copy`, from the last checkpoint that it has reached."""
-    for records in read_records_after(copy, database.get_applied_position()):
-        replay_records(records, database, now)
+def replay_segments(copy: MergedLog, database: CommitStore, now: float) -> None:
+    """Advance `database` to the end of `copy`. The retention of a commit starts at the end of its segment."""
+    for segment in copy.select_segments(database.get_applied_position()):
+        replay_records(decode_records(segment.read_payloads(), Record), database, min(now, segment.end_time))
 
 
-def list_replayed_tables(copy: ReadableLog, position: int) -> set[str]:
+def list_replayed_tables(copy: MergedLog, position: int) -> set[str]:
     """Return the tables that were managed at any time since the last checkpoint before `position`."""
     records = (record for segment in read_records_after(copy, position) for record in segment)
     return {name for record in records if isinstance(record, LogHeader) for name in record.table_versions}
 
 
-def list_live_transactions(copy: ReadableLog, position: int) -> Iterator[str]:
+def list_live_transactions(copy: MergedLog, position: int) -> Iterator[str]:
     """Yield the id of each transaction that is undecided, or is committed after `position`."""
     state = RecoveredState()
-    for records in read_records_after(copy, position) if list_segments(copy) else ():
+    for records in read_records_after(copy, position):
         state = RecoveredState()
         yield from (commit.transaction_id for commit in map(state.add_record, records) if commit)
     yield from (record.commit.transaction_id for each in state.prepared.values() for record in each.values())
 
 
-def read_records_after(copy: ReadableLog, position: int) -> Iterator[list[Record]]:
-    """Yield the records of each segment, from the last checkpoint that `position` has reached."""
-    readers = _list_segment_readers(copy, position)
-    reached_count = bisect_right(readers, position, key=lambda read: _decode_start_position(read()))
-    for read_payloads in readers[max(0, reached_count - 1) :]:
-        yield decode_records(read_payloads(), Record)
-
-
-def _list_segment_readers(copy: ReadableLog, position: int) -> Sequence[Callable[[], list[bytes]]]:
-    """Include the archived segments only if the live ones begin after `position`."""
-    starts = [segment.first_sequence for segment in list_segments(copy)]
-    readers = [partial(copy.read_segment, start) for start in starts]
-    if _decode_start_position(readers[0]()) > position:
-        archived_starts = [start for start in copy.list_archived_segments() if start < starts[0]]
-        readers[:0] = [partial(copy.read_archived_segment, start) for start in archived_starts]
-    return readers
+def read_records_after(copy: MergedLog, position: int) -> Iterator[list[Record]]:
+    """Yield the records of each segment of `MergedLog.select_segments`."""
+    for segment in copy.select_segments(position):
+        yield decode_records(segment.read_payloads(), Record)
 
 
 def read_start_position(copy: ReadableLog, first_sequence: int) -> int:
     """Return the position of the oldest database that a segment continues."""
-    return _decode_start_position(copy.read_segment(first_sequence))
-
-
-def _decode_start_position(payloads: list[bytes]) -> int:
-    records = decode_records(payloads[:1], Record)
-    return next((record.position for record in records if isinstance(record, PeerCheckpoint)), 0)
+    return find_start_position(decode_records(copy.read_segment(first_sequence)[:1], Record))
