@@ -6,8 +6,6 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
-import pytest
-
 from tests.support.clusters import wait_until
 from tests.support.deployments import invoke_command
 from tests.support.replicas import REPLICAS, create_replicated_alliance, find_primary, wait_until_in_sync
@@ -130,7 +128,6 @@ def test_backup_is_replayed_after_a_rolling_restart(start_alliance, postgresql_u
     assert cluster.query_rows(find_primary(cluster, replicas), SELECT_NOTES) == [("archived",)] * 2
 
 
-@pytest.mark.xfail(strict=True, reason="only a former primary keeps its file")
 def test_standby_keeps_its_direct_rows_before_a_copy_overwrites_them(start_alliance):
     cluster = start_alliance(create_replicated_alliance(exempt_tables=["note"]))
     primary = wait_until_in_sync(cluster)

@@ -30,6 +30,7 @@ from dejima.database.sqlite.snapshots import open_snapshot
 from dejima.database.timelines import read_history
 from dejima.database.unlogged_tables import update_unlogged_tables
 from dejima.errors import ConfigurationError, DejimaError, StorageError
+from dejima.replication.imported_rows import has_direct_writes, record_imported_rows
 from dejima.storage.directory import LogDirectory
 from dejima.storage.files import sync_path
 from dejima.storage.follower import LogFollower, read_needed_frames
@@ -166,6 +167,7 @@ class StandbyStore:
                     cause = f"it is corrupt, or differs from the primary's in schema or history; see {path}"
                     logger.warning("database_replaced", extra={"cause": cause})
                 get_digest_path(self.snapshot_path).unlink(missing_ok=True)
+                record_imported_rows(self.snapshot_path)
             except StorageError as error:  # Such as the write lock of a direct connection.
                 raise CompactionError(str(error)) from error
             self._is_damaged, self._is_scanned = False, True
@@ -182,17 +184,22 @@ class StandbyStore:
                     raise StorageError(f"this standby has applied commits after {position=}")
                 self._keep_uncopied_rows(is_exact=is_exact)
                 import_tables(self.snapshot_path, self.staging_path)
+                record_imported_rows(self.snapshot_path)
         finally:
             self.max_position = None
             self.staging_path.unlink()
 
     def _keep_uncopied_rows(self, *, is_exact: bool = False) -> None:
-        """The file of a former primary may have unmanaged rows that no standby has received.
+        """The file may have unmanaged rows that no other replica has received.
 
         With `is_exact`, the staged file is an export at this database's position.
         """
         digest_path, export_path = get_digest_path(self.snapshot_path), Path(f"{self._path}.exempt")
         if not digest_path.exists():
+            if has_direct_writes(self.snapshot_path):
+                cause = f"another connection has written to it; see {keep_database(self.snapshot_path)}"
+                logger.warning("database_replaced", extra={"cause": cause})
+                record_imported_rows(self.snapshot_path)  # The import may fail and be repeated.
             return
         try:
             digest = export_unmanaged_tables(self.snapshot_path, export_path).digest
