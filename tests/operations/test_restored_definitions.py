@@ -71,7 +71,6 @@ def restore_after_offline_change(start_alliance, tmp_path, mirror, sql):
     return cluster, definitions
 
 
-@pytest.mark.xfail(strict=True, reason="the replay compares only columns")
 @pytest.mark.parametrize("sql", OFFLINE_STATEMENTS)
 def test_restore_takes_an_offline_change_from_the_mirror(start_alliance, tmp_path, sql):
     cluster, expected_definitions = restore_after_offline_change(start_alliance, tmp_path, "directory", sql)
@@ -81,7 +80,6 @@ def test_restore_takes_an_offline_change_from_the_mirror(start_alliance, tmp_pat
     assert cluster.query_database("a", DEFINITIONS_SQL) == expected_definitions
 
 
-@pytest.mark.xfail(strict=True, reason="the replay compares only columns")
 @pytest.mark.parametrize("sql", OFFLINE_STATEMENTS[:2])
 def test_replay_stops_until_an_offline_change_is_repeated(start_alliance, tmp_path, sql):
     cluster, _ = restore_after_offline_change(start_alliance, tmp_path, "none", sql)

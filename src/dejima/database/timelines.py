@@ -21,6 +21,10 @@ class TimelineHistory(Struct, frozen=True, array_like=True):
     """By table, the last position at which columns were changed while the peer was stopped."""
     clock_offset: float = 0.0
     """The system time minus the `RetentionClock` when the last timeline began."""
+    definitions: bytes = b""
+    """The constraints and triggers of SQLite tables at that time. See `storage.table_definitions`."""
+    definitions_version: int = 0
+    """Increases with each change of `definitions`."""
 
     def find_timeline(self, position: int) -> int | None:
         """Return the id of the timeline that has `position`, or None if it is no longer known."""

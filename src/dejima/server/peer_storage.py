@@ -46,6 +46,7 @@ from dejima.storage.replay import (
     list_replayed_tables,
     read_logged_tables,
 )
+from dejima.storage.table_definitions import record_definitions
 from dejima.storage.unmanaged_tables import mark_outdated_tables
 
 RETRY_SECONDS = 0.2
@@ -227,6 +228,9 @@ class PeerStorage:
                 tables = list_altered_tables(state.header.table_versions, self._table_versions)
                 positions = self.history.schema_positions | dict.fromkeys(tables, state.position)
                 self.history = replace(self.history, schema_positions=positions)
+            if self._database_path is not None:
+                old_names = state.header.table_versions if state.header else ()
+                self.history = record_definitions(self.history, database, old_names, self._table_versions)
             create_header = partial(self.create_header, recovery.clock.read_time)
         if replicator is None:
             self._log = Log(self.local, self.mirror, create_header)

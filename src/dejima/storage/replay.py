@@ -14,10 +14,11 @@ from dejima.protocol.recovery import RecoveredState
 from dejima.storage.interface import ReadableLog
 from dejima.storage.log import decode_records, list_segments
 from dejima.storage.merged_log import MergedLog, find_start_position
+from dejima.storage.table_definitions import list_missing_changes
 
 
 class ColumnChangeError(LogGapError):
-    """The database has every commit of the log, but lacks a later change of its columns."""
+    """The database has every commit of the log, but lacks a later change of its tables."""
 
 
 def read_current_records(copy: ReadableLog) -> list[Record]:
@@ -115,6 +116,11 @@ def adopt_header(database: CommitStore, header: LogHeader, commits: Sequence[Com
             f"the database is at position={database.get_applied_position()}, and the log continues with "
             f"other columns in table {', '.join(sorted(conflicts))}; "
             "give the database the schema that it had after that position"
+        )
+    if changes := list_missing_changes(database, history, header.history):
+        raise (LogGapError if commits else ColumnChangeError)(
+            f"the database is at position={database.get_applied_position()}, and lacks schema changes that "
+            f"were made there while the peer was stopped; {'; '.join(changes)}"
         )
     if is_new_timeline:
         write_history(database, header.history)
