@@ -11,3 +11,7 @@
 **Cost.** None.
 
 **Test.** `test_replay_does_not_restart_the_retention_of_a_commit`
+
+**Open.** A SQLite member's `.replaced` files keep the value for `log_retention_seconds` after the restore. They may be the only copy
+of direct writes, so an earlier deletion could lose data. No fix was tried.
+`test_replaced_file_loses_a_value_within_the_retention_after_its_erasure` is expected to fail.

@@ -1,6 +1,7 @@
 """Old row values leave every store, and the log covers a backup until then."""
 
 import gzip
+import time
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -10,6 +11,8 @@ import pytest
 
 from dejima.database.sqlite.direct_changes import export_tables, import_tables
 from dejima.database.sqlite.snapshots import copy_database
+from dejima.server.sweeps import remove_database_copies
+from dejima.tools.endpoints import find_peer_launch
 from tests.database.test_derived_values import ERASED_WORD, SEARCH_SCHEMA
 from tests.support.alliances import AllianceBuilder, create_note_alliance
 from tests.support.clusters import run_command, wait_until
@@ -127,3 +130,20 @@ def test_import_overwrites_the_rows_that_it_deletes(tmp_path):
     import_tables(tmp_path / "target.db", tmp_path / "export.db")
 
     assert list_files_with_name(tmp_path) == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the retention of a .replaced file starts at the restore"
+)
+def test_replaced_file_loses_a_value_within_the_retention_after_its_erasure(start_alliance, tmp_path):
+    cluster = start_alliance(create_note_alliance("ab"))
+    cluster.commit_transaction("a", f"INSERT INTO note VALUES (1, '{RIDER_NAME}')")
+    run_command("peer", "backup", cluster.directory, "a", tmp_path / "backup").check_returncode()
+    cluster.commit_transaction("a", "DELETE FROM note")
+    cluster.stop_node("a")
+    erasure_time = time.time()
+    run_command("peer", "restore", cluster.directory, "a", tmp_path / "backup").check_returncode()
+
+    remove_database_copies(find_peer_launch(cluster.directory, "a"), erasure_time)
+
+    assert ".replaced" not in {path.suffix for path in list_files_with_name(cluster.directory)}
