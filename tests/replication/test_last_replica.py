@@ -115,6 +115,7 @@ def test_backup_is_replayed_after_a_rolling_restart(start_alliance, postgresql_u
 
     for stopped, running in itertools.permutations(replicas):
         cluster.stop_node(stopped)
+        find_primary(cluster, [running])
         cluster.commit_when_available(running, "INSERT INTO note SELECT count(*), 'archived' FROM note")
         wait_until(partial(is_archived, running))
         cluster.start_node(stopped)
