@@ -22,13 +22,12 @@ def build_insertion(keys):
     return f"INSERT INTO stop VALUES {', '.join(str((key, 1000 + key, key % 2)) for key in keys)}"
 
 
-def check_commit(origin, receiver, *statements, table="stop"):
+def check_commit(origin, receiver, *statements):
     assert submit_statements(origin, receiver, *statements) is None
-    query = f"SELECT * FROM {table} ORDER BY id"
+    query = "SELECT * FROM stop ORDER BY id"
     assert receiver.select_rows(query) == origin.select_rows(query)
 
 
-@pytest.mark.xfail(strict=True, reason="the insertion overwrites the row that has not moved yet")
 def test_shift_with_an_insertion_at_the_vacated_key(open_member):
     share = define_projection("g.t", "id, x, y")
     origin, receiver = open_member(SCHEMA, share, url=MEMORY_URL), open_member(SCHEMA, share)
@@ -36,7 +35,6 @@ def test_shift_with_an_insertion_at_the_vacated_key(open_member):
     check_commit(origin, receiver, *SHIFT, INSERTION)
 
 
-@pytest.mark.xfail(strict=True, reason="the other view inserts the row, and NULL counts as an amendment")
 def test_shift_keeps_an_inserted_value_of_an_amendable_column(open_member):
     other = define_projection("h.t", "id, y")
     origin = open_member(SCHEMA, define_projection("g.t", "id, x"), other, url=MEMORY_URL)
@@ -51,7 +49,6 @@ def test_shift_keeps_an_inserted_value_of_an_amendable_column(open_member):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="the moves are retried in their order of arrival")
 def test_unordered_shift_needs_a_linear_number_of_putbacks(open_member, monkeypatch):
     share, row_count = define_projection("g.t", "id, x, y"), 60
     origin, receiver = open_member(SCHEMA, share, url=MEMORY_URL), open_member(SCHEMA, share)
@@ -61,9 +58,22 @@ def test_unordered_shift_needs_a_linear_number_of_putbacks(open_member, monkeypa
     assert 0 < run_putback.call_count <= 2 * row_count
 
 
-@pytest.mark.xfail(strict=True, reason="both putbacks move the rows")
 def test_shift_of_rows_that_another_view_shows_under_another_key(open_member):
     shares = define_projection("g.by_x", "id, x, y", key=("x",)), define_projection("g.by_id", "id, x, y")
     origin, receiver = open_member(SCHEMA, *shares, url=MEMORY_URL), open_member(SCHEMA, *shares)
     check_commit(origin, receiver, build_insertion([1, 2, 3]))
     check_commit(origin, receiver, *SHIFT)
+
+
+@pytest.mark.parametrize("condition", ["WHERE y = 1", ""])
+@pytest.mark.parametrize(
+    "last_statement", [INSERTION.replace("88", "0"), "UPDATE stop SET id = 1 WHERE id = 5"]
+)
+def test_shift_or_rotation_through_filtered_views(open_member, condition, last_statement):
+    shares = (
+        define_projection("g.t", "id, x, y", "WHERE y = 0"),
+        define_projection("h.t", "id, x, y", condition),
+    )
+    origin, receiver = open_member(SCHEMA, *shares, url=MEMORY_URL), open_member(SCHEMA, *shares)
+    check_commit(origin, receiver, build_insertion([2, 1, 4, 3]))
+    check_commit(origin, receiver, *SHIFT, last_statement)

@@ -119,7 +119,6 @@ def test_key_update_commits_in_a_cycle_of_queried_views():
     check_shift_commits(TRIANGLE, "b", "abc", "UPDATE item SET id = id + 10, z = 3", prefix="DISTINCT")
 
 
-@pytest.mark.xfail(strict=True, reason="the receiver deletes a row that the other input moves")
 def test_shift_commits_if_one_group_has_only_some_of_its_rows():
     filters = {"ab": "WHERE id > 1"}
     check_shift_commits({"ab": "z", "ba": "xyz"}, "b", "ab", filters=filters)

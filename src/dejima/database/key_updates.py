@@ -5,6 +5,7 @@ UPDATE. Any other putback deletes and inserts, which is permitted only if the ro
 """
 
 from collections.abc import Iterable, Sequence
+from typing import TypeVar
 
 from dejima.changes import Row, RowChange, collect_marked_keys, create_key_update_marker, is_key_update_marker
 from dejima.database.amendments.cells import get_key_space
@@ -16,7 +17,10 @@ from dejima.transactions import Status
 
 Request = tuple[SharedView, list[RowChange]]
 Markers = dict[SharedView, list[RowChange]]
+RowId = tuple[object, Row]
+"""A key space and a key."""
 
+K = TypeVar("K")
 
 UNSUPPORTED_KEY_UPDATE = "unsupported_key_update"
 
@@ -26,7 +30,7 @@ def combine_key_updates(requests: list[Request], markers: Markers) -> list[Reque
     combined = []
     for view, changes in requests:
         new_keys = map_keys(view, markers.get(view, ()))
-        if new_keys and view.putback.updates_keys and (_protects_rows(view) or not _has_cycle(new_keys)):
+        if new_keys and view.putback.updates_keys and (_protects_rows(view) or not _has_cycle(view, markers)):
             changes = _combine_changes(view, changes, new_keys)
         combined.append((view, changes))
     return combined
@@ -49,14 +53,25 @@ def plan_key_updates(
     combined = combine_key_updates(requests, markers)
     if not any(has_key_shift(changes, markers.get(view, ())) for view, changes in requests):
         return combined, []
-    first_requests, later_requests = [], []
+    first_requests: list[Request] = []
     planned = [
         (view, {_get_keys(view, each) for each in _combine_changes(view, changes, new_keys)})
         for view, changes in applied.items()
         if (new_keys := map_keys(view, changes))
     ]
-    for (view, changes), (_, row_changes) in zip(requests, combined, strict=True):
+    pairs = list(zip(requests, combined, strict=True))
+    targets = set(map_moves(combined).values())
+    shifting_views = [
+        view
+        for (view, changes), (_, row_changes) in pairs
+        if row_changes is not changes
+        and has_key_shift(changes, markers[view])
+        and not _has_cycle(view, markers)
+    ]
+    for (view, changes), (_, row_changes) in pairs:
         remaining = row_changes
+        if view not in markers and any(_has_other_key(view, other) for other in shifting_views):
+            remaining = [each for each in remaining if not (each[2] and each[3])]  # An update may move it.
         for other, key_pairs in planned:
             if other.plan.row_tables.isdisjoint(view.plan.row_tables):
                 continue
@@ -64,14 +79,68 @@ def plan_key_updates(
                 remaining = [each for each in remaining if _get_keys(view, each) not in key_pairs]
             elif has_key_shift(changes, markers.get(view, ())):
                 remaining = []
-        if len(remaining) < len(row_changes) or (row_changes is changes and view in markers):
-            later_requests.append((view, changes))
-            if row_changes is changes:
-                continue
-        first_requests.append((view, remaining))
         if row_changes is not changes:
             planned.append((view, {_get_keys(view, each) for each in remaining}))
-    return first_requests, later_requests
+        elif view in markers:  # It replaces rows later, and first only releases keys for the moves.
+            remaining = [
+                each for each in remaining if not each[3] and (get_key_space(view), each[1]) in targets
+            ]
+        first_requests.append((view, remaining))
+    first_requests = _omit_moved_rows(first_requests)
+    later_requests = [
+        request for (request, whole), first in zip(pairs, first_requests, strict=True) if first != whole
+    ]
+    return [request for request in first_requests if request[1]], later_requests
+
+
+def _has_other_key(view: SharedView, other: SharedView) -> bool:
+    """Return whether the two views may show one base row under different keys."""
+    has_common_table = not view.plan.row_tables.isdisjoint(other.plan.row_tables)
+    return has_common_table and get_key_space(view) != get_key_space(other)
+
+
+def _omit_moved_rows(requests: list[Request]) -> list[Request]:
+    """A filtered view must not delete, insert or overwrite a row that another of the `requests` moves."""
+    moves = map_moves(requests)
+    movers = {target: request[0] for request in requests for target in map_moves([request]).values()}
+    deleters: dict[RowId, SharedView] = {}  # A second deletion at a move's new key would find the moved row.
+    for view, changes in requests:
+        for row_id in ((get_key_space(view), key) for _, key, before, _ in changes if before):
+            if row_id in movers and (row_id not in deleters or view is movers[row_id]):
+                deleters[row_id] = view
+    results = []
+    for view, changes in requests:
+        remaining: list[RowChange] = []
+        for table, key, before, after in changes:
+            if not (after and view.get_key(after) != key):
+                row_id = get_key_space(view), key
+                before = None if row_id in moves or deleters.get(row_id, view) is not view else before
+                after = None if row_id in movers else after
+            if before or after:
+                remaining.append((table, key, before, after))
+        results.append((view, remaining))
+    return results
+
+
+def map_moves(requests: Iterable[Request]) -> dict[RowId, RowId]:
+    """Return the new key for each old key of the key updates in the combined `requests`."""
+    return {
+        (get_key_space(view), key): (get_key_space(view), new_key)
+        for view, changes in requests
+        for _, key, before, after in changes
+        if before and after and (new_key := view.get_key(after)) != key
+    }
+
+
+def rank_moves(new_keys: dict[K, K]) -> dict[K, int]:
+    """Return for each old key how many moves must precede its own. The keys of a cycle are omitted."""
+    old_keys = {new_key: key for key, new_key in new_keys.items()}
+    ranks: dict[K, int] = {}
+    for key in old_keys.keys() - new_keys.keys():
+        while key in old_keys:
+            ranks[old_keys[key]] = ranks.get(key, -1) + 1
+            key = old_keys[key]
+    return ranks
 
 
 def _get_keys(view: SharedView, change: RowChange) -> tuple[Row | None, Row | None]:
@@ -102,12 +171,13 @@ def _protects_rows(view: SharedView) -> bool:
     return view.plan.has_private_data and not view.putback.replaces_updated_keys
 
 
-def _has_cycle(new_keys: dict[Row, Row]) -> bool:
-    remaining = new_keys.copy()
-    for key in new_keys.keys() - new_keys.values():
-        while key in remaining:
-            key = remaining.pop(key)
-    return bool(remaining)
+def _has_cycle(view: SharedView, markers: Markers) -> bool:
+    """Return whether rows exchange keys in the key space of `view`, each of them in any view."""
+    found = (
+        each for other in markers if get_key_space(other) == get_key_space(view) for each in markers[other]
+    )
+    new_keys = map_keys(view, found)
+    return len(rank_moves(new_keys)) < len(new_keys)
 
 
 def _combine_changes(view: SharedView, changes: list[RowChange], new_keys: dict[Row, Row]) -> list[RowChange]:
@@ -117,6 +187,8 @@ def _combine_changes(view: SharedView, changes: list[RowChange], new_keys: dict[
         for key, new_key in new_keys.items()
         if old_rows.get(key) and new_rows.get(new_key)
     ]
+    ranks = rank_moves(new_keys)
+    moves.sort(key=lambda move: ranks.get(move[1], 0))
     others = [(view.table, key, old_rows.get(key), new_rows.get(key)) for key in old_rows | new_rows]
     return moves + [change for change in others if change[2] != change[3]]
 

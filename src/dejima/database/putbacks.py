@@ -1,11 +1,12 @@
 """Applies requested view changes through their putbacks, and checks the result (PutGet)."""
 
 import math
-from collections.abc import Container, Sequence
+from collections.abc import Collection, Container, Sequence
 from dataclasses import dataclass, field
 
 from dejima.changes import Row, RowChange, create_key_update_marker
 from dejima.config.model import ColumnType
+from dejima.database.amendments.cells import get_key_space
 from dejima.database.amendments.rows import list_differences
 from dejima.database.authorship import current_authorship
 from dejima.database.backend import (
@@ -16,7 +17,15 @@ from dejima.database.backend import (
 )
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import PUTBACK_MISMATCH
-from dejima.database.key_updates import Markers, Request, build_replacement_error, combine_key_updates
+from dejima.database.key_updates import (
+    Markers,
+    Request,
+    RowId,
+    build_replacement_error,
+    combine_key_updates,
+    map_moves,
+    rank_moves,
+)
 from dejima.database.projections import ViewChanges
 from dejima.database.refusals import CONSTRAINT_VIOLATION, FOREIGN_KEY_VIOLATION, StepError
 from dejima.database.shares import SharedView
@@ -71,9 +80,11 @@ def _run_putback(
     protects_rows: bool = False,
 ) -> bool:
     """Run the putback for the changes that `view` does not show. Return False if that wrote nothing."""
-    pairs = []
+    pairs, vacated_keys = [], set[Row]()
     for _, key, before, after in changes:
-        current = before if trusts_before else view.read_row(key)
+        current = before if trusts_before or key in vacated_keys else view.read_row(key)
+        if not trusts_before and before and after and view.get_key(after) != key:
+            vacated_keys.add(key)
         if current is None and before and after:
             current = view.read_row(view.get_key(after))  # The key may have been updated already.
             if current is None and protects_rows:
@@ -123,6 +134,11 @@ def _is_order_dependent(error: StepError | RefusalError) -> bool:
 def _run_in_order(requests: list[Request], executor: SqlExecutor, changed_tables: set[str]) -> bool:
     """Return whether each putback took effect in arrival order. This needs no savepoint per putback."""
     operations = executor.backend.operations
+    later_moves: set[RowId] = set()
+    for request in reversed(requests) if len(requests) > 1 else ():
+        if _awaits_move(request, later_moves):
+            return False
+        later_moves.update(map_moves([request]))
     try:
         for view, changes in requests:
             start = len(operations)
@@ -138,6 +154,15 @@ def _run_in_order(requests: list[Request], executor: SqlExecutor, changed_tables
     return True
 
 
+def _awaits_move(request: Request, old_keys: Collection[RowId]) -> bool:
+    """Return whether `request` inserts at one of `old_keys`, whose row another request must move first."""
+    if not old_keys:
+        return False
+    view, changes = request
+    inserted = {(get_key_space(view), key) for _, key, before, _ in changes if not before}
+    return any(row_id in old_keys for row_id in inserted - map_moves([request]).keys())
+
+
 def _undo_operations(start: int, executor: SqlExecutor) -> None:
     executor.lock_operations(start)
     executor.backend.rollback_to_savepoint()
@@ -149,6 +174,8 @@ def _split_requests(requests: list[Request]) -> list[Request]:
     for view, changes in requests:
         ordered = sorted(changes, key=lambda change: get_execution_rank(change[2:]))
         parts += [(view, changes)] if view.putback.program else [(view, [change]) for change in ordered]
+    if ranks := rank_moves(map_moves(requests)):  # A chain of moves may alternate between views.
+        parts.sort(key=lambda part: max((ranks.get(each, 0) for each in map_moves([part])), default=0))
     return parts
 
 
@@ -182,11 +209,13 @@ class _Blocked:
 
 def _run_until_blocked(requests: list[Request], executor: SqlExecutor, protects_rows: bool) -> _Blocked:
     """Repeat the putbacks that fail or write nothing for as long as another one makes progress."""
+    old_keys = set(map_moves(requests))
     while True:
         blocked = _Blocked()
         for request in requests:
             try:
-                if _try_putback(request, executor, protects_rows):
+                if not _awaits_move(request, old_keys) and _try_putback(request, executor, protects_rows):
+                    old_keys.difference_update(map_moves([request]))
                     continue
             except (StepError, RefusalError) as error:
                 if not _is_order_dependent(error):

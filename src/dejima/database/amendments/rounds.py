@@ -24,7 +24,7 @@ from dejima.database.amendments.versions import (
     RowVersion,
     encode_version,
 )
-from dejima.database.amendments.writes import Write, find_deferred_rows, list_assignments
+from dejima.database.amendments.writes import Write, find_deferred_rows, find_disjoint_views, list_assignments
 from dejima.database.authorship import attribute_side_effects
 from dejima.database.deltas import ViewMaintainer
 from dejima.database.execution import SqlExecutor
@@ -148,6 +148,14 @@ class RoundRunner:
                 old_row, new_row = self.rows.get((view, old_key)), self.rows.get((view, new_key))
                 if old_row and new_row:
                     new_row.moved_from, old_row.is_replaced = old_row.before, True
+        marked_keys = {
+            (get_key_space(view), key)
+            for view, markers in self.markers.items()
+            for key in collect_marked_keys(markers)
+        }
+        for row in self.iterate_rows() if marked_keys else ():  # A row that crosses a filter has no marker.
+            if row.before and not row.moved_from and (get_key_space(row.view), row.key) in marked_keys:
+                row.is_replaced = True
 
     def _list_pending_markers(self) -> Markers:
         """Return the received markers whose rows have not moved yet."""
@@ -168,6 +176,7 @@ class RoundRunner:
             views,
             key=lambda view: (
                 view.putback.updates_keys,
+                len(set(markers[view])),
                 bool(view.putback.amended_columns),
                 len(view.plan.columns),
             ),
@@ -178,13 +187,15 @@ class RoundRunner:
         """A row that arrives through several views waits for the first putback that may amend it."""
         if self._backend.origin_readers:
             self._backend.set_origin(author or self._step.origin or self._peer)
+        missing_rows: list[tuple[SharedRow, Row]] = []
         while writes:
             markers = self._list_pending_markers()
             shifted_rows: set[SharedRow] = set()
             if shifting_view := self._find_shifting_view(writes, markers):
-                deferred = {row for row, _, _ in writes if row.view is not shifting_view}
-                keys = collect_marked_keys(markers[shifting_view])
-                shifted_rows = {row for row, _, _ in writes if row.key in keys} - deferred
+                views = find_disjoint_views(shifting_view, writes)
+                keys = {view: collect_marked_keys(markers.get(view, ())) for view in views}
+                deferred = {row for row, _, _ in writes if row.view not in views}
+                shifted_rows = {row for row, _, _ in writes if row.key in keys.get(row.view, ())}
             else:
                 deferred = find_deferred_rows(writes)
             images: dict[SharedRow, Row | None] = {}
@@ -207,7 +218,12 @@ class RoundRunner:
                 self._follow_writes(author)
             for row, target in _interleave_events(targets):
                 self._amendments.own.add_cells(self._list_deviations(row, target))
+                if row in shifted_rows and target and not row.current:
+                    missing_rows.append((row, target))
             writes = [write for write in writes if write[0] in deferred]
+        for row, expected in missing_rows:  # A default from another view's insertion is no amendment.
+            if row.current and any(self._list_deviations(row, expected)):
+                raise build_mismatch_error(row.view, row.current, expected)
 
     def _build_target(
         self, row: SharedRow, image: Row | None, version: RowVersion, indexes: Sequence[int]

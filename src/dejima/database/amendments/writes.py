@@ -48,6 +48,21 @@ def find_deferred_rows(writes: Sequence[Write]) -> set[SharedRow]:
     return deferred
 
 
+def find_disjoint_views(view: SharedView, writes: Sequence[Write]) -> set[SharedView]:
+    """Return `view` and views of its key space, no two of which write one row. They may exchange keys."""
+    images: dict[SharedView, set[tuple[Row, int]]] = {}
+    for row, version, _ in writes:
+        if get_key_space(row.view) == get_key_space(view):
+            sides = enumerate((row.current, version.after))
+            images.setdefault(row.view, set()).update((row.key, side) for side, image in sides if image)
+    views, covered = {view}, images.pop(view)
+    for other, other_images in images.items():
+        if covered.isdisjoint(other_images):
+            views.add(other)
+            covered |= other_images
+    return views
+
+
 def _is_in_other_view(cell: AmendedCell, cells: CellIndex) -> bool:
     columns = list_base_columns(cell.view, cell.column_index)
     other = cells.find_cell(cell.view, cell.key, columns, accepts_any_row=True)
