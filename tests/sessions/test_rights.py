@@ -24,6 +24,19 @@ CREATE FUNCTION quote_team(text) RETURNS void LANGUAGE plpgsql
 CREATE FUNCTION format_command(text) RETURNS void LANGUAGE plpgsql
     AS $$ BEGIN EXECUTE format('%1$s', $1); END $$;
 CREATE FUNCTION append_command(text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE ';' || ($1); END $$;
+CREATE FUNCTION execute_request() RETURNS void LANGUAGE plpgsql
+    AS $$ BEGIN EXECUTE 'SELECT Request_Job()'; END $$;
+CREATE FUNCTION format_call(text) RETURNS void LANGUAGE plpgsql
+    AS $$ BEGIN EXECUTE format('SELECT %I()', $1); END $$;
+CREATE FUNCTION quote_call(text) RETURNS void LANGUAGE plpgsql
+    AS $$ BEGIN EXECUTE 'SELECT ' || quote_ident($1) || '()'; END $$;
+CREATE FUNCTION list_numbers(direction text) RETURNS SETOF int LANGUAGE plpgsql AS $$ BEGIN
+    SET LOCAL work_mem = '64MB';
+    PERFORM set_config('app.report', direction, true);
+    ASSERT direction <> '', 'direction is not set';
+    -- Return the result set.
+    RETURN QUERY EXECUTE 'VALUES (1), (2) ORDER BY 1 ' || direction;
+END $$;
 CREATE FUNCTION set_team(text) RETURNS text STABLE LANGUAGE sql
     AS $$ SELECT set_config('app.team', $1, false) $$;
 CREATE TABLE fare (id int PRIMARY KEY, zone text, author text DEFAULT dejima_origin());
@@ -150,6 +163,21 @@ def test_transaction_of_a_read_only_token_does_not_commit(administrator, connect
     assert receive_payloads(administrator) == []
     assert get_result(reader, f"SET app.team = 'day'; SELECT run_command('{command}')") == "25006"
     assert get_result(reader, "SELECT to_regclass('draft')") == [(None,)]
+
+
+@pytest.mark.xfail(strict=True, reason="each word 'set' counts as a change of the session")
+def test_read_only_token_can_combine_local_settings_and_computed_sql(connect, read_token):
+    assert get_result(connect(password=read_token), "SELECT list_numbers('desc')") == [(2,), (1,)]
+
+
+@pytest.mark.xfail(strict=True, reason="the calls in a command string are not followed")
+@pytest.mark.parametrize(
+    "call", ["execute_request()", "format_call('request_job')", "quote_call('request_job')"]
+)
+def test_read_only_token_cannot_notify_through_a_command_string(administrator, connect, read_token, call):
+    administrator.execute("LISTEN jobs")
+    assert get_result(connect(password=read_token), f"SET app.team = 'day'; SELECT {call}") == "25006"
+    assert receive_payloads(administrator) == []
 
 
 def test_read_only_token_keeps_its_session_effects(connect, read_token):
