@@ -15,6 +15,7 @@ from dejima.bench.connections import CONNECT_TIMEOUT_SECONDS, MIN_SPARE_COUNT, C
 from dejima.bench.generator import record_shard
 from dejima.bench.history import read_history
 from dejima.bench.parameters import ChainParameters, GimletParameters, Load
+from dejima.bench.sql_sessions import SessionPool
 from dejima.bench.workload import Shard
 from dejima.transactions import Status
 
@@ -143,3 +144,14 @@ def test_arrivals_without_a_free_vehicle_keep_their_stream_and_their_scheduled_t
     assert counts["off_duty"] + counts["on_duty"] == pytest.approx(1.5 * 250, rel=0.15)
     assert counts["book"] / ride_count == pytest.approx(1 / 3.8, abs=0.03)
     assert history.summaries[0].blocked_arrival_count > 3000
+
+
+def test_closed_session_pool_starts_no_task():
+    async def count_tasks():
+        workload = create_workload(ChainParameters(row_count=10), Shard(0, 1), seed=1)
+        pool = SessionPool("", None, size=0, timeout_seconds=1.0)
+        pool.close()
+        pool.start_operation(workload.create_operation(0, 0.0), None, pytest.fail)
+        return len(asyncio.all_tasks())
+
+    assert uvloop.run(count_tasks()) == 1

@@ -52,6 +52,7 @@ class SessionPool:
         self._idle: list[asyncpg.Connection] = []
         self._semaphore = asyncio.Semaphore(size)
         self._tasks: set[asyncio.Task[None]] = set()
+        self._is_closed = False
 
     async def open_connections(self, statements: Collection[str] = ()) -> None:
         """Open the initial connections, or raise one of `CLIENT_ERRORS`.
@@ -75,7 +76,7 @@ class SessionPool:
     def start_operation(
         self, operation: Operation, key: str | None, reply: Callable[[Response], None]
     ) -> None:
-        """Run `operation`, and later call `reply` once.
+        """Run `operation`, and later call `reply` once, unless the pool is closed.
 
         The status is `pending` only if a write without an idempotency `key` loses the outcome of its COMMIT.
         """
@@ -91,6 +92,8 @@ class SessionPool:
             response.pool_wait_seconds = wait_seconds
             reply(response)
 
+        if self._is_closed:  # After an error, the generator's timers still run while the event loop ends.
+            return
         task = asyncio.create_task(run_operation())
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
@@ -106,6 +109,7 @@ class SessionPool:
         return None
 
     def close(self) -> None:
+        self._is_closed = True
         for task in self._tasks:
             task.cancel()
         for connection in self._idle:
