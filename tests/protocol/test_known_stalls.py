@@ -38,11 +38,10 @@ def test_silent_participant_of_a_large_transaction_is_detected_in_the_usual_time
     assert (write.open_request_count, write.status) == (0, Status.UNAVAILABLE)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any lasting delay counts as the peer's queue")
-def test_delay_from_a_saturated_machine_does_not_refuse_a_few_clients():
-    """The latency does not fall with the limit, so the refusals gain nothing."""
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a delay over 1.75 s always counts as a queue")
+def test_external_delay_of_seconds_does_not_refuse_a_few_clients():
     client_count = 16
-    limits = list_limits([[0.02]] + [[0.6] * client_count] * 50, open_count=client_count)
+    limits = list_limits([[0.02]] + [[2.5] * client_count] * 100, open_count=client_count)
 
     assert limits[-1] >= client_count
 

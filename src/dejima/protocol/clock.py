@@ -35,6 +35,8 @@ class Clock:
         self.tick = 0
         self.failover_end_time = 0.0
         """Until then, delays count as the backlog of a failover, and not as overload or a slow node."""
+        self.standby_wait_time = 0.0
+        """When this peer last waited for a silent primary, whose standby may be about to take over."""
         self.typical_seconds = 0.002
         """A moving average of the time from this peer's vote to the decision."""
         self.slack_ticks = 0
@@ -58,6 +60,10 @@ class Clock:
     def keep_ticking(self) -> None:
         """Do not defer the first ticks after an idle period, because the new work needs each of them."""
         self._is_ticking = True
+
+    def get_backlog_end_time(self) -> float:
+        """Return the time until which a write's wait is due to a failover, and does not count as overload."""
+        return max(self.failover_end_time, self.standby_wait_time)
 
     def create_alarm(self) -> Alarm:
         self._alarms.append(Alarm())

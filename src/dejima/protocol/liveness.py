@@ -121,5 +121,8 @@ class FailureDetector:
             failover_ticks = _FAILOVER_TICKS if node in self._roster.alliance.standby_addresses else 0
             if silence_ticks >= self.timeout_ticks + self._clock.slack_ticks + failover_ticks:
                 self.unreachable.setdefault(node, False)
+            is_silent = silence_ticks >= self.timeout_ticks // 3 + self._clock.slack_ticks
+            if failover_ticks and is_silent and node not in self.unreachable:
+                self._clock.standby_wait_time = self._clock.now
             if silence_ticks % (_PING_INTERVAL_TICKS + self._clock.slack_ticks // 4) == 0:
                 self._outbox.send(node, Ping(self._clock.now))

@@ -160,6 +160,9 @@ class TransactionTable:
         assert transaction.outcome is None
         if transaction.session is not None:
             self._locks.release(transaction.session)
+        if refusal.code == "timeout" and not transaction.is_likely_local:
+            start_time = max(transaction.arrival_time, self._clock.get_backlog_end_time())
+            self._admission.record_timeout(start_time, self._clock.now, self._count_admitted())
         transaction.attempt_id = None
         self._last_refusal_number = max(self._last_refusal_number + 1, int(self._clock.now * 1e6))
         transaction_id = f"{self._roster.name}-refused-{self._last_refusal_number:x}"
@@ -187,7 +190,7 @@ class TransactionTable:
     def refuse_if_full(self, transaction: Transaction) -> bool:
         """A limit below `max_queued_transactions` is only for shared writes, which wait for other members."""
         limit = max_limit = self._roster.alliance.settings.max_queued_transactions
-        admitted_count = len(self.open_transactions) - len(self.excess_writes)
+        admitted_count = self._count_admitted()
         if self._clock.now >= self._clock.failover_end_time:
             limit = self._admission.compute_limit(self._clock.now, admitted_count)
         transaction.is_likely_local = self.shared_templates.get(transaction.get_template()) is False
@@ -203,6 +206,9 @@ class TransactionTable:
             self._refuse_if_shared(transaction, refusal)
         return transaction.outcome is not None
 
+    def _count_admitted(self) -> int:
+        return len(self.open_transactions) - len(self.excess_writes)
+
     def _refuse_if_shared(self, transaction: Transaction, refusal: Refusal) -> None:
         """Leave the refusal to the write's trial, unless too many await one and its template was shared."""
         is_known = not transaction.session and transaction.get_template() in self.shared_templates
@@ -214,7 +220,7 @@ class TransactionTable:
 
     def refuse_if_late(self, transaction: Transaction, *, may_be_local: bool = False) -> bool:
         limit_ms = self._roster.alliance.settings.max_queue_delay_ms
-        start_time = max(transaction.arrival_time, self._clock.failover_end_time)
+        start_time = max(transaction.arrival_time, self._clock.get_backlog_end_time())
         if is_late := self._clock.now - start_time > limit_ms / 1000:
             message = f"the write could not start within max_queue_delay_ms={limit_ms}"
             refusal = Refusal(Status.OVERLOADED, "queue_timeout", message, self._roster.name)

@@ -24,7 +24,7 @@ from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Batch, TurnEnd, TurnGrant, TurnRequest
 from dejima.protocol.outbox import Outbox
-from dejima.protocol.transactions.admission import BatchSizeLimit
+from dejima.protocol.transactions.admission import MAX_BATCH_SECONDS, BatchSizeLimit
 from dejima.protocol.transactions.hot_keys import HotKeys
 from dejima.protocol.transactions.retries import RetryTable
 from dejima.protocol.transactions.table import TransactionTable
@@ -159,7 +159,7 @@ class TurnQueue(BatchPolicy):
 
     def _record_duration(self, attempt: CoordinatorState) -> None:
         seconds = self._clock.now - attempt.participation.start_time
-        if attempt.participation.start_time >= self._clock.failover_end_time:
+        if seconds <= MAX_BATCH_SECONDS or attempt.participation.start_time >= self._clock.failover_end_time:
             self._size_limit.record_batch(len(attempt.participation.transactions), seconds)
 
     def _remove_blocking_sessions(self) -> None:

@@ -1,0 +1,135 @@
+"""Load that the alliance can sustain commits again after a delay, an overload or an outage."""
+
+import pytest
+
+from dejima.database.jobs import RunTrials
+from dejima.simulation.actions import UpdateItem
+from dejima.transactions import Status
+from tests.protocol.open_loop import HOT_UPDATE, InsertRow, count_failures, create_chain, run_load
+from tests.protocol.scenarios import LayoutScenario
+
+pytestmark = pytest.mark.usefixtures("skip_state_validation")
+
+
+def limit_trial_rate(scenario, peer, steps_per_second):
+    """Make the database of `peer` run one trial step at a time."""
+    scheduler, end_time = scenario.cluster.scheduler, 0.0
+
+    def deliver_result(job, deliver):
+        nonlocal end_time
+        step_count = sum(len(request.steps) for request in job.requests) if isinstance(job, RunTrials) else 0
+        end_time = max(end_time, scheduler.now) + step_count / steps_per_second
+        scheduler.schedule(end_time - scheduler.now, deliver)
+
+    scenario.nodes[peer].deliver_result = deliver_result
+
+
+def retry_refusals(scenario):
+    """Make clients repeat a refused write five times, with backoff over 3.1 s."""
+
+    def handle_reply(write):
+        if write.status in (Status.OVERLOADED, Status.UNAVAILABLE) and len(write.replies) <= 5:
+            delay = 0.05 * 2 ** len(write.replies)
+            scenario.cluster.scheduler.schedule(delay, scenario.clients.submit_transaction, write)
+
+    scenario.clients.reply_listeners.append(handle_reply)
+
+
+def test_lasting_delay_without_a_queue_stops_refusing_writes():
+    """Each sync takes up to 0.25 s, but covers any number of writes."""
+    scenario = create_chain("ab bc", 0.0025)
+    run_load(scenario, "a", InsertRow(), 50, 1.0)
+    for process in scenario.nodes.values():
+        process.max_sync_delay = 0.25
+    run_load(scenario, "a", InsertRow(), 50, 20.0)
+
+    assert count_failures(scenario, run_load(scenario, "a", InsertRow(), 50, 10.0)) == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the limit falls only after a queue has formed")
+def test_half_of_the_sustainable_rate_commits_during_a_sudden_overload():
+    scenario = create_chain("ab bc", 0.0025)
+    limit_trial_rate(scenario, "b", 30)
+    run_load(scenario, "ac", InsertRow(), 18, 1.0)
+
+    burst = run_load(scenario, "ac", InsertRow(), 90, 4.0)
+
+    assert sum(write.status is Status.COMMITTED for write in burst) >= 15 * 4
+
+
+def test_timeouts_and_retries_do_not_prolong_an_overload():
+    scenario = create_chain("ab bc", 0.0025)
+    limit_trial_rate(scenario, "b", 30)
+    retry_refusals(scenario)
+    run_load(scenario, "ac", InsertRow(), 18, 2.0)
+    burst = run_load(scenario, "ac", InsertRow(), 90, 5.0)
+    run_load(scenario, "ac", InsertRow(), 18, 30.0)
+
+    writes = run_load(scenario, "ac", InsertRow(), 18, 2.0)
+
+    assert any(write.status is Status.OVERLOADED for write in burst)
+    assert count_failures(scenario, writes) == {}
+    assert {len(write.replies) for write in writes} == {1}
+
+
+@pytest.mark.parametrize("action", [InsertRow(), HOT_UPDATE], ids=["standard", "hot"])
+def test_no_write_fails_from_five_seconds_after_a_long_pause(action):
+    scenario = create_chain("ab bc cd de", 0.0025, delegates=True)
+    retry_refusals(scenario)
+    run_load(scenario, "ae", action, 200, 0.5)
+    scenario.nodes["b"].pause()
+    refused = run_load(scenario, "ae", action, 5, 30.0)
+    scenario.nodes["b"].resume()
+    run_load(scenario, "ae", action, 20, 5.0)
+
+    writes = run_load(scenario, "ae", action, 200, 0.5)
+
+    assert any(write.status is Status.UNAVAILABLE for write in refused)
+    assert count_failures(scenario, writes) == {}
+    assert {len(write.replies) for write in writes} == {1}
+
+
+@pytest.mark.parametrize("refuses_connections", [False, True], ids=["silent", "refusing"])
+def test_lost_machine_refuses_only_the_writes_that_need_it(refuses_connections):
+    """Items 0 to 3 reach a and b, and items 10 to 13 reach b and c, whose machine also has a witness."""
+    scenario = LayoutScenario("ab:0 bc:1")
+    scenario.cluster.refuses_connections = refuses_connections
+    for name in ("c", min(scenario.cluster.witnesses)):
+        scenario.nodes[name].crash()
+    unaffected, affected = [], []
+    for index in range(60):
+        unaffected += run_load(scenario, "ab", UpdateItem(index % 4), 20, 0.1)
+        affected += run_load(scenario, "b", UpdateItem(10 + index % 4), 20, 0.05)
+
+    assert count_failures(scenario, unaffected) == {}
+    assert count_failures(scenario, affected) == {"peer_unreachable": len(affected)}
+
+
+def test_backlog_of_a_single_stall_commits_within_a_second():
+    scenario = create_chain("ab bc", 0.0025)
+    run_load(scenario, "ac", InsertRow(), 100, 0.5)
+    scenario.nodes["c"].pause()
+    writes = run_load(scenario, "c", InsertRow(), 50, 1.8)
+    scenario.nodes["c"].resume()
+    writes += run_load(scenario, "ac", InsertRow(), 100, 0.5)
+
+    scenario.run_for(0.1)
+
+    assert {write.status for write in writes} == {Status.COMMITTED}
+
+
+@pytest.mark.parametrize("action", [InsertRow(), HOT_UPDATE], ids=["standard", "hot"])
+@pytest.mark.parametrize("running_seconds", [0.2, 0.04])
+def test_repeated_stalls_refuse_writes_only_while_they_delay_every_commit(action, running_seconds):
+    scenario = create_chain("ab bc", 0.0025, delegates=True)
+    writes = run_load(scenario, "ac", action, 200, 0.5)
+    for _ in range(8):
+        scenario.nodes["b"].pause()
+        writes += run_load(scenario, "ac", action, 200, 0.46)
+        scenario.nodes["b"].resume()
+        writes += run_load(scenario, "ac", action, 200, running_seconds)
+
+    later_writes = run_load(scenario, "ac", action, 200, 0.5)
+
+    assert count_failures(scenario, writes).keys() <= ({"queue_full"} if running_seconds < 0.1 else set())
+    assert count_failures(scenario, later_writes[20:]) == {}
