@@ -1,4 +1,4 @@
-# Putbacks and triggers attributed a side effect to the origin
+# Putbacks and triggers attribute a side effect to the origin (open)
 
 **Found by** a test of the `reject` rules, and then documented as a limit.
 
@@ -7,10 +7,12 @@ record the origin as the author of that change.
 
 **Cause.** Deltas name the authors of side effects, but only `reject` rules used them.
 
-**Fix.** Each putback runs with the author of its row's remaining change, if that is one member. The order of the putbacks is
-unchanged. A side effect to which the origin's write contributes, such as a trigger that shares an inserted row, names the origin too.
+**Failed attempt (25edd9e).** Each putback ran with the author of its row's remaining change, if that was one member. An independent
+tester (a model), cascades, found that this opened a guard: if the origin and another member's trigger made the same change, a trigger
+that refuses the origin's changes saw that other member, and 10 of 10 forbidden updates committed. One run of a trigger cannot name both.
+Any trigger that refuses what an origin causes also lost its documented meaning. The change is reverted.
 
-**Open.** These still name the origin.
+Even with it, these named the origin:
 
 | Case | Reason |
 |---|---|
@@ -23,6 +25,6 @@ No value of the feed's `origin` can be right for each row: a transaction is one 
 documented as the client's member, so only a new field could fix this. It was not built. Deltas name authors by view row, and the feed has
 base rows, for which joins, aggregates and triggers on private tables leave no author.
 
-**Cost.** One lookup per single-row side effect, at members that use `dejima_origin()`.
+**Cost.** None.
 
 **Test.** `tests/protocol/test_side_effect_authors.py`, `tests/promises/test_side_effect_authors.py`

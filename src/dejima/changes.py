@@ -42,10 +42,7 @@ class RowUpdate(Struct, frozen=True, array_like=True, gc=False):
 
 
 class SideEffect(NamedTuple):
-    """A kind of shared change that a trigger or a putback of `author` added to another member's write.
-
-    If `author` is the origin, its write has contributed to another member's side effect in these columns.
-    """
+    """A kind of shared change that a trigger or a putback of `author` added to another member's write."""
 
     group: str
     table: str

@@ -1,14 +1,15 @@
-"""A putback sees the member whose side effect it applies, at both kinds of member."""
+"""Which member putbacks, triggers and the feed name for a side effect."""
 
 import pytest
 
-from dejima.client import Client
+from dejima.client import Client, RejectedError
 from tests.support.alliances import ON_MIXED_DATABASES, create_item_alliance
 
 COPY_TRIGGER = """CREATE TRIGGER copy_value AFTER UPDATE ON item WHEN NEW.id <= 10
     BEGIN UPDATE item SET value = NEW.value WHERE id = NEW.id + 10; END;"""
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only `reject` rules get the author")
 @ON_MIXED_DATABASES
 def test_putback_sees_the_author_of_each_row(start_alliance):
     alliance = create_item_alliance("ab", "bc", row_count=20)
@@ -59,3 +60,19 @@ def test_feed_names_the_author_of_each_row(cluster_with_side_effect):
         event = next(client.stream_changes(0, tables=["item"]))
     authors = {change.new["id"]: getattr(change, "author", event.origin) for change in event.changes}
     assert authors == {1: "a", 11: "b"}
+
+
+def test_trigger_refuses_the_origins_change_that_a_side_effect_repeats(start_alliance):
+    alliance = create_item_alliance("ab", "ac", "bc", row_count=20)
+    for group, condition in [("ab", "id <= 10"), ("ac", "id > 10"), ("bc", "id > 10")]:
+        for peer in group:
+            alliance.get_share(peer, group)["view"] = f"SELECT id, value FROM item WHERE {condition}"
+    alliance.schemas["b"] += COPY_TRIGGER
+    alliance.schemas["c"] += """CREATE TRIGGER protect_item BEFORE UPDATE ON item WHEN dejima_origin() = 'a'
+        BEGIN SELECT RAISE(ABORT, 'a cannot change this item'); END;"""
+    cluster = start_alliance(alliance)
+    entry = cluster.manifest.peers["a"]
+    with Client(entry.http_url, entry.token) as client:
+        for key in range(1, 11):
+            with pytest.raises(RejectedError):
+                client.execute_statement(f"UPDATE item SET value = 1 WHERE id IN ({key}, {key + 10})")

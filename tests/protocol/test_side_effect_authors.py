@@ -1,4 +1,4 @@
-"""A trigger sees the member whose side effect it applies."""
+"""Which member a trigger sees for a side effect."""
 
 import pytest
 
@@ -9,6 +9,7 @@ from tests.protocol.test_side_effects import OTHER_UPDATE, define_trigger
 VIEW = "SELECT id, value, note, stamp FROM entry"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only `reject` rules get the author")
 @pytest.mark.parametrize("amends", [(), ("stamp",)])
 @pytest.mark.parametrize("topology", TOPOLOGIES)
 def test_trigger_sees_the_author_of_a_side_effect(topology, amends):

@@ -8,7 +8,6 @@ from dejima.changes import Row, RowChange, create_key_update_marker
 from dejima.config.model import ColumnType
 from dejima.database.amendments.cells import get_key_space
 from dejima.database.amendments.rows import list_differences
-from dejima.database.authorship import current_authorship
 from dejima.database.backend import (
     Operation,
     SupportsExclusionDeferral,
@@ -52,7 +51,7 @@ def run_putbacks(requests: list[Request], executor: SqlExecutor, earlier: Sequen
     changed_tables = set(executor.backend.layouts) if earlier is None else {each[0] for each in earlier}
     view, changes = requests[0] if len(requests) == 1 else (None, [])
     if view and len(changes) == 1:
-        if changed_tables.isdisjoint(view.base_tables) and not current_authorship.get():
+        if changed_tables.isdisjoint(view.base_tables):
             view.prepared_putback.apply_changes((view.format_change(changes[0][2:]),), view.execute_putback)
         else:
             _run_putback(view, changes, executor, trusts_before=False)
@@ -95,20 +94,11 @@ def _run_putback(
     if not pairs:
         return True
     operation_count = len(executor.backend.operations)
-    if authorship := current_authorship.get():
-        for author, run in authorship.split_changes(view, pairs):
-            with authorship.use_author(author):
-                _apply_changes(view, run, executor)
+    if len(pairs) >= _MIN_BATCH_ROW_COUNT and view.putback.is_row_wise and not view.replacing_tables:
+        _apply_in_batches(view.prepared_putback, sorted(pairs, key=get_execution_rank), executor)
     else:
-        _apply_changes(view, pairs, executor)
+        view.prepared_putback.apply_changes(pairs, view.execute_putback)
     return len(executor.backend.operations) > operation_count
-
-
-def _apply_changes(view: SharedView, changes: list[Change], executor: SqlExecutor) -> None:
-    if len(changes) >= _MIN_BATCH_ROW_COUNT and view.putback.is_row_wise and not view.replacing_tables:
-        _apply_in_batches(view.prepared_putback, sorted(changes, key=get_execution_rank), executor)
-    else:
-        view.prepared_putback.apply_changes(changes, view.execute_putback)
 
 
 def _apply_in_batches(putback: Putback, changes: Sequence[Change], executor: SqlExecutor) -> None:

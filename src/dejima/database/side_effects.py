@@ -35,7 +35,7 @@ class SideEffectAnalysis:
         self._get_unexplained_cells = cache(self._find_unexplained_cells)
 
     def find_own_effects(
-        self, origin: str, requests: Sequence[Request], changes: ViewChanges, operations: Sequence[Operation]
+        self, requests: Sequence[Request], changes: ViewChanges, operations: Sequence[Operation]
     ) -> SideEffects:
         """Return the parts of `changes` that are not the `requests` as another view shows them."""
         effects: SideEffects = {}
@@ -57,10 +57,7 @@ class SideEffectAnalysis:
                     written = written or set(self._list_written_cells(operations))
                     cells = written - self._find_shared_parent_cells(view, requests, unexplained)
                     cells = cells if is_other_row else written & unexplained
-                    columns = self._select_columns(view, before, after, cells)
-                    requested = self._select_columns(view, before, after, written - cells)
-                    joint_columns = tuple(index for index in columns if index in requested)
-                    causes += [(self._peer, columns, key), (origin, joint_columns, key)]
+                    causes.append((self._peer, self._select_columns(view, before, after, cells), key))
             if causes:
                 _add_causes(effects, view, causes)
         return effects
@@ -111,7 +108,7 @@ class SideEffectAnalysis:
                 (effect.author, self._select_columns(view, before, after, cells), key)
                 for _, key, before, after in _select_rows(changes[view], view_keys)
             )
-            _add_causes(extended, view, causes, are_keys_known=view_keys is not None)
+            _add_causes(extended, view, causes)
         return extended
 
     def _convert_keys(
@@ -183,14 +180,12 @@ def _list_output_cells(view: SharedView, column_index: int) -> Iterator[Cell]:
             yield from product([branch.join[table_index].table], (name, INSERTION, DELETION))
 
 
-def _add_causes(
-    effects: SideEffects, view: SharedView, causes: Iterable[_RowCause], *, are_keys_known: bool = True
-) -> None:
+def _add_causes(effects: SideEffects, view: SharedView, causes: Iterable[_RowCause]) -> None:
     keys: dict[SideEffect, list[Row]] = {}
     for author, columns, key in causes:
         if columns:
             keys.setdefault(SideEffect(view.group, view.table, author, columns), []).append(key)
-    merge_side_effects(effects, (keys if are_keys_known else dict.fromkeys(keys)).items())
+    merge_side_effects(effects, keys.items())
 
 
 def _select_rows(changes: list[RowChange], keys: Sequence[Row] | None) -> list[RowChange]:

@@ -18,7 +18,6 @@ from dejima.config.model import Settings
 from dejima.database import refusals
 from dejima.database.amendments.steps import AmendedStepRunner
 from dejima.database.amendments.versions import has_amendment
-from dejima.database.authorship import attribute_side_effects
 from dejima.database.backend import Operation
 from dejima.database.chunks import MAX_INLINE_BYTES
 from dejima.database.deltas import ViewMaintainer
@@ -157,8 +156,7 @@ class StepRunner:
         elif echo:
             requests += self._list_requests(step.incoming, markers)
         elif step.incoming:
-            with attribute_side_effects(step, backend):
-                self._apply_incoming(step.incoming, start, requests, markers, is_origin)
+            self._apply_incoming(step.incoming, start, requests, markers, is_origin)
 
         operations = result.operations = backend.operations[start:]
         if len(operations) > row_limit:
@@ -201,7 +199,7 @@ class StepRunner:
             self._check_rule_constraints(view, operations)
         effects: SideEffects = {}
         if requests and step.origin not in ("", self._peer):
-            effects = self._side_effects.find_own_effects(step.origin, requests, changes, operations)
+            effects = self._side_effects.find_own_effects(requests, changes, operations)
         if rounds:
             merge_side_effects(effects, rounds.side_effects.items())
         if effects or step.side_effects:
@@ -232,7 +230,6 @@ class StepRunner:
                 lambda get_checks: (
                     (check, author, change)
                     for view, author, change in list_authored_changes(effects, changes)
-                    if author != step.origin
                     for check in get_checks(view)
                     if is_origin or check in view.origin_checks
                 ),

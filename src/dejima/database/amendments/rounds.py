@@ -1,7 +1,6 @@
 """Runs the putbacks of one step round by round, and derives what its groups must be told next."""
 
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import nullcontext
 from functools import cached_property
 from itertools import groupby
 from typing import TypeVar
@@ -25,7 +24,6 @@ from dejima.database.amendments.versions import (
     encode_version,
 )
 from dejima.database.amendments.writes import Write, find_deferred_rows, find_disjoint_views, list_assignments
-from dejima.database.authorship import attribute_side_effects
 from dejima.database.deltas import ViewMaintainer
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import Step
@@ -212,8 +210,7 @@ class RoundRunner:
             ]
             if requests:
                 earlier = self._backend.operations[self._start :]
-                with nullcontext() if author else attribute_side_effects(self._step, self._backend):
-                    run_putbacks(combine_key_updates(requests, markers), self._executor, earlier)
+                run_putbacks(combine_key_updates(requests, markers), self._executor, earlier)
                 self._backend.run_deferred_triggers()
                 self._follow_writes(author)
             for row, target in _interleave_events(targets):
