@@ -1,12 +1,16 @@
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
+import apsw
+import psycopg
 import pytest
 from msgspec.structs import replace
 
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Share, SharedTable
-from dejima.database.connect import open_database
+from dejima.database.connect import get_sqlite_path, open_database
 from dejima.database.migration import check_migration
 from dejima.database.scans import MigrationView
+from tests.support.clusters import TIMEOUT_SECONDS
 
 TABLE = SharedTable(("id",), {"id": ColumnType.INTEGER, "value": ColumnType.INTEGER})
 ALLIANCE = Alliance("test", {"a": "main"}, {"main": ()}, {"g": Group(("a", "b"), {"item": TABLE})})
@@ -68,6 +72,20 @@ def test_postgresql_migration_must_be_repeatable_and_keep_the_rules_valid(
 ):
     on_update = "UPDATE item SET value = new.value, note = 'changed' WHERE id = new.id"
     assert_verdict(postgresql_url, SCHEMA, script, expected_refusal, on_update=on_update)
+
+
+def test_check_without_a_script_takes_no_write_lock(database_url):
+    """A peer runs this check concurrently with its writes."""
+    config = PeerConfig("a", "peer.toml", (Share("g", "item", VIEW),), SCHEMA)
+    open_database(ALLIANCE, config, database_url, durable=False).close()
+    path = get_sqlite_path(database_url)
+    writer = apsw.Connection(str(path)) if path else psycopg.connect(database_url, autocommit=True)
+    with ThreadPoolExecutor() as pool, closing(writer):
+        writer.execute("BEGIN IMMEDIATE" if path else "BEGIN; LOCK item IN ROW EXCLUSIVE MODE")
+
+        verdict = pool.submit(next, check_migration(database_url, ALLIANCE, replace(config, shares=()), []))
+
+        assert verdict.result(TIMEOUT_SECONDS).refusal == ""
 
 
 def assert_verdict(url, schema, script, expected_refusal, **share_keys):

@@ -2,7 +2,7 @@
 
 import threading
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from itertools import count, dropwhile
@@ -77,7 +77,9 @@ class ItemHistory:
                 is_finished.set()
         for writer in writers:
             writer.result()
-        assert set(statuses) <= ({Status.COMMITTED, Status.UNAVAILABLE} if may_refuse else {Status.COMMITTED})
+        allowed_statuses = {Status.COMMITTED, Status.UNAVAILABLE} if may_refuse else {Status.COMMITTED}
+        error_counts = Counter((write.origin, write.error) for write in self._writes.values() if write.error)
+        assert set(statuses) <= allowed_statuses, f"errors since the cluster's start: {error_counts}"
 
         for peer, observer in observers.items():
             self._commits[peer] += observer.result()

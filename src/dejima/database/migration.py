@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from contextlib import closing
 from functools import partial
+from importlib import import_module
 from itertools import pairwise
 
 from dejima.changes import Row
@@ -21,6 +22,10 @@ from dejima.sql.catalog import Catalog, Table
 from dejima.sql.text import quote_names
 from dejima.sql.tokens import Tokens, split_statements, split_words
 
+_LAZY_MODULES = {
+    "sqlite": ("dejima.database.sqlite.database",),
+    "postgres": ("dejima.database.postgresql.indexes", "dejima.database.postgresql.migration_check"),
+}
 _STORED_CODE_SQL = {
     "sqlite": "SELECT sql FROM sqlite_schema WHERE type = 'view'",
     "postgres": "SELECT prosrc FROM pg_proc WHERE oid >= 16384 AND prorettype <> 'trigger'::regtype "
@@ -34,7 +39,15 @@ _WRITTEN_TABLES_SQL = "SELECT relid FROM pg_stat_xact_user_tables WHERE n_tup_in
 def check_migration(
     database_url: str, alliance: Alliance, config: PeerConfig, views: list[MigrationView]
 ) -> Iterator[MigrationVerdict]:
-    """Yield one verdict. Only the first line of a refusal is logged, so row values must follow that."""
+    """Yield one verdict. Only the first line of a refusal is logged, so row values must follow that.
+
+    If `config.migration_sql` is None, only import the modules of a check, so that others may write.
+    """
+    if config.migration_sql is None:
+        for name in _LAZY_MODULES[get_dialect(database_url)]:
+            import_module(name)
+        yield MigrationVerdict("", [])
+        return
     try:
         check = _Check(database_url, alliance, config)
         edited_views = check.list_edited_views(views)

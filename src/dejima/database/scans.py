@@ -74,7 +74,10 @@ class ScanRunner(Protocol):
     def start_migration_check(
         self, alliance: Alliance, config: PeerConfig, views: list[MigrationView]
     ) -> Scan[MigrationVerdict]:
-        """Run `config.migration_sql`, compare `views` before and after it, and roll back."""
+        """Run `config.migration_sql`, compare `views` before and after it, and roll back.
+
+        If that is None, only load the checker, without locking the database.
+        """
 
     def start_scan(self, job: Callable[[Snapshot], Iterator[Result]], is_idle: bool = False) -> Scan[Result]:
         """Run the picklable `job` on a state no older than the current one. A result triggers a poll.
