@@ -9,6 +9,6 @@
 **Fix.** The result of a statement that reaches either function, also through a view or another function, is compared too.
 A repeated key runs `DISCARD SEQUENCES`.
 
-**Cost.** A keyed transaction that inserts rows looks up its key once more.
+**Cost.** A keyed transaction looks up its key once more.
 
 **Test.** `tests/postgresql/test_sequence_keys.py`: the tests of keyed retries

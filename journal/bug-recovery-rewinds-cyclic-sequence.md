@@ -6,8 +6,8 @@
 
 **Cause.** The peer restored the highest logged value.
 
-**Fix.** The values are applied in log order. One counts as newer if it follows within half of the cycle.
+**Fix.** The values are applied in log order. [A later fix](bug-restore-rewinds-unwrapped-sequence.md) defines which one is newer.
 
-**Cost.** A replay runs one statement per logged value of a cyclic sequence. It ignores a jump of over half a cycle between two logged values.
+**Cost.** A replay runs one statement per logged value of a cyclic sequence.
 
 **Test.** `tests/postgresql/test_sequence_recovery.py`: the two tests of cyclic sequences

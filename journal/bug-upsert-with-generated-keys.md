@@ -7,10 +7,8 @@
 
 **Cause.** A sequence skipped stored keys only after a write or after a unique violation, and `ON CONFLICT` raises none.
 
-**Fix.** A statement trigger records `currval`, and a row trigger looks up each new key of a shared table. A stored key that equals
-a newer `currval` was drawn by this statement, so the row gets the next free value. No distance is involved. If other code may have
-used the value (an explicit `nextval`, an earlier trigger, partition routing), the statement fails with 40001 instead, and a
-one-shot transaction runs again.
+**Fix.** A statement trigger records `currval`, and a row trigger looks up each new key of a shared table. If the statement has drawn
+a stored key, it fails with 40001, and a one-shot transaction runs again. [Replacing the key was unsafe](bug-trigger-replaces-explicit-key.md).
 
 | Option | Why it was not taken |
 |---|---|

@@ -51,14 +51,12 @@ def partner_key(cluster, connection):
     cluster.commit_transaction("b", f"DELETE FROM item WHERE id = {key}")
 
 
-@pytest.mark.xfail(strict=True, reason="the trigger replaces the key")
 def test_explicit_key_that_equals_a_drawn_value_is_kept(connection):
     connection.execute("INSERT INTO task VALUES (1, 1, 10)")
     connection.execute("INSERT INTO task VALUES (2, DEFAULT, 20), (1, 1, 30) ON CONFLICT DO NOTHING")
     assert get_result(connection, "SELECT value, id FROM task ORDER BY id") == [(1, 10), (2, 20)]
 
 
-@pytest.mark.xfail(strict=True, reason="the trigger ignores the defaults of other tables")
 @pytest.mark.parametrize("order", ["", "ORDER BY id DESC"])
 def test_key_from_the_default_of_another_table_is_kept(connection, partner_key, order):
     rows = connection.execute(
@@ -68,7 +66,6 @@ def test_key_from_the_default_of_another_table_is_kept(connection, partner_key, 
     assert [key == value != partner_key for key, value in rows] == [True] * 350
 
 
-@pytest.mark.xfail(strict=True, reason="the trigger's lookup counts as a read")
 def test_function_that_only_inserts_does_not_lock_the_table(cluster, connection, partner_key):
     connection.execute("BEGIN; SELECT add_item()")
     cluster.commit_transaction("b", f"UPDATE item SET value = 5 WHERE id = {partner_key}")
@@ -81,7 +78,6 @@ def test_function_that_also_reads_locks_the_table(cluster, connection, partner_k
     assert get_result(connection, "COMMIT") == "40001"
 
 
-@pytest.mark.xfail(strict=True, reason="the keys of later sessions count as drawn")
 def test_upsert_updates_a_key_from_the_cache_of_another_session(cluster, connection):
     sql = "INSERT INTO note (value) VALUES (0) RETURNING id"
     with connection.transaction():
@@ -92,7 +88,6 @@ def test_upsert_updates_a_key_from_the_cache_of_another_session(cluster, connect
         assert get_result(connection, sql) == "INSERT 0 2"
 
 
-@pytest.mark.xfail(strict=True, reason="the draw precedes the statement trigger")
 def test_key_in_a_variable_passes_a_distant_key(cluster, connection, partner_key):
     connection.execute(SAVE_FUNCTION)
     cluster.commit_transaction("a", "SELECT save_item() FROM generate_series(1, 350)")
@@ -100,7 +95,16 @@ def test_key_in_a_variable_passes_a_distant_key(cluster, connection, partner_key
     assert cluster.query_rows("b", f"SELECT value FROM item WHERE id = {partner_key}") == [(-1,)]
 
 
-@pytest.mark.xfail(strict=True, reason="a write runs again at most 16 times")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the INSERT gets the keys as explicit values")
+def test_keys_in_an_array_variable_pass_a_distant_key(cluster, connection, partner_key):
+    connection.execute(f"""CREATE FUNCTION save_items() RETURNS void LANGUAGE plpgsql AS $$
+        DECLARE keys int[] := ARRAY(SELECT nextval('item_id_seq') FROM generate_series(1, 350));
+        BEGIN INSERT INTO item SELECT unnest(keys), 1 AS value {UPSERT}; END $$""")
+    cluster.commit_transaction("a", "SELECT save_items()")
+    connection.execute("DROP FUNCTION save_items")
+    assert cluster.query_rows("b", f"SELECT value FROM item WHERE id = {partner_key}") == [(-1,)]
+
+
 def test_statement_passes_many_separate_keys(cluster, partner_key):
     rows = ", ".join(f"({partner_key + 260 * index}, -2)" for index in range(1, 21))
     cluster.commit_transaction("b", f"INSERT INTO item VALUES {rows}")
@@ -109,7 +113,24 @@ def test_statement_passes_many_separate_keys(cluster, partner_key):
     assert cluster.query_rows("b", "SELECT count(*) FROM item WHERE value = -2") == [(20,)]
 
 
-@pytest.mark.xfail(strict=True, reason="only a rerun with an insert discards the session's values")
+def test_insert_does_not_scan_a_table_without_its_key_index(connection):
+    sql = "SELECT pg_stat_get_xact_numscans('item'::regclass)"
+    with connection.transaction(force_rollback=True):
+        connection.execute("ALTER TABLE item DROP CONSTRAINT item_pkey")
+        [(old_scan_count,)] = connection.execute(sql)
+        connection.execute("INSERT INTO item (value) SELECT generate_series(1, 50)")
+        [(scan_count,)] = connection.execute(sql)
+    assert scan_count - old_scan_count < 50
+
+
+def test_sequence_that_the_transaction_has_restarted_causes_no_retry(connection):
+    [(key,)] = connection.execute("INSERT INTO item (value) VALUES (0) RETURNING id")
+    with connection.transaction(force_rollback=True):
+        connection.execute(f"ALTER SEQUENCE item_id_seq RESTART WITH {key}")
+        connection.execute("DISCARD SEQUENCES")
+        assert get_result(connection, "INSERT INTO item (value) VALUES (0)") == "23505"
+
+
 def test_lastval_is_undefined_after_a_keyed_retry_of_an_upsert(connection):
     sql = "INSERT INTO customer (email) VALUES ('x') ON CONFLICT (email) DO UPDATE SET visit_count = 2"
     results = []

@@ -83,8 +83,10 @@ def test_insert_under_a_table_lock_commits(connection):
 
 def test_large_interactive_transaction_passes_a_distant_key(cluster, connection):
     insert_distant_keys(cluster, [300])
-    connection.execute("BEGIN")
-    assert get_result(connection, INSERT.format(700)) == "INSERT 0 700"
+    for expected in ("40001", "INSERT 0 700"):
+        connection.execute("BEGIN")
+        assert get_result(connection, INSERT.format(700)) == expected
+        connection.execute("ROLLBACK")
 
 
 @pytest.mark.parametrize("action", ["NOTHING", "UPDATE SET value = excluded.value"])
@@ -121,6 +123,8 @@ def test_explicit_nextval_keeps_its_value_in_all_columns(cluster, connection, po
 def test_large_serializable_transaction_passes_a_distant_key(cluster, connection):
     insert_distant_keys(cluster, [300])
     connection.execute("BEGIN ISOLATION LEVEL SERIALIZABLE")
+    assert get_result(connection, INSERT.format(350)) == "40001"
+    connection.execute("ROLLBACK; BEGIN ISOLATION LEVEL SERIALIZABLE")
     assert [get_result(connection, INSERT.format(50)) for _ in range(7)] == ["INSERT 0 50"] * 7
 
 
@@ -198,6 +202,8 @@ def test_computed_sequence_passes_a_distant_key(cluster, connection, argument):
 def test_currval_is_the_key_of_the_inserted_row(cluster, connection):
     insert_distant_keys(cluster, [300, 301])
     connection.execute("SELECT nextval('item_id_seq') FROM generate_series(1, 295)")
+    with pytest.raises(psycopg.errors.SerializationFailure), connection.transaction():
+        connection.execute(f"{INSERT.format(10)} ON CONFLICT DO NOTHING")
     with connection.transaction():
         for _ in range(10):
             [(key,)] = connection.execute(f"{INSERT.format(1)} ON CONFLICT DO NOTHING RETURNING id")
@@ -213,8 +219,14 @@ def test_upsert_of_the_last_generated_key_updates_its_row(connection):
 
 def test_copy_passes_a_distant_key(cluster, connection):
     insert_distant_keys(cluster, [300])
-    with connection.transaction(), connection.cursor().copy("COPY item (value) FROM STDIN") as copy:
-        copy.write("1000000\n" * 350)
+
+    def copy_rows():
+        with connection.transaction(), connection.cursor().copy("COPY item (value) FROM STDIN") as copy:
+            copy.write("1000000\n" * 350)
+
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        copy_rows()
+    copy_rows()
     assert cluster.query_rows("b", "SELECT count(*) FROM item WHERE value = 1000000") == [(350,)]
 
 

@@ -46,18 +46,22 @@ def test_replay_follows_a_cyclic_sequence_through_its_wraparound(
     assert generate_key(member) == 4 * sign
 
 
-@pytest.mark.xfail(strict=True, reason="a step of over half a cycle counts as backward")
 @pytest.mark.parametrize(("options", "sign"), [("MAXVALUE 300", 1), ("MINVALUE -300 INCREMENT -1", -1)])
-def test_replay_follows_a_cyclic_sequence_through_most_of_its_range(open_with_options, options, sign):
+@pytest.mark.parametrize(
+    "start",
+    [1, pytest.param(100, marks=pytest.mark.xfail(strict=True, reason="the server counts no cycles"))],
+)
+def test_replay_follows_a_cyclic_sequence_through_most_of_its_range(open_with_options, options, sign, start):
     member, connection = open_with_options(f"{options} CYCLE")
     generate_key(member)
+    connection.execute("SELECT setval('cab_id_seq', %s)", [start * sign])
     trial = member.run_statements(
         "UPDATE cab SET fare = (SELECT count(nextval('cab_id_seq')) FROM generate_series(1, 290))"
     )
-    connection.execute("SELECT setval('cab_id_seq', %s)", [sign])
+    connection.execute("SELECT setval('cab_id_seq', %s)", [start * sign])
     member.restart()
     member.apply_trial(trial)
-    assert generate_key(member) == 292 * sign
+    assert generate_key(member) == (start + 291) % 300 * sign
 
 
 @pytest.mark.parametrize("sql", [INSERT.format(1), "UPDATE cab SET id = DEFAULT"])

@@ -28,6 +28,8 @@ CREATE FUNCTION execute_request() RETURNS void LANGUAGE plpgsql
     AS $$ BEGIN EXECUTE 'SELECT Request_Job()'; END $$;
 CREATE FUNCTION format_call(text) RETURNS void LANGUAGE plpgsql
     AS $$ BEGIN EXECUTE format('SELECT %I()', $1); END $$;
+CREATE FUNCTION format_query(text) RETURNS void LANGUAGE plpgsql
+    AS $$ BEGIN EXECUTE format('TABLE %I', $1); END $$;
 CREATE FUNCTION quote_call(text) RETURNS void LANGUAGE plpgsql
     AS $$ BEGIN EXECUTE 'SELECT ' || quote_ident($1) || '()'; END $$;
 CREATE FUNCTION list_numbers(direction text) RETURNS SETOF int LANGUAGE plpgsql AS $$ BEGIN
@@ -165,14 +167,18 @@ def test_transaction_of_a_read_only_token_does_not_commit(administrator, connect
     assert get_result(reader, "SELECT to_regclass('draft')") == [(None,)]
 
 
-@pytest.mark.xfail(strict=True, reason="each word 'set' counts as a change of the session")
 def test_read_only_token_can_combine_local_settings_and_computed_sql(connect, read_token):
     assert get_result(connect(password=read_token), "SELECT list_numbers('desc')") == [(2,), (1,)]
 
 
-@pytest.mark.xfail(strict=True, reason="the calls in a command string are not followed")
 @pytest.mark.parametrize(
-    "call", ["execute_request()", "format_call('request_job')", "quote_call('request_job')"]
+    "call",
+    [
+        "execute_request()",
+        "format_call('request_job')",
+        "quote_call('request_job')",
+        "format_query('job_request')",
+    ],
 )
 def test_read_only_token_cannot_notify_through_a_command_string(administrator, connect, read_token, call):
     administrator.execute("LISTEN jobs")

@@ -19,12 +19,14 @@ from dejima.database.postgresql.notifications import TRACE_SETTINGS
 from dejima.database.postgresql.queries import NOTIFY_SCHEMA, OWN_SCHEMA
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.statements import Query
+from dejima.database.postgresql.stored_keys import KEY_SCAN_COUNT_SQL
 from dejima.database.sql_analysis import run_analysis
 from dejima.sql.catalog import NOTIFICATION_TABLE
 from dejima.sql.tokens import split_words
 
 ACTIVITY_SQL = f"""
-SELECT root::bigint, root::regclass::text, sum(scan_count), sum(block_count), sum(write_count),
+SELECT root::bigint, root::regclass::text, sum(scan_count) - {KEY_SCAN_COUNT_SQL.format("root")},
+    sum(block_count), sum(write_count),
     coalesce(bool_or(has_read_lock), false), count(*) FILTER (WHERE has_write_lock AND relkind = 'f')
 FROM (
     SELECT oid, relkind, pg_stat_get_xact_numscans(oid) AS scan_count,

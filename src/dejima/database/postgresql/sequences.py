@@ -30,6 +30,8 @@ _SEARCH_INTERVAL = 64
 """After this many generated values, a table is searched for the keys that its sequence has come near."""
 _MAX_DUPLICATE_COUNT = 16
 """Of one write. The duplicates may be those of another table, whose column has the same name."""
+MAX_STORED_KEY_COUNT = 1024
+"""Limits the reruns of one write that has drawn a stored key. Each begins past that key."""
 _LAST_TAKEN_KEY_SQL = """
 WITH RECURSIVE taken(key, is_stored) AS (
     SELECT pg_sequence_last_value(to_regclass($1)), false
@@ -65,11 +67,10 @@ THEN ($2::bigint - coalesce(pg_sequence_last_value(seqrelid), nextval(seqrelid))
 END"""
 """After RESTART, a sequence has no last value, and only `nextval` shows its position."""
 _ADVANCE_IN_CYCLE_SQL = f"""SELECT setval(seqrelid, $2)
-FROM pg_sequence, LATERAL (SELECT seqmax::numeric - seqmin + 1) AS cycle (size)
-WHERE {_IS_SEQUENCE_SQL} AND coalesce(size / 2 >=
-    (($2::bigint - pg_sequence_last_value(seqrelid)::numeric) * sign(seqincrement::numeric) + size) % size,
-    true)"""
-"""In a cycle, a value is ahead of another if it follows within half of the cycle."""
+FROM pg_sequence WHERE {_IS_SEQUENCE_SQL} AND CASE WHEN {_IS_SEQUENCE_SQL} THEN coalesce(
+    (pg_sequence_last_value(seqrelid)::numeric - $2::bigint) * sign(seqincrement::numeric)
+    NOT BETWEEN 1 AND (seqmax::numeric - seqmin) / 2, true) END"""
+"""A value is older only if it precedes the last one by less than half of the cycle, without a wraparound."""
 
 
 class SequenceTracker:
@@ -99,6 +100,7 @@ class SequenceTracker:
         self._taken_ranges: dict[str, tuple[int, int]] = {}
         if not connection.fetch_rows(_CALLERS_SQL):
             self.logged_names.difference_update(*(table.sequences for table in tables.values()))
+        self.logged_names.update(self._cycles)  # A long transaction's old value would look like a wraparound.
 
     def _list_key_columns(self, table: StoredTable) -> list[tuple[str, int, int]]:
         """Return the sequence of each unique column, and the image indexes of its value and last value."""
@@ -211,10 +213,11 @@ class SequenceTracker:
         fails again, and is then in `tried_details`.
         """
         match = _DUPLICATE_KEY_PATTERN.search(detail)
-        if match is None or detail in tried_details or len(tried_details) >= _MAX_DUPLICATE_COUNT:
+        may_be_generated = STORED_KEY_MESSAGE in detail
+        max_count = MAX_STORED_KEY_COUNT if may_be_generated else _MAX_DUPLICATE_COUNT
+        if match is None or detail in tried_details or len(tried_details) >= max_count:
             return False
         tried_details.add(detail)
-        may_be_generated = STORED_KEY_MESSAGE in detail
         for name, sql in (
             (name, sql) for name, (column, sql) in self._key_queries.items() if column == match[1]
         ):
@@ -286,7 +289,7 @@ class SequenceTracker:
             minimum, maximum = self._value_ranges.get(name, (value, value))
             if name in self._cycles:
                 direction, size = self._cycles[name]
-                if (value - maximum) * direction % size <= size // 2:
+                if not 0 < 2 * (maximum - value) * direction < size:
                     self._value_ranges[name] = value, value
             else:
                 self._value_ranges[name] = min(minimum, value), max(maximum, value)

@@ -1,8 +1,8 @@
 """The trigger function that keeps an INSERT into a shared table from generating a stored key.
 
 Other members insert keys at any distance from a sequence. If a new row's key is stored, and its statement has
-just drawn that key from the sequence, the row gets the next free key. If other code may have used the drawn
-value, the statement fails instead, and can run again.
+just drawn that key from the sequence, the sequence skips the stored keys ahead of it, and the statement fails
+with 40001. The trigger cannot know the source of a row's key, so it never changes one.
 """
 
 from collections.abc import Iterable, Iterator
@@ -16,23 +16,23 @@ from dejima.sql.text import quote_name, quote_text
 KEY_FUNCTION_NAME = f"{OWN_SCHEMA}.dejima_skip_stored_keys"
 KEY_FUNCTION_HEADER = (
     f"{KEY_FUNCTION_NAME}() RETURNS trigger STABLE SECURITY DEFINER "
-    "SET search_path = pg_catalog, pg_temp SET enable_seqscan = off"
+    "SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off"
 )
 """A STABLE function does not see the rows that its calling statement has inserted."""
+_SCAN_COUNT_PREFIX = "dejima.key_scan_count_"
+KEY_SCAN_COUNT_SQL = f"coalesce(nullif(current_setting('{_SCAN_COUNT_PREFIX}' || {{}}, true), '')::bigint, 0)"
+"""The function's index scans in this transaction, for the table whose OID is the field."""
 
 _FIRST_USER_OID = 16384
-_CALL_PATTERN = "'nextval|currval|lastval|setval'"
-_HAS_CALLERS_SQL = f"""current_query() ~* {_CALL_PATTERN}
-    OR EXISTS (SELECT FROM pg_prepared_statements WHERE from_sql AND statement ~* {_CALL_PATTERN})
-    OR EXISTS (SELECT FROM pg_depend WHERE refobjid = sequence_oid AND classid = 'pg_rewrite'::regclass)
-    OR EXISTS (SELECT FROM pg_proc WHERE oid >= {_FIRST_USER_OID}
-        AND pronamespace <> '{OWN_SCHEMA}'::regnamespace
-        AND coalesce(pg_get_function_sqlbody(oid), prosrc) ~* {_CALL_PATTERN})"""
-_IS_REPLACEABLE_SQL = """pg_partition_root(TG_RELID) IS NULL
-    AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = TG_RELID AND tgtype & 7 = 7 AND tgname < TG_NAME)
-    AND NOT EXISTS (SELECT FROM pg_attrdef
-        WHERE adrelid = TG_RELID AND pg_get_expr(adbin, adrelid) ~ 'currval|lastval')"""
-"""Neither the choice of a partition, an earlier BEFORE INSERT row trigger nor a default has used the key."""
+_FREE_KEY_COUNT = 256
+"""A sequence skips stored keys until this many of its next values are free."""
+_IS_OLDER_SQL = "age({}.xmin) NOT BETWEEN -1000000 AND 0"
+"""False for the rows of this transaction and its subtransactions. A frozen row can have any age."""
+_INDEXES_SQL = """ARRAY(WITH RECURSIVE tree (oid) AS (
+        SELECT {}::oid UNION ALL SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = tree.oid
+        WHERE pg_partition_root(inhrelid) IS NOT NULL)
+    SELECT indexrelid::bigint FROM pg_index WHERE indrelid = ANY (ARRAY(TABLE tree)))"""
+"""Unlike `pg_partition_tree`, it takes no lock on the partitions."""
 
 
 def list_generated_keys(table: StoredTable) -> Iterator[tuple[Any, list[list[Any]]]]:
@@ -59,63 +59,101 @@ def build_key_function_body(shared_tables: Iterable[StoredTable]) -> str:
     return f"BEGIN {blocks} RETURN NEW; END"
 
 
-def _build_lookup(table: StoredTable, key: list[Any]) -> str:
-    names = [quote_name(column.attname) for column in key]
-    condition = " AND ".join(f"stored_row.{name} = NEW.{name}" for name in names)
-    return f"EXISTS (SELECT FROM {table.sql_name} AS stored_row WHERE {condition})"
+def _build_lookup(table: StoredTable, generated_column: Any, key: list[Any]) -> str:
+    """Return SQL that tests whether `key` of NEW is stored, with `probed_key` in `generated_column`."""
+    values = {quote_name(column.attname): f"NEW.{quote_name(column.attname)}" for column in key}
+    values[quote_name(generated_column.attname)] = "key_column.probed_key"
+    condition = " AND ".join(f"stored_row.{name} = {value}" for name, value in values.items())
+    return f"""EXISTS (SELECT FROM {table.sql_name} AS stored_row WHERE {condition}
+        AND (key_column.has_drawn OR {_IS_OLDER_SQL.format("stored_row")}))"""
+
+
+def _build_schema_check(table: StoredTable, column: Any, keys: list[list[Any]]) -> str:
+    """Return SQL that is false after DDL has changed the key's columns, indexes or sequence.
+
+    A rollback would undo the advance of a sequence that this transaction has restarted.
+    """
+    attributes = sorted({f"({quote_text(each.attname)}, {each.atttypid})" for row in keys for each in row})
+    return f"""to_regclass({quote_text(table.sql_name)}) = {table.oid}::oid
+        AND EXISTS (SELECT FROM pg_sequence JOIN pg_class ON oid = seqrelid
+            WHERE seqrelid = {column.sequence_oid} AND NOT seqcycle AND {_IS_OLDER_SQL.format("pg_class")})
+        AND {len(attributes)} = (SELECT count(*) FROM pg_attribute
+            WHERE attrelid = {table.oid} AND (attname, atttypid) IN ({", ".join(attributes)}))
+        AND {len(keys)} <= (
+            SELECT count(*) FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey)
+            WHERE indrelid = {table.oid} AND indisunique AND attname = {quote_text(column.attname)})"""
 
 
 def _build_column_block(table: StoredTable, column: Any, keys: list[list[Any]]) -> str:
-    """Return PL/pgSQL that passes `start_values` from a statement to its rows in a setting.
+    """Return PL/pgSQL that passes `start_values` from an INSERT to its rows in a setting.
 
-    The array has the time of the statement, the session's and the sequence's last value before it.
-    It is empty if DDL in this transaction has changed the columns that the block names.
+    The array has the time of the client's statement, the session's and the sequence's last value before the
+    INSERT, the session's before the first INSERT of the client's statement, the sequence's start and
+    increment, and then the OIDs of the table's indexes. It is NULL if `_build_schema_check` fails.
     """
     key, setting = f"NEW.{quote_name(column.attname)}", f"'dejima.key_{table.oid}_{column.sequence_oid}'"
-    is_stored = " OR ".join(_build_lookup(table, each) for each in keys)
-    attributes = sorted({f"({quote_text(each.attname)}, {each.atttypid})" for row in keys for each in row})
-    is_only_use = table.sequences.count(column.sequence_name) == 1
+    is_stored = " OR ".join(_build_lookup(table, column, each) for each in keys)
     statement_time = "(extract(epoch FROM statement_timestamp()) * 1e6)::bigint"
+    count_scans = """FOREACH index_oid IN ARRAY start_values[7:] LOOP
+            scan_count := scan_count {} pg_stat_get_xact_numscans(index_oid);
+        END LOOP"""
     return f"""<<key_column>>
-    DECLARE sequence_oid oid := {column.sequence_oid}; drawn_key bigint; start_values bigint[];
-        has_callers boolean; stored_key numeric;
+    DECLARE sequence_oid oid := {column.sequence_oid}; drawn_key bigint; probed_key bigint; index_oid bigint;
+        start_values bigint[] := nullif(current_setting({setting}, true), ''); step bigint := start_values[6];
+        is_current boolean := coalesce(start_values[1] = {statement_time}, false);
+        has_drawn boolean; is_duplicate boolean; first_key numeric; scan_count bigint; options pg_sequence;
     BEGIN
-        start_values := nullif(current_setting({setting}, true), '');
-        IF TG_LEVEL = 'ROW' THEN
-            EXIT key_column WHEN start_values[1] IS DISTINCT FROM {statement_time};
-            EXIT key_column WHEN NOT ({is_stored});
-        ELSIF NOT EXISTS (SELECT FROM pg_sequence WHERE seqrelid = {column.sequence_oid} AND NOT seqcycle
-            AND to_regclass({quote_text(table.sql_name)}) = {table.oid}::oid AND {len(attributes)} = (
-                SELECT count(*) FROM pg_attribute
-                WHERE attrelid = {table.oid} AND (attname, atttypid) IN ({", ".join(attributes)})))
-        THEN
-            PERFORM set_config({setting}, '', true);
-            EXIT key_column;
+        EXIT key_column WHEN TG_LEVEL = 'ROW' AND NOT is_current;
+        IF TG_LEVEL = 'STATEMENT' THEN
+            IF ({_build_schema_check(table, column, keys)}) IS NOT TRUE THEN
+                PERFORM set_config({setting}, '', true);
+                EXIT key_column;
+            END IF;
         END IF;
         BEGIN
             drawn_key := currval(sequence_oid);
         EXCEPTION WHEN object_not_in_prerequisite_state THEN NULL; -- The session has drawn no value.
         END;
         IF TG_LEVEL = 'STATEMENT' THEN
-            start_values := ARRAY[{statement_time}, drawn_key, pg_sequence_last_value(sequence_oid)];
+            start_values := (SELECT ARRAY[{statement_time}, drawn_key, pg_sequence_last_value(seqrelid),
+                CASE WHEN is_current THEN start_values[4] ELSE drawn_key END, seqstart, seqincrement]
+                FROM pg_sequence WHERE seqrelid = {column.sequence_oid}) || {_INDEXES_SQL.format(table.oid)};
             PERFORM set_config({setting}, start_values::text, true);
             EXIT key_column;
         END IF;
-        EXIT key_column WHEN drawn_key IS NOT DISTINCT FROM start_values[2];
-        stored_key := {key};
-        EXIT key_column WHEN stored_key <> drawn_key AND (stored_key = start_values[3]
-            OR stored_key NOT BETWEEN SYMMETRIC drawn_key
-                AND (SELECT coalesce(start_values[3], seqstart)
-                    FROM pg_sequence WHERE seqrelid = sequence_oid));
-        has_callers := {_HAS_CALLERS_SQL};
-        EXIT key_column WHEN stored_key <> drawn_key AND NOT has_callers; -- A default draws just before this.
-        {key} := drawn_key;
-        WHILE {is_stored} LOOP
-            {key} := nextval(sequence_oid);
+        has_drawn := drawn_key IS DISTINCT FROM start_values[2];
+        first_key := CASE
+            WHEN NOT has_drawn THEN nullif(drawn_key, start_values[4]) -- The calling function drew it.
+            WHEN (start_values[3] - drawn_key::numeric) * step >= 0 -- It is from the session's cache.
+                THEN start_values[2]::numeric + step
+            ELSE coalesce(start_values[3]::numeric + step, start_values[5]) END;
+        EXIT key_column WHEN (({key} - first_key) * step >= 0
+            AND (drawn_key::numeric - {key}) * step >= 0) IS NOT TRUE;
+
+        probed_key := {key};
+        scan_count := {KEY_SCAN_COUNT_SQL.format(table.oid)};
+        {count_scans.format("-")};
+        BEGIN
+            is_duplicate := {is_stored};
+            RAISE no_data_found; -- Releases the table lock, which the audit would take for a client's read.
+        EXCEPTION WHEN no_data_found THEN NULL;
+        END;
+        {count_scans.format("+")};
+        scan_count := set_config('{_SCAN_COUNT_PREFIX}{table.oid}', scan_count::text, true);
+        EXIT key_column WHEN NOT is_duplicate;
+
+        SELECT * INTO options FROM pg_sequence WHERE seqrelid = sequence_oid;
+        probed_key := drawn_key;
+        WHILE (probed_key::numeric - drawn_key) / step < {_FREE_KEY_COUNT}
+            AND probed_key::numeric + step BETWEEN options.seqmin AND options.seqmax
+        LOOP
+            probed_key := probed_key + step;
+            CONTINUE WHEN NOT ({is_stored});
+            WHILE (probed_key::numeric - drawn_key) * step > 0 LOOP
+                drawn_key := nextval(sequence_oid); -- A concurrent `setval` could move the sequence back.
+            END LOOP;
         END LOOP;
-        IF has_callers OR NOT ({is_only_use} AND {_IS_REPLACEABLE_SQL}) THEN
-            RAISE serialization_failure USING MESSAGE = {quote_text(STORED_KEY_MESSAGE)},
-                DETAIL = format('Key (%I)=(%s) already exists.', {quote_text(column.attname)}, stored_key),
-                HINT = 'Run the transaction again.';
-        END IF;
+        RAISE serialization_failure USING MESSAGE = {quote_text(STORED_KEY_MESSAGE)},
+            DETAIL = format('Key (%I)=(%s) already exists.', {quote_text(column.attname)}, {key}),
+            HINT = 'Run the transaction again.';
     END"""

@@ -129,7 +129,7 @@ class Committer:
             if (await transaction.get_modes()).has_one_snapshot:
                 work.snapshot_position = locks.snapshot_position
         work.operations = await transaction.finish_capture(rolls_back=not stays_open)
-        if key and (has_unmanaged_rows or any(old is None for _, old, _ in work.operations)):
+        if key:
             earlier = await self._context.service.get_outcome(key)
             if earlier is not None and earlier.status in (Status.COMMITTED, Status.PENDING):
                 await self._channel.run_calls(_DISCARD_SEQUENCES)

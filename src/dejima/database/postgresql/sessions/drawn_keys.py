@@ -7,7 +7,7 @@ from typing import TypeVar
 
 from dejima.database.postgresql.errors import STORED_KEY_MESSAGE, translate_error
 from dejima.database.postgresql.pool import RunnerPool
-from dejima.database.postgresql.sequences import SequenceTracker
+from dejima.database.postgresql.sequences import MAX_STORED_KEY_COUNT, SequenceTracker
 from dejima.database.postgresql.sessions.statements import Kind, SessionStatement
 from dejima.database.refusals import StepError
 from dejima.database.sql_analysis import run_analysis
@@ -17,7 +17,6 @@ from dejima.transactions import Statement, Status
 
 T = TypeVar("T")
 
-_MAX_RETRY_COUNT = 16
 _HAS_REACHED_SQL = "SELECT 1 WHERE pg_sequence_last_value(to_regclass($1)) >= $2"
 
 
@@ -67,6 +66,6 @@ class DrawnKeyChecker:
                 self.check_sequences(next_keys)
                 return result
             except StepError:
-                if (retry_count := retry_count + 1) > _MAX_RETRY_COUNT:
+                if (retry_count := retry_count + 1) > MAX_STORED_KEY_COUNT:
                     raise
         return run()

@@ -19,10 +19,18 @@ _SESSION_WORDS = split_names(
     "current_query current_setting currval inet_client_addr inet_client_port lastval pg_backend_pid "
     "pg_my_temp_schema pg_settings pg_show_all_settings pg_stat_activity pg_stat_get_activity show"
 )
-_SETTER_PATTERN = re.compile(r"\b(set_config|set|reset|listen|unlisten|hold)\b", re.IGNORECASE)
+_SETTER_PATTERN = re.compile(
+    r"""\bwith\s+hold\b | (^|[^\w\s]|\\[nrt]|\b(begin|else|loop|then)\s) \s*
+    (set(?!\s+(constraints|local|transaction)\s+[^.\s])|reset|listen|unlisten)\b""",
+    re.IGNORECASE | re.MULTILINE | re.VERBOSE,
+)
 _NOTIFY_PATTERN = re.compile(r"\b(pg_)?notify\b", re.IGNORECASE)
 """These two also match inside strings, which may be dynamic SQL."""
 _UNQUOTED_SPECIFIER_PATTERN = re.compile(r"%[-0-9$*]*s")
+_COMPUTED_CALL_PATTERN = re.compile(r"%[-0-9$*]*I\w*\s*\(|quote_ident \([^|;]*\| \| '\w*\s*\(", re.IGNORECASE)
+"""Matches the words of a command, joined by spaces, in which a parenthesis follows a computed identifier."""
+_COMPUTED_IDENTIFIER_PATTERN = re.compile(r"%[-0-9$*]*I|quote_ident", re.IGNORECASE)
+_NAME_PATTERN = re.compile(r'"([^"]+)"|(\w+)')
 _QUOTING_FUNCTIONS = split_names("quote_ident quote_literal quote_nullable")
 _COMMAND_STRING_ENDS = split_names("; into loop using")
 _STATEMENT_PREFIXES = split_names("; begin else loop then")
@@ -75,9 +83,10 @@ class MemberNames:
     def __init__(self, connection: Connection) -> None:
         references: dict[str, set[str]] = {}
         table_references: dict[str, set[str]] = {}
+        command_references: dict[str, set[str]] = {}
         volatile_names, writer_names, effect_names, notice_names = (set[str]() for _ in range(4))
         dynamic_names, setter_names, write_token_names = (set[str]() for _ in range(3))
-        lock_names, session_effect_names, notifier_names = (set[str]() for _ in range(3))
+        lock_names, session_effect_names, notifier_names, identifier_names = (set[str]() for _ in range(4))
         self.view_names: set[str] = set()
         self.references = [references, table_references]
         """By name, the words of the definitions of functions and views, and of tables."""
@@ -88,7 +97,7 @@ class MemberNames:
             (table_references if kind == "table" else references).setdefault(name, set()).update(words)
             if kind == "view":
                 self.view_names.add(name)
-            if kind != "table" and _SETTER_PATTERN.search(text or ""):
+            if kind != "table" and _may_change_session(words):
                 setter_names.add(name)
             if kind != "table" and _notifies_or_locks(text or "", words):
                 write_token_names.add(name)
@@ -96,6 +105,12 @@ class MemberNames:
                 _runs_computed_sql(words) if is_readable else _NOTIFY_PATTERN.search(text or "")
             ):
                 notifier_names.add(name)
+            if kind == "function" and any(map(DYNAMIC_PATTERN.fullmatch, words)):
+                command_references.setdefault(name, set()).update(
+                    quoted or plain.lower() for quoted, plain in _NAME_PATTERN.findall(text)
+                )
+                if _COMPUTED_IDENTIFIER_PATTERN.search(text):
+                    identifier_names.add(name)
             if not is_readable:
                 self.opaque_names.add(name)
             if is_volatile or (kind == "function" and "set_config" in words):  # STABLE does not prevent it.
@@ -125,8 +140,11 @@ class MemberNames:
         implicit_references = {";": set(table_references.get(";", ()))}
         for name, text in connection.fetch_rows(_QUERY_CONDITIONS_SQL):
             implicit_references.setdefault(name, set()).update(split_words(text or ""))
+        for name in identifier_names:
+            command_references[name] |= self.view_names
         self.possible_notifier_names = add_referrers(
-            {"pg_notify", *notifier_names, *write_token_names}, [references, implicit_references]
+            {"pg_notify", *notifier_names, *write_token_names},
+            [references, implicit_references, command_references],
         )
         """Also those that lead to a command which is computed at run time."""
         self.sequence_reader_names = add_referrers({"currval", "lastval"}, [references])
@@ -158,12 +176,24 @@ def _has_effect(words: list[str]) -> bool:
     )
 
 
+def _is_local_call(words: list[str], index: int) -> bool:
+    """Return whether the last argument of the `set_config` call at `index` is the literal true."""
+    depths = accumulate((each == "(") - (each == ")") for each in words[index + 1 :])
+    return words[index + len(list(takewhile(bool, depths)))] == "true"
+
+
+def _may_change_session(words: list[str]) -> bool:
+    return _SETTER_PATTERN.search(" ".join(words)) is not None or any(
+        "set_config" in word.lower() and not (word == "set_config" and _is_local_call(words, index))
+        for index, word in enumerate(words)
+    )
+
+
 def _has_session_effect(words: list[str]) -> bool:
     for index, (previous, word) in enumerate(pairwise([";", *words])):
         following = words[index + 1 : index + 4]
         if word == "set_config" and following[:1] == ["("] and following[1:2] != [f"'{IDEMPOTENCY_KEY}'"]:
-            depths = accumulate((each == "(") - (each == ")") for each in words[index + 1 :])
-            if words[index + len(list(takewhile(bool, depths)))] != "true":  # The last argument.
+            if not _is_local_call(words, index):
                 return True
         elif previous in _STATEMENT_PREFIXES and word in ("listen", "reset", "set", "unlisten"):
             is_local = following[:1] in (["constraints"], ["local"], ["transaction"])
@@ -188,7 +218,7 @@ def _runs_computed_sql(words: list[str]) -> bool:
 
 def _is_fixed_command(words: list[str]) -> bool:
     """Return whether the argument of EXECUTE that `words` begin with has only literals and quoted values."""
-    depth = 0
+    depth, command_words = 0, []
     for previous, word, first_argument in zip(["|", *words], words, [*words[2:], "", ""], strict=False):
         if not depth and word in _COMMAND_STRING_ENDS:
             break
@@ -199,7 +229,8 @@ def _is_fixed_command(words: list[str]) -> bool:
         if not (depth or is_quoted or word[:1] in "'|" or (word == "(" and previous[:1] != "|")):
             return False
         depth += (word == "(") - (word == ")")
-    return True
+        command_words.append(word)
+    return _COMPUTED_CALL_PATTERN.search(" ".join(command_words)) is None
 
 
 def add_referrers(names: set[str], graphs: Iterable[Mapping[str, set[str]]]) -> frozenset[str]:

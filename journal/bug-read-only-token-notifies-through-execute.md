@@ -1,0 +1,13 @@
+# A read-only token notified through a fixed `EXECUTE`
+
+**Found by** an independent tester (a model), SQL.
+
+**Symptom.** With a session setting, `EXECUTE 'SELECT send_ping()'` and `EXECUTE format('SELECT %I()', name)` delivered a notification.
+
+**Cause.** Both counted as fixed commands, and the names in strings were not followed.
+
+**Fix.** Each name in the text of a function with dynamic SQL is followed. A computed identifier before a parenthesis counts as computed
+SQL.
+Any other computed identifier leads to all views.
+
+**Test.** `tests/sessions/test_rights.py::test_read_only_token_cannot_notify_through_a_command_string`
