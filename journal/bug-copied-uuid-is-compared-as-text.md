@@ -1,0 +1,13 @@
+# A transaction compares the UUIDs that it has copied as text
+
+**Found by.** An independent tester (a model), SQL values.
+
+**State.** Open (answers, deletes rows; S1, S17; the deletion is a regression from 3225e61, and 683fc72 has it too).
+
+**Symptom.** At a SQLite member, `INSERT ... SELECT` copies an upper-case UUID into an empty table. In that transaction, `=
+$1` misses the row and `DELETE ... WHERE device <> $1` removes it.
+
+**Cause.** From reading: `SpellingTracker` sees only commits, and `UncommittedSpellings` only parameters, literals and
+results, so the column counts as canonical.
+
+**Test.** `tests/api/test_known_values.py::test_copied_uuid_is_compared_by_value`
