@@ -13,7 +13,7 @@ it would also find the keys that concurrent clients have just drawn and inserted
 **Cost.** Two or three queries for each such statement and sequence, which the sessions of a process run on one connection. Not measured.
 A computed sequence name checks the sequences of all shared tables.
 
-**Open.** Nothing checks a draw inside a function, through `FETCH` or under an exclusive table lock, nor the first draw from a
+**Open.** Nothing checks a draw by a trigger or by dynamic SQL, through `FETCH` or under an exclusive table lock, nor the first draw from a
 sequence on which the peer lacks `SELECT`. Another member can also insert a key between its draw and its INSERT, as another client of a
 plain server can. Only separate ranges prevent that.
 

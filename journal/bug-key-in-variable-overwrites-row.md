@@ -9,8 +9,9 @@ row.
 
 **Fix.** `currval` also counts as drawn if it has changed since the first INSERT of the client's statement, unless this transaction wrote
 the stored row.
+A call of a function that leads to `nextval` also gets the [check of drawn keys](bug-drawn-key-is-stored.md), which covers
+several keys at once.
 
-**Open.** A draw before that first INSERT, or of several keys at once, is protected only by the skipping of near keys. See [drawn
-keys](bug-drawn-key-is-stored.md).
+**Cost.** Two or three more queries for each such call and sequence. Not measured.
 
-**Test.** `tests/postgresql/test_drawn_keys.py::test_key_in_a_variable_passes_a_distant_key` and the expected failure after it
+**Test.** `tests/postgresql/test_drawn_keys.py::test_key_in_a_variable_passes_a_distant_key` and the two tests after it

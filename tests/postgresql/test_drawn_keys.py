@@ -95,12 +95,24 @@ def test_key_in_a_variable_passes_a_distant_key(cluster, connection, partner_key
     assert cluster.query_rows("b", f"SELECT value FROM item WHERE id = {partner_key}") == [(-1,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the INSERT gets the keys as explicit values")
-def test_keys_in_an_array_variable_pass_a_distant_key(cluster, connection, partner_key):
+def test_key_in_a_variable_is_checked_under_a_table_lock(connection, partner_key):
+    connection.execute(SAVE_FUNCTION)
+    connection.execute("BEGIN; LOCK item")
+    with pytest.raises(psycopg.errors.SerializationFailure, match=str(partner_key)):
+        connection.execute("SELECT save_item() FROM generate_series(1, 350)")
+    connection.execute("ROLLBACK")
+    connection.execute("DROP FUNCTION save_item")
+
+
+@pytest.mark.parametrize("port", ["http", "sql"])
+def test_keys_in_an_array_variable_pass_a_distant_key(cluster, connection, partner_key, port):
     connection.execute(f"""CREATE FUNCTION save_items() RETURNS void LANGUAGE plpgsql AS $$
         DECLARE keys int[] := ARRAY(SELECT nextval('item_id_seq') FROM generate_series(1, 350));
         BEGIN INSERT INTO item SELECT unnest(keys), 1 AS value {UPSERT}; END $$""")
-    cluster.commit_transaction("a", "SELECT save_items()")
+    if port == "http":
+        cluster.commit_transaction("a", "SELECT save_items()")
+    else:
+        connection.execute("SELECT save_items()")
     connection.execute("DROP FUNCTION save_items")
     assert cluster.query_rows("b", f"SELECT value FROM item WHERE id = {partner_key}") == [(-1,)]
 

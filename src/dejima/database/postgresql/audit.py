@@ -171,6 +171,8 @@ class Auditor:
         self._code = _MemberCode((), self._system_functions)
         self.claimed_tables: frozenset[str] = frozenset()
         """Those that a function with SKIP LOCKED or NOWAIT names."""
+        self.drawing_functions: dict[str, str] = {}
+        """By function that leads to `nextval`, the words of all code that it reaches."""
         self.initial_views: dict[str, set[str]] | None = None
 
     def refresh_code(self, connection: Connection) -> None:
@@ -178,9 +180,16 @@ class Auditor:
         if (version := connection.fetch_rows(CODE_VERSION_SQL)) != self.version:
             self._code = _MemberCode(connection.fetch_rows(_CODE_SQL), self._system_functions)
             self.claimed_tables = self._find_tables(self._find_names(self._code.claiming_functions, {}))
+            self.drawing_functions = self._find_drawing_functions()
             self.version = version
             if self.initial_views is None:
                 self.initial_views = self._code.views
+
+    def _find_drawing_functions(self) -> dict[str, str]:
+        if not any("nextval" in words for words in self._code.functions.values()):
+            return {}
+        reached = ((name, self._find_names([name], {})) for name in self._code.functions)
+        return {name: " ".join(words) for name, words in reached if "nextval" in words}
 
     def has_complex_code(self) -> bool:
         """Return whether some function can catch errors, or has effects that its text does not show."""

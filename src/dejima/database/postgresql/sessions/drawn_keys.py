@@ -1,7 +1,7 @@
 """Keeps `nextval` from returning a key that a shared table has. A later INSERT cannot tell its source."""
 
 import asyncio
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Set
 from contextlib import suppress
 from typing import TypeVar
 
@@ -29,9 +29,15 @@ class DrawnKeyChecker:
 
     def list_sequences(self, statement: SessionStatement) -> list[str]:
         """Return the sequences to check. A write to the table itself has its triggers and constraints."""
-        if "nextval" not in statement.names or statement.kind is not Kind.DATA or statement.changes_schema:
+        if statement.kind is not Kind.DATA or statement.changes_schema:
             return []
-        return self._sequences.list_key_sequences(statement.query, statement.targets)
+        return self._list_drawn_sequences(statement.query, statement.names, statement.targets)
+
+    def _list_drawn_sequences(self, sql: str, words: Set[str], written_tables: Collection[str]) -> list[str]:
+        functions = self._pool.auditor.drawing_functions
+        if functions and (texts := [functions[word] for word in words if word in functions]):
+            return self._sequences.list_key_sequences(" ".join([sql, *texts]), ())
+        return self._sequences.list_key_sequences(sql, written_tables) if "nextval" in words else []
 
     def find_next_stored_keys(self, names: Sequence[str]) -> dict[str, int]:
         """Call this in a lane before the statement. It finds nothing in a table that a session has locked."""
@@ -54,11 +60,14 @@ class DrawnKeyChecker:
     def run_trials(self, statements: Iterable[Statement], run: Callable[[], T]) -> T:
         """Repeat `run`, which executes `statements`, until they have drawn no stored key."""
         names = set[str]()
-        for sql in {each.sql for each in statements if "nextval" in each.sql.lower()}:
+        function_names = ["nextval", *map(str.lower, self._pool.auditor.drawing_functions)]
+        for sql in {each.sql for each in statements}:
+            lowercase_sql = sql.lower()
+            if not any(name in lowercase_sql for name in function_names):
+                continue
             words = set(run_analysis(split_words, sql))
             is_query = words.isdisjoint(("insert", "merge", "update"))
-            if "nextval" in words:
-                names.update(self._sequences.list_key_sequences(sql, () if is_query else words))
+            names.update(self._list_drawn_sequences(sql, words, () if is_query else words))
         retry_count = 0
         while names and (next_keys := self.find_next_stored_keys(sorted(names))):
             result = run()
