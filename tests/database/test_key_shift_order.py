@@ -77,3 +77,29 @@ def test_shift_or_rotation_through_filtered_views(open_member, condition, last_s
     origin, receiver = open_member(SCHEMA, *shares, url=MEMORY_URL), open_member(SCHEMA, *shares)
     check_commit(origin, receiver, build_insertion([2, 1, 4, 3]))
     check_commit(origin, receiver, *SHIFT, last_statement)
+
+
+@pytest.mark.xfail(strict=True, reason="a row that crosses a filter has no marker")
+@pytest.mark.parametrize("prefix", ["", "DISTINCT"])
+@pytest.mark.parametrize(
+    "statements",
+    [
+        ["UPDATE stop SET id = 9, y = 0 WHERE id = 1", "INSERT INTO stop VALUES (1, NULL, 1)"],
+        ["DELETE FROM stop WHERE id = 1", "UPDATE stop SET id = 1, y = 1 WHERE id = 2"],
+        [SHIFT[0], f"{SHIFT[1]}, y = 1 - y"],
+    ],
+)
+def test_key_update_across_a_filter_gives_no_row_the_private_data_of_another(
+    open_member, database_url, prefix, statements
+):
+    def open_zones(url=MEMORY_URL, **policy):
+        view, policy = f"SELECT {prefix} id, y FROM stop WHERE y = ", {"delete": "remove", **policy}
+        shares = [define_share(f"g{y}.t", "id, y", view + y, policy=policy) for y in "01"]
+        return open_member(SCHEMA + build_insertion([1, 2, 3]), *shares, url=url)
+
+    origin = open_zones(database_url)
+    refusal = submit_statements(origin, open_zones(), *statements)
+    assert refusal and "private data" in refusal.message
+    receiver, query = open_zones(key_update="replace"), "SELECT id, y FROM stop ORDER BY id"
+    assert submit_statements(origin, receiver, *statements) is None
+    assert receiver.select_rows(query) == origin.select_rows(query)
