@@ -9,6 +9,7 @@ of keys whose rows are in different filtered views.
 recognized only if one view had all its markers.
 
 **Fix.** Updates under another key run after the shift. A rotation is recognized from the markers of all views with the same key.
+If one amending view vacates a key that another takes, their putbacks run together.
 
 **Cost.** None measured.
 

@@ -79,7 +79,6 @@ def test_shift_or_rotation_through_filtered_views(open_member, condition, last_s
     check_commit(origin, receiver, *SHIFT, last_statement)
 
 
-@pytest.mark.xfail(strict=True, reason="a row that crosses a filter has no marker")
 @pytest.mark.parametrize("prefix", ["", "DISTINCT"])
 @pytest.mark.parametrize(
     "statements",
@@ -103,3 +102,48 @@ def test_key_update_across_a_filter_gives_no_row_the_private_data_of_another(
     receiver, query = open_zones(key_update="replace"), "SELECT id, y FROM stop ORDER BY id"
     assert submit_statements(origin, receiver, *statements) is None
     assert receiver.select_rows(query) == origin.select_rows(query)
+
+
+def test_relay_without_private_data_forwards_the_reuse_of_a_key(open_member):
+    schema, share = SCHEMA + build_insertion([1]), define_projection("g.t", "id, x, y", "WHERE y = 1")
+    narrow_share = define_projection("h.t", "id, y")
+    origin, relay = open_member(schema, share, url=MEMORY_URL), open_member(schema, share, narrow_share)
+    changes = origin.commit_statements("UPDATE stop SET id = 9, x = 9, y = 0", build_insertion([1])).changes
+    forwarded = relay.run_incoming(*changes.items()).steps[0].changes["h"]
+    trial = open_member(schema, narrow_share, url=MEMORY_URL).run_incoming(("h", forwarded))
+    assert "private data" in trial.steps[0].refusal.message
+
+
+@pytest.mark.xfail(
+    strict=True, reason="no marker pairs the deletion in one group with the insertion in the other"
+)
+def test_key_update_between_filtered_groups_keeps_private_data_or_is_rejected(open_member):
+    shares = [
+        define_projection(f"g{y}.t", "id, y", f"WHERE y = {y}", policy={"delete": "remove"}) for y in "01"
+    ]
+    schema = SCHEMA + build_insertion([1])
+    origin, receiver = open_member(schema, *shares, url=MEMORY_URL), open_member(schema, *shares)
+    submit_statements(origin, receiver, "UPDATE stop SET id = 9, y = 0")
+    assert receiver.select_rows("SELECT x FROM stop") == [(1001,)]
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_amending_views_pass_a_key_from_one_to_the_other(open_member, order):
+    shares = [define_projection(f"g{y}.t", "id, x, y", f"WHERE y = {y}", amends=("x",)) for y in "01"]
+    schema = SCHEMA + build_insertion([1, 2])
+    changes = open_member(schema, *shares, url=MEMORY_URL).commit_statements(*SHIFT).changes
+    receiver = open_member(schema, *shares)
+    receiver.apply_trial(
+        receiver.run_steps([build_step(incoming=list(changes.items())[::order], origin="other")])
+    )
+    assert receiver.select_rows("SELECT id, x FROM stop ORDER BY id") == [(2, 1001), (3, 1002)]
+
+
+def test_default_from_another_views_insertion_is_no_amendment_of_a_shifted_row(open_member):
+    shares = define_projection("g.t", "id, x", amends=("x",)), define_projection("h.t", "id, y")
+    schema = f"{SCHEMA} {build_insertion([1])};"
+    trigger = "CREATE TRIGGER skip BEFORE INSERT ON stop WHEN new.y IS NULL BEGIN SELECT RAISE(IGNORE); END"
+    changes = open_member(schema, *shares).commit_statements(*SHIFT, INSERTION).changes
+    step = build_step(incoming=list(changes.items()), origin="other", granted_round=2)
+    trial = open_member(schema + trigger, *shares, url=MEMORY_URL).run_steps([step])
+    assert "column x has another value" in trial.steps[0].refusal.message

@@ -6,7 +6,7 @@ import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
-from dejima.changes import is_key_update_marker
+from dejima.changes import collect_marked_keys, is_key_update_marker
 from dejima.errors import ConfigurationError
 from dejima.transactions import Statement
 from tests.database.members import build_step, define_share, have_conflict
@@ -105,7 +105,8 @@ def check_step(probe, step):
     changes = [("t", key, before.get(key), after.get(key)) for key in sorted(before | after)]
     assert step.refusal is None
     actual = filterfalse(is_key_update_marker, step.changes.get("g", []))
-    assert sorted(actual) == [change for change in changes if change[2] != change[3]]
+    marked_keys = collect_marked_keys(step.changes.get("g", []))  # These have a change even for equal rows.
+    assert sorted(actual) == [each for each in changes if each[2] != each[3] or each[1] in marked_keys]
 
 
 @pytest.mark.parametrize("view", VIEWS.values(), ids=VIEWS)

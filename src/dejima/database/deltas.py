@@ -20,6 +20,7 @@ from dejima.database.projections import (
     merge_changes,
 )
 from dejima.database.refusals import StepError
+from dejima.database.reuse_markers import filter_reuse_markers
 from dejima.database.routing import Router
 from dejima.database.shares import SharedView
 from dejima.database.totals import GroupTotals
@@ -157,7 +158,7 @@ class ViewMaintainer:
         changes_by_row = []
         for _, old, new in self._merge_operations([each for each in operations if each[0] == table]):
             self._projections[table].add_changes(old, new, changes := ViewChanges())
-            changes_by_row.append(changes)
+            changes_by_row.append({view: filter_reuse_markers(found) for view, found in changes.items()})
         return changes_by_row
 
     def compute_changes(self, operations: Sequence[Operation]) -> ViewChanges:
@@ -265,11 +266,17 @@ class ViewMaintainer:
             for key in before | after:
                 if before.get(key) != after.get(key):
                     found_changes[view, (view.table, key, before.get(key), after.get(key))] = None
+        common_lookups = set(chain.from_iterable(old_lookups)).intersection(chain.from_iterable(new_lookups))
         for (finder, old, new), *lookups in zip(remaining, old_lookups, new_lookups, strict=True):
             if old and new and finder.is_key_update(old, new):
                 old_keys = {key for lookup in lookups[0] for key in old_rows[lookup]}
                 new_keys = {key for lookup in lookups[1] for key in new_rows[lookup]}
-                if old_keys and new_keys and old_keys != new_keys:
+                is_reused = len(old_keys) + len(new_keys) == 1 and not common_lookups.isdisjoint(
+                    lookups[0] if old_keys else lookups[1]
+                )
+                if is_reused:  # The row crosses the filter, and another one leaves or takes its key.
+                    old_keys = new_keys = old_keys | new_keys
+                if is_reused or (old_keys and new_keys and old_keys != new_keys):
                     keys = (*old_keys, *new_keys) if len(old_keys) == len(new_keys) == 1 else ((), ())
                     found_changes[finder.view, create_key_update_marker(finder.view.table, *keys)] = None
                     for lookup in chain(*lookups) if keys[0] else ():
@@ -278,6 +285,10 @@ class ViewMaintainer:
                             found_changes[lookup[0], (lookup[0].table, key, before[key], after[key])] = None
         for view, change in found_changes:
             changes.setdefault(view, []).append(change)
+        for view in {view for view, _ in found_changes}:
+            changes[view] = filter_reuse_markers(changes[view])
+            if not changes[view]:
+                del changes[view]
 
     def _run_lookups(self, budget: MemoryBudget, lookups: Iterable[_Lookup]) -> dict[_Lookup, dict[Row, Row]]:
         """Return the rows of each lookup by key. A lookup that returns a key returns all its rows."""

@@ -10,6 +10,7 @@ from typing import Protocol, runtime_checkable
 from msgspec import Struct, msgpack
 
 from dejima.changes import Row, RowChange, is_key_update_marker
+from dejima.database.reuse_markers import is_reuse_marker
 
 ENTRY_PREFIX = b"\xc1"
 """MessagePack never uses this byte, so no result of a client begins with it."""
@@ -59,7 +60,7 @@ class SupportsKeyHistory(Protocol):
 def list_key_changes(group: str, changes: Sequence[RowChange]) -> list[KeyChanges]:
     by_table: dict[str, KeyChanges] = {}
     for change in changes:
-        if change[3] is None and (key := change[1]):
+        if change[3] is None and (key := change[1]) and not is_reuse_marker(change):
             found = by_table.get(change[0]) or by_table.setdefault(change[0], KeyChanges(group, change[0]))
             if is_key_update_marker(change):
                 found.updates.append((key[: len(key) // 2], key[len(key) // 2 :]))

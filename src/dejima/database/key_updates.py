@@ -5,12 +5,14 @@ UPDATE. Any other putback deletes and inserts, which is permitted only if the ro
 """
 
 from collections.abc import Iterable, Sequence
+from itertools import filterfalse
 from typing import TypeVar
 
 from dejima.changes import Row, RowChange, collect_marked_keys, create_key_update_marker, is_key_update_marker
 from dejima.database.amendments.cells import get_key_space
 from dejima.database.projections import ViewChanges
 from dejima.database.refusals import StepError
+from dejima.database.reuse_markers import is_reuse_marker
 from dejima.database.shares import SharedView
 from dejima.rules.putbacks.form import PUTBACK_REJECTED
 from dejima.transactions import Status
@@ -38,7 +40,7 @@ def combine_key_updates(requests: list[Request], markers: Markers) -> list[Reque
 
 def has_key_shift(changes: Iterable[RowChange], markers: Iterable[RowChange]) -> bool:
     """Return whether a key of `markers` has a row both before and after `changes`."""
-    keys = collect_marked_keys(markers)
+    keys = collect_marked_keys(filterfalse(is_reuse_marker, markers))
     return any(before and after and key in keys for _, key, before, after in changes)
 
 
@@ -53,6 +55,7 @@ def plan_key_updates(
     combined = combine_key_updates(requests, markers)
     if not any(has_key_shift(changes, markers.get(view, ())) for view, changes in requests):
         return combined, []
+    markers = {view: found for view, found in markers.items() if not all(map(is_reuse_marker, found))}
     first_requests: list[Request] = []
     planned = [
         (view, {_get_keys(view, each) for each in _combine_changes(view, changes, new_keys)})
@@ -150,7 +153,8 @@ def _get_keys(view: SharedView, change: RowChange) -> tuple[Row | None, Row | No
 def map_keys(view: SharedView, changes: Iterable[RowChange]) -> dict[Row, Row]:
     """Return the new key for each old key, according to the markers among `changes`."""
     length = len(view.shared_table.key)
-    return {each[1][:length]: each[1][length:] for each in changes if is_key_update_marker(each) and each[1]}
+    markers = filter(is_key_update_marker, changes)
+    return {each[1][:length]: each[1][length:] for each in markers if each[1] and not is_reuse_marker(each)}
 
 
 def list_rule_changes(view: SharedView, changes: list[RowChange], markers: Markers) -> list[RowChange]:
@@ -195,8 +199,11 @@ def _combine_changes(view: SharedView, changes: list[RowChange], new_keys: dict[
 
 def check_key_updates(requested: Markers, changes: ViewChanges, views: Iterable[SharedView]) -> None:
     """Refuse each key update that replaced a row with private data. Mark the other replacements."""
+    executed = {view: set(filter(is_reuse_marker, changes.get(view, ()))) for view in requested}
     for view, markers in requested.items():
         own_markers = set(filter(is_key_update_marker, changes.get(view, ())))
+        if _protects_rows(view):  # A reuse marker that this loop has added proves no replacement.
+            own_markers = set(filterfalse(is_reuse_marker, own_markers)) | executed[view]
         missing = [each for each in markers if each not in own_markers and (each[1] or not own_markers)]
         if not missing:
             continue
@@ -207,13 +214,24 @@ def check_key_updates(requested: Markers, changes: ViewChanges, views: Iterable[
         length, changed_keys = len(view.shared_table.key), {each[1] for each in changes.get(view, ())}
         unchanged_keys = [each[1][:length] for each in missing if each[1][:length] not in changed_keys]
         for other in views:
-            if (
-                other is not view
-                and not other.plan.row_tables.isdisjoint(view.plan.row_tables)
-                and (other in changes or _may_show_rows(other, view, unchanged_keys))
-            ):
+            if other is view or other.plan.row_tables.isdisjoint(view.plan.row_tables):
+                continue
+            if get_key_space(other) == get_key_space(view) and all(map(is_reuse_marker, missing)):
+                _add_reuse_markers(other, [each[1][:length] for each in missing], changes)
+            elif other in changes or _may_show_rows(other, view, unchanged_keys):
                 changes.setdefault(other, []).append(create_key_update_marker(other.table, (), ()))
         changes.setdefault(view, []).extend(missing)
+
+
+def _add_reuse_markers(view: SharedView, keys: list[Row], changes: ViewChanges) -> None:
+    """Mark each of `keys` at which `view` has a row both before and after `changes`."""
+    found = changes.get(view, [])
+    skipped_keys = collect_marked_keys(found) | {
+        key for _, key, before, after in found if after and not before
+    }
+    reused_keys = [key for key in keys if key not in skipped_keys and view.read_row(key)]
+    if reused_keys:
+        changes[view] = found + [create_key_update_marker(view.table, key, key) for key in reused_keys]
 
 
 def _may_show_rows(view: SharedView, source: SharedView, keys: list[Row]) -> bool:

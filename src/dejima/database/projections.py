@@ -7,6 +7,7 @@ from typing import Any
 
 from dejima.changes import Row, RowChange, collect_marked_keys, create_key_update_marker
 from dejima.database.backend import Backend
+from dejima.database.reuse_markers import filter_reuse_markers
 from dejima.database.routing import Router
 from dejima.database.shares import SharedView
 from dejima.rules.codegen import build_function, format_tuple
@@ -124,13 +125,19 @@ def _is_cacheable(value: Any) -> bool:
 class Projection:
     """One branch of a view."""
 
-    __slots__ = ("guards", "is_selected", "project_image", "view")
+    __slots__ = ("get_key_inputs", "guards", "is_selected", "project_image", "view")
 
     def __init__(self, view: SharedView, branch: Branch, columns: _Columns, compiler: ImageCompiler) -> None:
         self.view = view
         self.guards = branch.guards
         self.is_selected = compiler.compile_condition(branch, columns) if branch.conditions else None
         self.project_image = compiler.compile_projection(branch, columns, view)
+        indexes = [
+            columns.index(column)
+            for output in view.get_key(tuple(branch.outputs))
+            for column in (output.inputs if isinstance(output, RowExpression) else [output])
+        ]
+        self.get_key_inputs: Callable[[Row], list[Any]] = lambda image: [image[index] for index in indexes]
 
 
 class TableProjections(Router[Projection]):
@@ -178,18 +185,23 @@ class TableProjections(Router[Projection]):
                 elif before != after:
                     changes.setdefault(view, []).append(change)
             elif was_shown or is_shown:
-                needs_merge |= _add_membership_change(target, old if was_shown else new, is_shown, changes)
+                needs_merge |= _add_membership_change(target, old, new, is_shown, changes)
         if old_targets is not new_targets:
             for target in old_targets:
                 if target not in new_targets and (target.is_selected is None or target.is_selected(old)):
-                    needs_merge |= _add_membership_change(target, old, False, changes)
+                    needs_merge |= _add_membership_change(target, old, new, False, changes)
         return needs_merge
 
 
-def _add_membership_change(target: Projection, image: Row, is_insertion: bool, changes: ViewChanges) -> bool:
+def _add_membership_change(
+    target: Projection, old: Any, new: Any, is_insertion: bool, changes: ViewChanges
+) -> bool:
     view = target.view
-    key, row = target.project_image(image, view)
+    key, row = target.project_image(new if is_insertion else old, view)
     change = (view.table, key, None, row) if is_insertion else (view.table, key, row, None)
+    if old and new and target.get_key_inputs(old) != target.get_key_inputs(new):
+        changes.setdefault(view, []).extend([change, create_key_update_marker(view.table, key, key)])
+        return True
     if view in changes:
         changes[view].append(change)
         return True
@@ -200,7 +212,7 @@ def _add_membership_change(target: Projection, image: Row, is_insertion: bool, c
 def merge_changes(view: SharedView, changes: Sequence[RowChange]) -> list[RowChange]:
     """Combine a deletion and an insertion of one key. Raise `StepError` if an inserted key is not unique."""
     if view.plan.has_unique_key and not (any(map(_get_before, changes)) and any(map(_get_after, changes))):
-        return list(changes)
+        return filter_reuse_markers(list(changes))
     deleted = {key: before for _, key, before, after in changes if before and not after}
     marked_keys, replaced_keys = collect_marked_keys(changes) if deleted else (), set()
     merged = []
@@ -214,7 +226,9 @@ def merge_changes(view: SharedView, changes: Sequence[RowChange]) -> list[RowCha
                 change = (table, key, deleted[key], after)
         if change[2] != after or not after or key in marked_keys:
             merged.append(change)
-    return [change for change in merged if change[3] is not None or change[1] not in replaced_keys]
+    return filter_reuse_markers(
+        [each for each in merged if each[3] is not None or each[1] not in replaced_keys]
+    )
 
 
 def add_group_changes(changes: ViewChanges, by_group: GroupChanges) -> GroupChanges:

@@ -35,7 +35,7 @@ def find_deferred_rows(writes: Sequence[Write]) -> set[SharedRow]:
     """Return the rows whose putbacks must see the results of the others. At least one row is not deferred."""
     if len({row.view for row, _, _ in writes}) == 1:
         return set()
-    deferred, assigned, kept = _find_amendable_rows([row for row, _, _ in writes]), CellIndex(), CellIndex()
+    deferred, assigned, kept = _find_amendable_rows(writes), CellIndex(), CellIndex()
     for row, version, indexes in sorted(writes, key=lambda write: -len(write[2])):
         if row in deferred or not (row.current and version.after):
             continue
@@ -53,8 +53,7 @@ def find_disjoint_views(view: SharedView, writes: Sequence[Write]) -> set[Shared
     images: dict[SharedView, set[tuple[Row, int]]] = {}
     for row, version, _ in writes:
         if get_key_space(row.view) == get_key_space(view):
-            sides = enumerate((row.current, version.after))
-            images.setdefault(row.view, set()).update((row.key, side) for side, image in sides if image)
+            images.setdefault(row.view, set()).update(_identify_images(row, version))
     views, covered = {view}, images.pop(view)
     for other, other_images in images.items():
         if covered.isdisjoint(other_images):
@@ -63,24 +62,30 @@ def find_disjoint_views(view: SharedView, writes: Sequence[Write]) -> set[Shared
     return views
 
 
+def _identify_images(row: SharedRow, version: RowVersion) -> set[tuple[Row, int]]:
+    """Return the key with 0 if it has a row before the write, and with 1 if it has one after it."""
+    return {(row.key, index) for index, image in enumerate((row.current, version.after)) if image}
+
+
 def _is_in_other_view(cell: AmendedCell, cells: CellIndex) -> bool:
     columns = list_base_columns(cell.view, cell.column_index)
     other = cells.find_cell(cell.view, cell.key, columns, accepts_any_row=True)
     return other is not None and other.view is not cell.view
 
 
-def _find_amendable_rows(rows: Sequence[SharedRow]) -> set[SharedRow]:
-    """Return the `rows` whose values the putback of another one, in another view, may amend."""
-    keys_by_view: dict[SharedView, set[Row]] = {}
+def _find_amendable_rows(writes: Sequence[Write]) -> set[SharedRow]:
+    """Return the rows whose values the putback of another one, in another view, may amend."""
+    images_by_view: dict[SharedView, set[tuple[Row, int]]] = {}
     dependent_rows = set()
-    for row in sorted(rows, key=lambda row: not row.view.putback.amended_columns):
+    for row, version, _ in sorted(writes, key=lambda write: not write[0].view.putback.amended_columns):
+        images = _identify_images(row, version)
         if any(
             view is not row.view
             and not view.plan.row_tables.isdisjoint(row.view.plan.row_tables)
-            and (row.key in keys or get_key_space(view) != get_key_space(row.view))
-            for view, keys in keys_by_view.items()
+            and (not images.isdisjoint(other_images) or get_key_space(view) != get_key_space(row.view))
+            for view, other_images in images_by_view.items()
         ):
             dependent_rows.add(row)
         elif row.view.putback.amended_columns:
-            keys_by_view.setdefault(row.view, set()).add(row.key)
+            images_by_view.setdefault(row.view, set()).update(images)
     return dependent_rows
