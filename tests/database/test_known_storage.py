@@ -54,17 +54,17 @@ def test_feed_is_shortened_when_the_postgresql_disk_is_full(postgresql_url, monk
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no vacuum, and no new samples")
 @pytest.mark.parametrize(
-    "content_sql",
+    ("condition", "content_sql"),
     [
-        "pg_read_binary_file(pg_relation_filepath('note'))",
-        "(SELECT string_agg(s::text, '')::bytea FROM pg_stats AS s WHERE tablename = 'note')",
+        ("id = 1", "pg_read_binary_file(pg_relation_filepath('note'))"),
+        ("true", "(SELECT string_agg(s::text, '')::bytea FROM pg_stats AS s WHERE tablename = 'note')"),
     ],
     ids=["table_file", "statistics_of_emptied_table"],
 )
-def test_erased_value_leaves_the_postgresql_server(postgresql_url, connect_directly, content_sql):
+def test_erased_value_leaves_the_postgresql_server(postgresql_url, connect_directly, condition, content_sql):
     schema = f"{NOTE_SCHEMA} INSERT INTO note VALUES (1, '{ERASED_VALUE}'), (2, 'other'); ANALYZE note"
     with closing(Member(postgresql_url, schema)) as member:
-        member.commit_statements("DELETE FROM note")
+        member.commit_statements(f"DELETE FROM note WHERE {condition}")
 
         expire_all_rows(member, member.database.get_applied_time() + 2 * member.config.log_retention_seconds)
 

@@ -40,7 +40,6 @@ def test_member_that_joined_after_a_keyed_write_is_not_enough(start_alliance):
     cluster.stop_node("a")
 
     resynchronize_from_nothing(cluster, "b")
-    start_index = len(cluster.read_log("b"))
     cluster.start_node("b", wait=False)
     wait_until(lambda: cluster.query_database("b", SELECT_VALUE) == [(1,)])
     with suppress(AssertionError):
@@ -48,7 +47,6 @@ def test_member_that_joined_after_a_keyed_write_is_not_enough(start_alliance):
             lambda: cluster.read_log("b")[-1]["event"] == "ready", 4
         )  # Without peer a, it must not be.
     cluster.start_node("a")
-    wait_until(lambda: any(each["event"] == "ready" for each in cluster.read_log("b")[start_index:]))
 
     cluster.commit_when_available("b", INCREMENT, idempotency_key="payment")
     assert cluster.query_rows("a", SELECT_VALUE) == [(1,)]

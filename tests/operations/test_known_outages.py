@@ -13,13 +13,29 @@ from tests.support.deployments import allocate_address
 INCREMENT = "UPDATE item SET value = value + 1 WHERE id = 1"
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the comparison runs beside the writes")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the comparison runs beside the writes")
 def test_group_commits_nothing_on_copies_that_differ_after_a_write_with_disabled_triggers(start_alliance):
+    for _ in range(5):  # A comparison that happens to precede one write must not pass the test.
+        cluster = start_alliance(create_item_alliance("ab"))
+
+        cluster.corrupt_database("b", "DELETE FROM item WHERE id = 7")
+
+        assert cluster.submit_transaction("a", INCREMENT)["status"] != "committed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the comparison starts 60 s after the restart")
+def test_group_commits_nothing_on_copies_that_differ_after_a_write_at_a_killed_peer(start_alliance):
     cluster = start_alliance(create_item_alliance("ab"))
+    cluster.kill_node("b")
 
     cluster.corrupt_database("b", "DELETE FROM item WHERE id = 7")
+    cluster.start_node("b")
 
-    assert cluster.submit_transaction("a", INCREMENT)["status"] != "committed"
+    def has_detected_difference():
+        assert cluster.submit_transaction("a", INCREMENT)["status"] != "committed"
+        return any(entry["event"] == "copies_differ" for entry in cluster.read_log("b"))
+
+    wait_until(has_detected_difference)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="every write needs the mirror")

@@ -176,6 +176,21 @@ def restore_labeled_items(start_alliance, tmp_path, writes, alliance=None):
 
 
 @pytest.mark.parametrize("postgresql_peers", [(), ("a", "b")], indirect=True)
+def test_resynchronization_keeps_the_private_data_of_a_row_whose_key_changed(start_alliance, tmp_path):
+    writes = [
+        ("b", "UPDATE item SET id = 21, value = 5 WHERE id = 1"),
+        ("a", "UPDATE item SET id = 22 WHERE id = 2"),
+    ]
+    cluster = restore_labeled_items(start_alliance, tmp_path, writes)
+
+    invoke_command("peer", "resynchronize", cluster.directory, "a")
+    cluster.start_node("a")
+
+    query = "SELECT id, value, label FROM item JOIN payment ON item_id = id WHERE id < 3 OR id > 10"
+    assert sorted(cluster.query_rows("a", query)) == [(21, 5, "of 1"), (22, 0, "of 2")]
+
+
+@pytest.mark.parametrize("postgresql_peers", [(), ("a", "b")], indirect=True)
 def test_resynchronization_keeps_or_saves_all_private_data(start_alliance, tmp_path):
     writes = [
         ("b", "UPDATE item SET id = 21, value = 5 WHERE id = 1"),
