@@ -7,6 +7,8 @@ from dejima.simulation.process import PeerProcess, WitnessProcess
 
 Backup = TypeVar("Backup")
 
+_STATUS_POLL_SECONDS = 0.25
+
 
 class DiskFaults:
     """Each fault takes the name of any node, and draws another node if that one is of the wrong kind."""
@@ -67,8 +69,18 @@ class DiskFaults:
 
     def resynchronize_peer(self, peer: PeerProcess) -> None:
         self._cluster.scheduler.coverage["peer.resynchronizations"] += 1
-        peer.resynchronize(matches_keys=True)  # The workload deletes and inserts the same keys.
+        peer.resynchronize()
         self._peer_backups[peer.name] = [peer.create_backup()]
+        self._match_keys_when_required(peer)
+
+    def _match_keys_when_required(self, peer: PeerProcess) -> None:
+        """Repeat the resynchronization with `matches_keys` only if the peer's fence reason asks for it."""
+        if peer.has_state("fenced") and "--match-keys" in peer.get_status().fence_reason:
+            self._cluster.scheduler.coverage["peer.resynchronizations_with_matched_keys"] += 1
+            peer.resynchronize(matches_keys=True)
+            self._peer_backups[peer.name] = [peer.create_backup()]
+        elif not peer.has_state("ready"):
+            self._cluster.scheduler.schedule(_STATUS_POLL_SECONDS, self._match_keys_when_required, peer)
 
     def _select_peer(self, name: str) -> PeerProcess:
         peers = self._cluster.peers
