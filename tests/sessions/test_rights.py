@@ -1,5 +1,6 @@
 """A token or a role has no more rights on the SQL port than its definition grants."""
 
+from concurrent.futures import ThreadPoolExecutor
 from itertools import count
 
 import psycopg
@@ -398,6 +399,43 @@ def test_role_that_can_define_code_has_sessions_only_while_it_is_trusted(
     connection = connect(**login)
     administrator.execute(f"REVOKE dejima_trusted FROM {login['user']}")
     wait_until(lambda: get_result(connection, "SELECT 1") == "28000")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the backend of a role is logged in as the peer's role"
+)
+def test_function_that_is_replaced_during_a_statement_cannot_change_a_trusted_role(
+    administrator, connect, create_role
+):
+    login = create_owner(create_role, define_function("NULL"))
+    replacement = (
+        define_function("SET ROLE NONE").format(role=login["user"]).replace("CREATE", "CREATE OR REPLACE")
+    )
+    sql = """DO $$ BEGIN PERFORM pg_advisory_lock(7); PERFORM FROM pg_class;
+        PERFORM run(); PERFORM FROM note; END $$"""
+    administrator.execute("SELECT pg_advisory_lock(7)")
+    with ThreadPoolExecutor() as pool:
+        result = pool.submit(get_result, connect(**login), sql)
+        wait_until(lambda: get_result(administrator, "SELECT FROM pg_locks WHERE objid = 7 AND NOT granted"))
+        administrator.execute(replacement)
+        administrator.execute("SELECT pg_advisory_unlock(7)")
+    assert result.result() == "42501"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the peer's role runs the triggers of each table that it writes",
+)
+def test_trigger_of_a_trusted_role_lacks_the_peers_privileges(cluster, connect, create_role):
+    cluster.commit_transaction("a", "INSERT INTO note (id, body) VALUES (1, 'private')")
+    connection = connect(**create_role("GRANT CREATE ON SCHEMA public TO {role}"))
+    connection.execute("""CREATE TABLE inbox (id int PRIMARY KEY, body text);
+        CREATE FUNCTION copy_note() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN NEW.body := (SELECT body FROM note); RETURN NEW; END';
+        CREATE TRIGGER copy_note BEFORE INSERT ON inbox FOR EACH ROW EXECUTE FUNCTION copy_note()""")
+    get_result(connect(), "INSERT INTO inbox VALUES (1)")
+    assert get_result(connection, "SELECT body FROM inbox") != [("private",)]
 
 
 def test_role_with_temporary_objects_needs_no_trust(connect, create_role):
