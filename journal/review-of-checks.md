@@ -56,6 +56,22 @@ An independent tester (a model), recovery and protocol, reviewed the tests that 
 | `test_late_inputs.py` no longer counted the deltas | Weaker. It counts them again. |
 
 `commit_when_available` now also retries `key_history_unknown`, which replaced `unavailable` for a keyed request to a peer that is
-not ready. It still requires the commit. Nobody else has reviewed that change.
+not ready. It still requires the commit.
 
 At b37afbe, 20 minutes of the recovery generator passed 17 of 18 seeds. Seed 9 showed [a bug](bug-column-change-reported-as-loss.md).
+
+## Changes from b37afbe to 372b430
+
+An independent tester (a model), cascades, read the changed tests and oracles. No seed, numeric timeout or load rate was eased.
+Nobody else has reviewed the corrections.
+
+| Change | Verdict | Correction |
+|---|---|---|
+| Every simulated resynchronization matched keys | Weaker | It uses the default, and matches keys only after the fence that asks for it. |
+| An expected failure in `test_known_outages.py` was not strict | Weaker | It is strict, over up to five clusters. A killed peer has a strict one too. |
+| `test_key_history.py` waited for `ready` before it repeated the key | Weaker | The wait is removed. A peer that is not ready answers `key_history_unknown`, which `commit_when_available` retries. |
+| The `table_file` case of `test_known_storage.py` deleted all rows | Weaker | It deletes one row again. |
+| Two expected failures of privilege escalation were deleted | Weaker | Both are back in `test_rights.py`, for trusted roles. |
+| `test_recovery.py` checked key updates only with `--match-keys` | Weaker | The default command has its test again. |
+| The retry of `key_history_unknown`, the wait for a joiner's refusal in `test_pending_changes.py`, redrawn writes in the differential generator | Accepted | |
+| All other changes | As strict, or stricter | |

@@ -32,6 +32,8 @@ class ItemHistory:
         self._row_ids = count(1_000_000)
         self._writes = {}
         """The last outcome of each idempotency key."""
+        self._error_counts = Counter()
+        """Since the start of the last load."""
         self._feed_cursors = defaultdict(int)
         self._commits = defaultdict(list)
         self._reads = defaultdict(list)
@@ -52,6 +54,7 @@ class ItemHistory:
         those commits, and the reads verify their effect.
         """
         statuses, is_finished = [], threading.Event()
+        self._error_counts.clear()
 
         def submit_repeatedly(origin):
             while not is_finished.wait(REQUEST_INTERVAL_SECONDS):
@@ -78,8 +81,7 @@ class ItemHistory:
         for writer in writers:
             writer.result()
         allowed_statuses = {Status.COMMITTED, Status.UNAVAILABLE} if may_refuse else {Status.COMMITTED}
-        error_counts = Counter((write.origin, write.error) for write in self._writes.values() if write.error)
-        assert set(statuses) <= allowed_statuses, f"errors since the cluster's start: {error_counts}"
+        assert set(statuses) <= allowed_statuses, f"{self._error_counts=}"
 
         for peer, observer in observers.items():
             self._commits[peer] += observer.result()
@@ -97,6 +99,8 @@ class ItemHistory:
         outcome = self._cluster.submit_transaction(
             origin, *statements, idempotency_key=idempotency_key, **options
         )
+        if "error" in outcome:
+            self._error_counts[f"{origin}: {outcome['error']}"] += 1
         self._writes[idempotency_key] = Write(
             kind=f"write {idempotency_key}",
             origin=origin,
