@@ -10,6 +10,7 @@ import json
 import secrets
 import zlib
 from collections.abc import Iterator
+from contextlib import suppress
 from hashlib import sha256
 from typing import NamedTuple
 
@@ -218,24 +219,33 @@ def install_triggers(session: Session, schema: MemberSchema, peer: str) -> None:
         session.execute(f"DROP FUNCTION IF EXISTS {', '.join(_TRIGGER_FUNCTIONS)}, {old_functions} CASCADE")
         _create_functions(session, schema, peer)
         session.execute(_DEFERRALS_SQL)
+        if not installed:
+            _check_encoding(session, schema)
         installed.clear()
-        _check_encoding(session, schema)
     for trigger in (trigger for key, trigger in expected.items() if key not in installed):
         session.execute(";".join(trigger.list_statements()))
 
 
+def _converts_text(session: Session) -> bool:
+    return session.info.parameter_status("server_encoding") != "UTF8"
+
+
+def _build_lossy_text_test(text_sql: str) -> str:
+    """Return a condition that holds, or raises, unless the server restores `text_sql` from UTF-8."""
+    restored = f"pg_catalog.convert_from(pg_catalog.convert_to({text_sql}, 'UTF8'), 'UTF8')"
+    return f'{restored} <> {text_sql} COLLATE "C"'
+
+
 def _check_encoding(session: Session, schema: MemberSchema) -> None:
-    """Raise `DejimaError` for a row that could not be captured. Only SQL_ASCII lets a database store one."""
-    if session.info.parameter_status("server_encoding") == "SQL_ASCII":
-        for table in schema.tables.values():
-            try:
-                session.execute(
-                    f"SELECT count(convert_to(ROW(t.*)::text, 'UTF8')) FROM {table.sql_name} AS t"
-                )
-            except psycopg.errors.CharacterNotInRepertoire:
-                raise DejimaError(
-                    f"table {table.name} has text that is not valid UTF-8: convert it"
-                ) from None
+    """Raise `DejimaError` for a row that could not be captured."""
+    for table in schema.tables.values() if _converts_text(session) else ():
+        sql = f"SELECT 1 FROM {table.sql_name} AS t WHERE {_build_lossy_text_test('ROW(t.*)::text')} LIMIT 1"
+        with suppress(psycopg.errors.CharacterNotInRepertoire, psycopg.errors.UntranslatableCharacter):
+            if not session.execute(sql).fetchall():
+                continue
+        raise DejimaError(
+            f"table {table.name} has text that is not valid UTF-8, or changes in it: convert it"
+        )
 
 
 def _create_functions(session: Session, schema: MemberSchema, peer: str) -> None:
@@ -246,6 +256,8 @@ def _create_functions(session: Session, schema: MemberSchema, peer: str) -> None
     refuse = f"RAISE {message}, name USING ERRCODE = 'insufficient_privilege'"
     image_settings = " ".join(f"SET {name} FROM CURRENT" for name in _IMAGE_SETTINGS)
     utf8_settings = f"{image_settings} SET client_encoding = 'UTF8'"  # Other encodings lose characters.
+    encoding_check = f""" IF {_build_lossy_text_test("concat(first_image, second_image)")} THEN
+        RAISE 'a row of table % has text that changes in UTF-8', name USING ERRCODE = '22P05'; END IF;"""
     is_confirming = (
         "sha256(current_setting('dejima.secret', true)::bytea) "
         f"= decode('{sha256(CONFIRMATION_SECRET).hexdigest()}', 'hex')"
@@ -259,7 +271,7 @@ def _create_functions(session: Session, schema: MemberSchema, peer: str) -> None
         f"{_REFUSE_FUNCTION} RETURNS trigger": f"DECLARE name text := TG_TABLE_NAME; BEGIN {refuse}; END",
         f"""{OWN_SCHEMA}.dejima_capture_row(name text, event text, relation oid, location tid, writer xid,
             first_image anyelement, second_image anycompatible) RETURNS boolean {utf8_settings}""": f"""BEGIN
-            IF {_IS_CAPTURING} THEN
+            IF {_IS_CAPTURING} THEN{encoding_check if _converts_text(session) else ""}
                 RAISE INFO USING ERRCODE = '{ROW_NOTICE.decode()}', TABLE = name,
                     MESSAGE = concat(event, first_image, second_image),
                     DETAIL = concat(event, relation, location, writer);
