@@ -87,3 +87,14 @@ def test_rollback_of_the_first_ddl_statement_commits_no_undone_write(cluster, co
     results = [get_result(connection, sql) for sql in ([script] if is_one_shot else script.split(";"))]
     assert (results[-1], cluster.query_database("a", "TABLE note")) == ("0A000", [])
     assert get_result(connection, "INSERT INTO note VALUES (1)") == "INSERT 0 1"
+
+
+def test_added_clock_column_keeps_the_defaults_of_a_partition(connect):
+    connection = connect()
+    connection.execute("CREATE TABLE toll (zone int, tariff text DEFAULT 'unknown') PARTITION BY LIST (zone)")
+    connection.execute("CREATE TABLE toll_1 PARTITION OF toll (tariff DEFAULT 'airport') FOR VALUES IN (1)")
+    connection.execute("ALTER TABLE toll ADD created_at timestamptz DEFAULT now()")
+    sql = """SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef
+        WHERE adrelid = 'toll_1'::regclass ORDER BY adnum"""
+    assert get_result(connection, sql) == [("'airport'::text",), ("now()",)]
+    connection.execute("DROP TABLE toll")

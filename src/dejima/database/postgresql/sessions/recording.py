@@ -198,14 +198,16 @@ SELECT 'SELECT ' || string_agg(format('set_config(%L, %L, true)', name, value), 
 FROM json_array_elements_text($2) AS names (name), current_setting(name, true) AS value
 WHERE value IS NOT NULL RETURNING EXISTS (SELECT FROM {NAME} WHERE relation IS NOT NULL)"""
 """Appends encoded DDL with the settings that a JSON array names. Returns whether it recorded rows."""
-_RESTORED_DEFAULTS = (
-    "string_agg(format('ALTER TABLE %s ALTER %I SET DEFAULT %s', $1::text, attname, expression), ';')"
-)
-CLOCK_DEFAULTS_SQL = f"""SELECT format('%L::timestamptz', to_json(now()) #>> '{{}}'),
+_RESTORED_DEFAULTS = """string_agg(format(
+    'ALTER TABLE IF EXISTS ONLY %s ALTER %I SET DEFAULT %s', adrelid::regclass, attname, expression), ';')"""
+CLOCK_DEFAULTS_SQL = f"""WITH RECURSIVE tree (oid) AS (
+    SELECT to_regclass($1)::oid
+    UNION SELECT inhrelid FROM pg_catalog.pg_inherits JOIN tree ON inhparent = oid)
+SELECT format('%L::timestamptz', to_json(now()) #>> '{{}}'),
     {ENCODED_TEXT.format(_RESTORED_DEFAULTS)}
 FROM pg_catalog.pg_attrdef JOIN pg_catalog.pg_attribute ON (attrelid, attnum) = (adrelid, adnum),
     pg_get_expr(adbin, adrelid) AS expression
-WHERE adrelid = to_regclass($1) AND expression ~* 'now|current_(date|time)|localtime'
+WHERE adrelid IN (TABLE tree) AND expression ~* 'now|current_(date|time)|localtime'
     AND attgenerated = ''"""
 """Returns the transaction's time as a literal, and encoded DDL that restores the clock defaults."""
 PREPARATION_STATEMENTS = (
