@@ -189,3 +189,14 @@ def test_expired_snapshot_is_valid_until_the_next_commit(tmp_path, monkeypatch, 
         Member(f"sqlite:///{tmp_path}/member.db", "CREATE TABLE note (id INTEGER PRIMARY KEY)")
     ) as member:
         asyncio.run(read_snapshot(member))
+
+
+@pytest.mark.parametrize("connect", ["b"], indirect=True)
+@pytest.mark.parametrize("ending", ["COMMIT", "ROLLBACK"])
+def test_chained_block_that_becomes_read_only_sees_none_of_a_later_cascade(cluster, connect, ending):
+    connection = connect(is_read_token=False)
+    for sql in ("BEGIN", f"{ending} AND CHAIN", "SET TRANSACTION READ ONLY"):
+        connection.execute(sql)
+    rows = get_result(connection, FIRST_QUERY)
+    cluster.commit_transaction("a", INCREMENT)
+    assert get_result(connection, SECOND_QUERY) == rows

@@ -220,7 +220,8 @@ class Dispatcher:
         if modes:
             await self._channel.run_calls(self._backend.build_call(f"BEGIN {modes}"))
             chained = self.begin_transaction()
-            chained.add_options(modes)
+            is_level_named = "isolation" in transaction.options
+            chained.add_options(modes if is_level_named else modes.replace("isolation", "inherited"))
             chained.bindings = None
 
     def begin_transaction(self) -> Transaction:
