@@ -1,10 +1,12 @@
 """A peer whose HTTP port is served by a worker process."""
 
+import resource
 import signal
 import socket
 import struct
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
+from http.client import HTTPConnection
 from itertools import islice
 from pathlib import Path
 from threading import Event
@@ -275,3 +277,18 @@ def test_worker_runs_the_queries_of_a_postgresql_member(start_alliance, postgres
         cluster.commit_when_available(origin, INCREMENT)
         with pause_peer(cluster):
             assert cluster.query_rows("a", SELECT_VALUE) == [(expected_value,)]
+
+
+def test_workers_share_the_connection_limit(start_alliance):
+    resource.setrlimit(resource.RLIMIT_NOFILE, 2 * resource.getrlimit(resource.RLIMIT_NOFILE)[1:])
+    entry = start_alliance(create_note_alliance("ab", http_workers=2)).manifest.peers["a"]
+    statuses = []
+    with ExitStack() as stack:
+        for _ in range(MAX_CONNECTION_COUNT + 1):
+            connection = stack.enter_context(closing(HTTPConnection(entry.http_url.removeprefix("http://"))))
+            connection.request(
+                "POST", "/v1/query", b'{"sql": "SELECT 1"}', {"Authorization": f"Bearer {entry.token}"}
+            )
+            statuses.append(connection.getresponse().status)
+    assert statuses[0] == 200
+    assert statuses.count(200) <= MAX_CONNECTION_COUNT

@@ -58,6 +58,7 @@ class ChannelToWorker(Channel):
         self._router = apis.router
         self._counters = counters
         counters.urgent_message_counts[worker_index] = counters.sql_connection_counts[worker_index] = 0
+        counters.http_connection_counts[worker_index] = 0
         self._session_ids: dict[int, int] = {}
         """The peer's identifier of each open session, by that of the worker."""
         self._call_ids = count()

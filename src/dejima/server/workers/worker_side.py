@@ -77,7 +77,7 @@ class Worker(Channel):
         self._report_statistics()
         create_connection = partial(HttpConnection, _WorkerRouter(context, None).handle_request)
         listeners = [
-            await Listener(context).start(
+            await Listener(context, self.counters.http_connection_counts, self._index).start(
                 create_connection, sockets[:http_count], context.certificate.tls_context
             )
         ]
