@@ -91,3 +91,28 @@ def test_replay_stops_until_an_offline_change_is_repeated(start_alliance, tmp_pa
     cluster.start_node("a")
 
     assert cluster.query_rows("a", "SELECT id FROM note ORDER BY id") == [(0,), (1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a start records the definitions")
+@pytest.mark.parametrize("sql", OFFLINE_STATEMENTS[1:3], ids=["index", "trigger"])
+def test_restore_keeps_a_direct_change_that_a_reconfiguration_accepted(start_alliance, tmp_path, sql):
+    alliance = create_note_alliance("ab", mirror="directory")
+    alliance.schemas["a"] += DRIVER_SCHEMA
+    cluster = start_alliance(alliance)
+    cluster.stop_node("a")
+    database = list_storage_parts(cluster, "a")["database"]
+    backup = database.save_copy(tmp_path / "backup")
+    cluster.start_node("a")
+    log_length = len(cluster.read_log("a"))
+    cluster.query_database("a", sql)
+    (cluster.directory / "peers/a/migration.sql").write_text("ALTER TABLE note ADD title TEXT")
+    run_command("reconfigure", cluster.directory).check_returncode()
+    cluster.commit_when_available("a", "INSERT INTO driver VALUES (1, 'kept')")
+    wait_until(lambda: "snapshot_stored" in str(cluster.read_log("a")[log_length:]))
+    cluster.stop_node("a")
+    expected_definitions = cluster.query_database("a", DEFINITIONS_SQL)
+
+    database.restore_copy(backup)
+    cluster.start_node("a")
+
+    assert cluster.query_database("a", DEFINITIONS_SQL) == expected_definitions

@@ -3,6 +3,7 @@
 import shutil
 import subprocess
 from contextlib import ExitStack, closing, suppress
+from pathlib import Path
 
 import httpx
 import psutil
@@ -10,22 +11,27 @@ import psycopg
 import pytest
 
 from dejima.database.postgresql.connection import Connection
-from dejima.errors import DatabaseUnavailableError
+from dejima.errors import DatabaseUnavailableError, DejimaError
 from dejima.tools import postgresql
 from dejima.tools.ports import allocate_ports
 from tests.database.members import Member
 from tests.support.alliances import create_note_alliance
 from tests.support.clusters import run_command, wait_until
+from tests.support.replicas import REPLICAS, create_replicated_alliance, find_primary, wait_until_in_sync
 
 SCHEMA = "CREATE TABLE item (id int PRIMARY KEY)"
+INSERT_NOTE = "INSERT INTO note VALUES (1, 'unmanaged')"
+UPDATE_ITEM = "UPDATE item SET value = 1 WHERE id = 1"
+SELECT_WRITES = "SELECT value, (SELECT count(*) FROM note) FROM item WHERE id = 1"
 
 
 class Server:
     def __init__(self, directory, port):
         self.directory, self.port = directory, port
 
-    def start(self):
-        self.url = postgresql.start_server(self.directory, self.port, {"fsync": "off"})
+    def start(self, **settings):
+        settings |= {"fsync": "off", "max_prepared_transactions": "10"}
+        self.url = postgresql.start_server(self.directory, self.port, settings)
 
     def stop(self):
         postgresql.stop_server(self.directory, "immediate")
@@ -35,6 +41,18 @@ class Server:
         subprocess.run([postgresql.get_program_path("pg_basebackup"), *options], check=True)
         shutil.copy(source.directory / "password", self.directory)
         subprocess.run(["chown", "-R", str(source.directory.stat().st_uid), self.directory], check=True)
+
+    def recover_before_commit(self, source, xid):
+        """Start this copy of the stopped `source`, with point-in-time recovery up to the commit of `xid`."""
+        subprocess.run(["cp", "-a", source.directory / "data/pg_wal", self.directory / "data"], check=True)
+        (self.directory / "data/recovery.signal").touch()
+        self.start(
+            restore_command="false",
+            recovery_target_xid=xid,
+            recovery_target_inclusive="off",
+            recovery_target_action="promote",
+        )
+        wait_until(lambda: self.query_rows("SELECT pg_is_in_recovery()") == [(False,)])
 
     def query_rows(self, sql):
         with psycopg.connect(self.url) as connection:
@@ -120,3 +138,81 @@ def test_peer_reports_and_leaves_a_hung_server(servers, start_alliance):
 
     assert "the database server does not answer" in str(cluster.read_log("a"))
     assert replica.query_rows("SELECT body FROM note ORDER BY id") == [("before",), ("after",)]
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        pytest.param([UPDATE_ITEM], id="managed"),
+        pytest.param([UPDATE_ITEM, INSERT_NOTE], id="mixed"),
+        pytest.param(
+            [INSERT_NOTE],
+            id="unmanaged",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a start selects the first writable host"
+            ),
+        ),
+    ],
+)
+def test_start_with_a_writable_former_primary_keeps_writes_or_is_refused(servers, start_alliance, statements):
+    former, current, url = servers
+    cluster = start_alliance(create_note_alliance("ab", database=url, exempt_tables=["note"]))
+    former.copy_from(current)
+    with psycopg.connect(cluster.manifest.peers["a"].sql_url) as connection:
+        for sql in statements:
+            connection.execute(sql)
+    expected_rows = cluster.query_rows("a", SELECT_WRITES)
+    cluster.stop_node("a")
+    former.start()
+
+    try:
+        cluster.start_node("a")
+    except DejimaError as error:
+        if "lacks the unmanaged rows" not in str(error):
+            raise
+    else:
+        assert cluster.query_rows("a", SELECT_WRITES) == expected_rows
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gap in the log counts as an abort")
+def test_restore_commits_a_prepared_transaction_from_a_standby_archive(servers, start_alliance):
+    restored, source, url = servers
+    keys = {"database": url, "feed_retention_seconds": 1, "min_log_copies": 1, "exempt_tables": ["note"]}
+    alliance, replicas = create_replicated_alliance(1, **keys), REPLICAS[:2]
+    alliance.schemas["a"] += "CREATE TABLE label (name text PRIMARY KEY);"
+    cluster, standby = start_alliance(alliance), replicas[1]
+    wait_until_in_sync(cluster, replicas)
+    cluster.stop_node("a")
+    restored.copy_from(source)
+    cluster.commit_when_available(find_primary(cluster, [standby]), UPDATE_ITEM)
+    with psycopg.connect(cluster.manifest.peers["a"].standbys[0].sql_url) as connection:
+        connection.execute("INSERT INTO label VALUES ('archived')")
+        connection.execute(INSERT_NOTE)
+        [(xid,)] = connection.execute("SELECT txid_current()").fetchall()
+
+    def is_archived():
+        with suppress(FileNotFoundError):
+            paths = Path(cluster.manifest.nodes[standby].data_directory).glob("log/*.log")
+            return not any(b"archived" in path.read_bytes() for path in paths)
+
+    wait_until(is_archived)
+    cluster.start_node("a")
+    wait_until_in_sync(cluster, replicas)
+    cluster.stop_node(standby)
+    cluster.commit_when_available(find_primary(cluster, ["a"]), "UPDATE item SET value = 2")
+    cluster.kill_node("a")
+    source.stop()
+    restored.recover_before_commit(source, xid)
+    [prepared_row] = restored.query_rows("SELECT gid FROM pg_prepared_xacts")
+
+    cluster.start_node("a", wait=False)
+    wait_until(lambda: "the log has no record of" in str(cluster.read_log("a")))
+    assert restored.query_rows("SELECT gid FROM pg_prepared_xacts") == [prepared_row]
+    cluster.kill_node("a")
+    log_length = len(cluster.read_log(standby))
+    cluster.start_node(standby, wait=False)
+    wait_until(lambda: cluster.read_log(standby)[log_length:])
+    cluster.start_node("a", wait=False)
+
+    rows = cluster.query_rows(find_primary(cluster, replicas), "SELECT name, body FROM label, note")
+    assert rows == [("archived", "unmanaged")]
