@@ -174,7 +174,6 @@ def test_start_with_a_writable_former_primary_keeps_writes_or_is_refused(servers
         assert cluster.query_rows("a", SELECT_WRITES) == expected_rows
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gap in the log counts as an abort")
 def test_restore_commits_a_prepared_transaction_from_a_standby_archive(servers, start_alliance):
     restored, source, url = servers
     keys = {"database": url, "feed_retention_seconds": 1, "min_log_copies": 1, "exempt_tables": ["note"]}

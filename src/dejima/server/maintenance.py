@@ -133,7 +133,7 @@ def _open_surviving_database(
     cause, is_complete, has_logged_commits = _OTHER_HISTORY_CAUSE, False, False
     kept_state = RecoveredState(key_digest_gaps=KeyDigestGaps(loss_time=time.time()))
     try:
-        state = storage.recover_database().state
+        state = storage.recover_database(accepts_gap=True).state
     except (LogGapError, CorruptLogError) as error:
         _check_no_column_change(error, discards_log)
         cause, has_logged_commits = str(error), _find_column_change(error) is not None
@@ -219,7 +219,7 @@ def _apply_log(launch: PeerLaunch, storage: PeerStorage, copies: list[LogCopy], 
         return "" if is_erased else "the database has none of the peer's tables"
     cause = ""
     try:
-        state = storage.recover_database().state
+        state = storage.recover_database(accepts_gap=True).state
         if not discards_log:
             _check_no_votes(launch, state)
     except (LogGapError, CorruptLogError, ConfigurationError) as error:

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
@@ -36,10 +36,11 @@ from dejima.storage.files import lock_database_file
 from dejima.storage.follower import LogFollower
 from dejima.storage.interface import Expiry, Mirror, MirrorUnavailableError
 from dejima.storage.log import Log
-from dejima.storage.merged_log import merge_copies
+from dejima.storage.merged_log import MergedLog, merge_copies
 from dejima.storage.mirror import RETAINED_SEGMENT_COUNT_WITHOUT_SNAPSHOT, DirectoryMirror, read_definitions
 from dejima.storage.recovery import Recovery, recover_database
 from dejima.storage.replay import (
+    check_continuity,
     compute_table_versions,
     list_altered_tables,
     list_live_transactions,
@@ -114,24 +115,27 @@ class PeerStorage:
                 "with `dejima peer resynchronize`"
             )
 
-    def recover_database(self, primary: Primary | None = None) -> Recovery:
-        """See `dejima.storage.recovery.recover_database`. `primary` is given for a promoted standby."""
+    def recover_database(self, primary: Primary | None = None, *, accepts_gap: bool = False) -> Recovery:
+        """See `dejima.storage.recovery.recover_database`. `primary` is given for a promoted standby.
+
+        With `accepts_gap`, roll back the prepared transactions whose commit may be in a gap of the log.
+        """
         try:
-            return self._recover_database(primary)
+            return self._recover_database(primary, accepts_gap)
         except Exception as error:
             self._is_database_known = False  # A failed replay may have stored a part of its commits.
             if not isinstance(error, LogGapError):
                 raise
             if self._database_path is None and not self._manages_replayed_tables:
                 self._manages_replayed_tables = True
-                return self.recover_database(primary)
+                return self.recover_database(primary, accepts_gap=accepts_gap)
             self._gap_deadline = self._gap_deadline or time.monotonic() + STANDBY_TIMEOUT_SECONDS
             lacks_standby = primary and len(primary.list_snapshot_sources()) < len(primary.links)
             if lacks_standby and time.monotonic() < self._gap_deadline:
                 raise MirrorUnavailableError(f"{error}; waiting for the other replicas' files") from error
             raise
 
-    def _recover_database(self, primary: Primary | None) -> Recovery:
+    def _recover_database(self, primary: Primary | None, accepts_gap: bool) -> Recovery:
         if isinstance(self.mirror, RemoteMirror):
             self.mirror.connect()
         follower, self._follower = self._follower, None
@@ -143,7 +147,7 @@ class PeerStorage:
             self.local,
             self.mirror,
             self._database_path,
-            self._open_database,
+            partial(self._open_database, standbys if self._manages_replayed_tables else [], accepts_gap),
             follower,
             standbys,
             lambda path: mark_outdated_tables(self._launch.peer, path, read_logged_tables(self.local)),
@@ -167,20 +171,22 @@ class PeerStorage:
             update_unlogged_tables(database, managed_tables - state.header.table_versions.keys(), ())
         self._update_header(database.adapter)
 
-    def _open_database(self) -> ManagedDatabase:
+    def _open_database(self, standbys: Sequence[Mirror], accepts_gap: bool) -> ManagedDatabase:
         """An aborted transaction that the server still holds as prepared could block the replay."""
+        copy = merge_copies(self.local, self.mirror, *standbys)
         self._is_database_known = False
         with ExitStack() as cleanup:
             database = cleanup.enter_context(closing(self.managed_database.take_over()))
             self._is_database_known = True
             if self._manages_replayed_tables:
-                self._manage_replayed_tables(database)
+                self._manage_replayed_tables(database, copy)
             adapter = database.adapter
             if isinstance(adapter, SupportsPreparedTransactions) and (
                 transaction_ids := adapter.list_prepared()
             ):
-                copy = merge_copies(self.local, self.mirror)
                 transaction_ids.difference_update(list_live_transactions(copy, database.position))
+                if transaction_ids and not accepts_gap:
+                    check_continuity(copy, database.position)
                 if self._ends_other_writers and not transaction_ids <= self._unknown_prepared_ids:
                     self._unknown_prepared_ids = transaction_ids
                     raise DatabaseUnavailableError(
@@ -190,9 +196,9 @@ class PeerStorage:
             cleanup.pop_all()
         return database
 
-    def _manage_replayed_tables(self, database: ManagedDatabase) -> None:
+    def _manage_replayed_tables(self, database: ManagedDatabase, copy: MergedLog) -> None:
         """PostgreSQL applies commits only to managed tables, and the files may have released some since."""
-        copy, config = merge_copies(self.local, self.mirror), self._launch.peer
+        config = self._launch.peer
         names = list_replayed_tables(copy, database.position) if copy.describe_log().segments else set()
         exempt_tables = tuple(name for name in config.exempt_tables if name not in names)
         config = replace(config, shares=(), exempt_tables=exempt_tables, keeps_managed_tables=True)

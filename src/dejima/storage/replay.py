@@ -55,6 +55,22 @@ def check_ancestor(database: CommitStore, history: TimelineHistory) -> None:
         raise LogGapError(f"the database is at {position=} of another timeline than the log")
 
 
+def check_continuity(copy: MergedLog, stored_position: int) -> None:
+    """Raise `LogGapError` unless `copy` has every commit after `stored_position`."""
+    position = stored_position
+    for segment in copy.select_segments(stored_position):
+        if segment.start_position > position:
+            raise _create_gap_error(stored_position, position + 1)
+        position = max(position, segment.end_position)
+
+
+def _create_gap_error(stored_position: int, missing_position: int) -> LogGapError:
+    return LogGapError(
+        f"the database is at position={stored_position}, but the log has no record of "
+        f"position={missing_position}, so the database must come from a newer backup or snapshot"
+    )
+
+
 def replay_records(
     records: Iterable[Record], database: CommitStore, now: float, state: RecoveredState | None = None
 ) -> None:
@@ -75,10 +91,7 @@ def replay_records(
             batches[-1][1].append(commit)
             position += 1
         elif state.position > position:
-            raise LogGapError(
-                f"the database is at position={stored_position}, but the log has no record of "
-                f"position={position + 1}, so the database must come from a newer backup or snapshot"
-            )
+            raise _create_gap_error(stored_position, position + 1)
     for header, commits in batches:
         if header is not None:
             adopt_header(database, header, commits)
