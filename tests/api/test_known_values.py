@@ -10,6 +10,7 @@ import psycopg
 import pytest
 
 from dejima.client import Client, InvalidError, Statement
+from dejima.tools import postgresql
 from tests.support.alliances import create_item_alliance
 
 KEY = UUID("aaaaaaaa-0000-4000-8000-000000000001")
@@ -166,3 +167,31 @@ def test_operator_on_a_domain_column_locks_what_it_reads(cluster):
                 session.commit()
             session.rollback()
         assert first.execute("SELECT id FROM driver").rowcount >= 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the peer's level counts as the client's")
+def test_block_chained_to_a_failed_one_has_one_snapshot(cluster, connection):
+    with psycopg.connect(cluster.manifest.peers["b"].sql_url, autocommit=True) as reader:
+        for sql in ("SET default_transaction_read_only = on", "BEGIN", "SELECT 1 / 0", "ROLLBACK AND CHAIN"):
+            with suppress(psycopg.errors.DivisionByZero):
+                reader.execute(sql)
+        [(total,)] = reader.execute("SELECT value FROM item WHERE id = 1")
+        connection.execute("UPDATE item SET value = CASE id WHEN 1 THEN -10 ELSE 10 END WHERE id < 3")
+        with suppress(psycopg.errors.SerializationFailure):
+            total += reader.execute("SELECT value FROM item WHERE id = 2").fetchone()[0]
+            reader.execute("COMMIT")
+            assert total == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="recorded rows lack the encoding check")
+def test_migration_keeps_or_refuses_euc_jp_text(start_alliance, create_postgresql_database):
+    url, alliance = create_postgresql_database(), create_item_alliance("ab")
+    name = url.rpartition("/")[2]
+    postgresql.run_script(url, f"CREATE DATABASE {name}_euc TEMPLATE template0 ENCODING 'EUC_JP' LOCALE 'C'")
+    alliance.peers["b"].update(database=f"{url}_euc", managed_tables="all")
+    port_url = start_alliance(alliance).manifest.peers["b"].sql_url
+    with suppress(psycopg.errors.UntranslatableCharacter), psycopg.connect(port_url) as connection:
+        connection.execute("CREATE TABLE place (name text PRIMARY KEY)")
+        connection.execute("INSERT INTO place VALUES (%s)", ["\u2116"])
+        connection.commit()
+        assert connection.execute("SELECT 1 FROM place WHERE name = %s", ["\u2116"]).rowcount == 1
