@@ -2,11 +2,12 @@
 
 **Finder.** `test_members_migrate_their_schemas_and_share_a_new_column`, on an overloaded machine
 
-**Symptom.** Before a SQLite member's migration, shared writes were `unavailable` with `database_busy` or `database_unavailable`.
+**Symptom.** Before a member's migration, shared writes were `unavailable` with `database_busy` or `database_unavailable`.
 
 **Cause.** A peer checks an empty script first, concurrently with its writes, so that they do not wait for the child process to start.
 That check took SQLite's write lock, and held it while it imported and ran the rule compiler at a low CPU priority.
-Under load, this exceeded the busy timeout of trials and applies.
+On PostgreSQL, it held relation locks that blocked trials: it locks every sequence if any function calls `setval`.
+Under load, this exceeded the lock timeouts of trials and applies.
 
 **Fix.** Without a script, the check only imports its modules, and opens no database.
 

@@ -81,7 +81,11 @@ def test_check_without_a_script_takes_no_write_lock(database_url):
     path = get_sqlite_path(database_url)
     writer = apsw.Connection(str(path)) if path else psycopg.connect(database_url, autocommit=True)
     with ThreadPoolExecutor() as pool, closing(writer):
-        writer.execute("BEGIN IMMEDIATE" if path else "BEGIN; LOCK item IN ROW EXCLUSIVE MODE")
+        if not path:  # If a function calls setval, a check locks every sequence.
+            writer.execute(
+                "CREATE SEQUENCE ids; CREATE FUNCTION reset_ids() RETURNS int RETURN setval('ids', 1)"
+            )
+        writer.execute("BEGIN IMMEDIATE" if path else "BEGIN; SELECT nextval('ids')")
 
         verdict = pool.submit(next, check_migration(database_url, ALLIANCE, replace(config, shares=()), []))
 
