@@ -7,7 +7,9 @@ connection, and keeps a full `.replaced` copy. Commit 3225e61 passes.
 
 **Cause.** The replay of a migration does not update the digests of `replication/imported_rows.py`.
 
-**Fix.** None yet.
+**Fix.** A standby compares the digests before a migration, and records them again after it if they matched.
 
-**Test.** `test_standby_keeps_no_file_after_a_migration_of_an_unmanaged_table` in
-`tests/operations/test_known_restores.py`
+**Cost.** A standby exports its unmanaged tables twice per migration. A direct write to its file during the migration
+itself is not detected.
+
+**Test.** `tests/replication/test_migrated_rows.py`

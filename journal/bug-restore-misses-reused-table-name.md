@@ -8,7 +8,9 @@ the restore of an earlier backup, that table has its predecessor's rows and lack
 **Cause.** The guards follow the renamed table but keep their names. `install_guards` finds those names, so the new
 table gets no table image. The recorded definitions do not differ either.
 
-**Fix.** None yet.
+**Fix.** A guard trigger counts only if it is on the table that it is named after.
 
-**Test.** `test_restore_keeps_a_table_that_took_the_name_of_another_offline` in
-`tests/operations/test_known_restores.py`
+**Cost.** The next start logs an image of the new table, as it does after DROP and CREATE.
+
+**Test.** `test_restore_keeps_a_renamed_table_and_its_successor` in
+`tests/operations/test_restored_replacements.py`

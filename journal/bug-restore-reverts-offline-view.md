@@ -7,6 +7,10 @@ an earlier backup, the peer starts with the old view and shares new rows that th
 
 **Cause.** `storage/table_definitions.py` records no views, so the replay neither stops nor takes the mirror's snapshot.
 
-**Fix.** None yet.
+**Fix.** Each start records the SQL of every view and of its triggers. A replay stops at a view that lacks a recorded
+change, or the peer takes the mirror's snapshot. A view that was only created or only dropped does not stop it.
 
-**Test.** `test_restore_keeps_the_filter_that_a_view_got_offline` in `tests/operations/test_known_restores.py`
+**Cost.** Each log header has the compressed SQL of the views.
+
+**Test.** `test_restore_keeps_the_new_filter_of_a_view` in
+`tests/operations/test_restored_replacements.py`

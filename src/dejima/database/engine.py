@@ -229,6 +229,9 @@ class Engine:
     def list_tables(self) -> list[Table]:
         return self._store.list_tables()
 
+    def list_view_definitions(self) -> dict[str, list[str]]:
+        return self._store.list_view_definitions()
+
     def reserve_keys(self, operations: Operations) -> None:
         self._store.reserve_keys(operations)
 

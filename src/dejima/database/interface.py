@@ -274,6 +274,9 @@ class CommitStore(Protocol):
     def list_tables(self) -> "list[Table]":
         """Return the definitions of the tables whose operations this store can apply."""
 
+    def list_view_definitions(self) -> dict[str, list[str]]:
+        """Return the SQL of each SQLite view and of its triggers, by the name of the view."""
+
     def reserve_keys(self, operations: Operations) -> None:
         """Never generate a key that `operations`, recovered from a prepare record, insert."""
 

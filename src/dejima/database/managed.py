@@ -1,7 +1,7 @@
 """A member's database whose shares and schema can change while the peer runs."""
 
 from collections.abc import Callable, Iterable, Sequence
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import partial
 from typing import TYPE_CHECKING, Any, Protocol, Self, cast
 
@@ -80,6 +80,8 @@ class ManagedDatabase:
         self.url = ""
         """If set, the rows of the tables that become managed are logged."""
         self.on_tables_logged: Callable[[], None] = lambda: None
+        self.create_migration_context: Callable[[], AbstractContextManager[None]] = nullcontext
+        """Its result encloses the apply of each migration script."""
         self.is_migrating = False
         self.schema_position = 0
         """No migration or table image follows this position."""
@@ -340,6 +342,9 @@ class ManagedDatabase:
     def list_tables(self) -> list[Table]:
         return self.adapter.list_tables()
 
+    def list_view_definitions(self) -> dict[str, list[str]]:
+        return self.adapter.list_view_definitions()
+
     def reserve_keys(self, operations: Operations) -> None:
         self.adapter.reserve_keys(operations)
 
@@ -357,7 +362,8 @@ class ManagedDatabase:
             if commit.table_image:
                 self._apply_image(commit, position, now)
             else:
-                self._apply_script(commit, position, now)
+                with self.create_migration_context():
+                    self._apply_script(commit, position, now)
         finally:
             self.is_migrating = False
 

@@ -1,6 +1,7 @@
 """Detects direct writes to the unmanaged tables of a standby, which the next import would overwrite."""
 
-from contextlib import closing, suppress
+from collections.abc import Iterator
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import apsw
@@ -24,6 +25,15 @@ def has_direct_writes(path: Path) -> bool:
     except (FileNotFoundError, DecodeError):
         return False
     return any(old.get(name, digest) != digest for name, digest in _compute_digests(path).items())
+
+
+@contextmanager
+def record_migrated_rows(path: Path) -> Iterator[None]:
+    """Update the digests after the enclosed migration, unless that would hide an earlier direct write."""
+    is_unchanged = not has_direct_writes(path)
+    yield
+    if is_unchanged:
+        record_imported_rows(path)
 
 
 def _get_record_path(path: Path) -> Path:

@@ -30,7 +30,7 @@ from dejima.database.sqlite.snapshots import open_snapshot
 from dejima.database.timelines import read_history
 from dejima.database.unlogged_tables import update_unlogged_tables
 from dejima.errors import ConfigurationError, DejimaError, StorageError
-from dejima.replication.imported_rows import has_direct_writes, record_imported_rows
+from dejima.replication.imported_rows import has_direct_writes, record_imported_rows, record_migrated_rows
 from dejima.storage.directory import LogDirectory
 from dejima.storage.files import sync_path
 from dejima.storage.follower import LogFollower, read_needed_frames
@@ -258,6 +258,8 @@ class StandbyStore:
 
     def _follow_log(self) -> None:
         waiting.replace_waiter(_FailingWaiter(self._database))
+        if self._path is not None:
+            self._database.create_migration_context = lambda: record_migrated_rows(self.snapshot_path)
         interval_seconds = APPLY_INTERVAL_SECONDS
         while not self._stop_event.wait(interval_seconds):
             with self._database_lock:
@@ -271,6 +273,7 @@ class StandbyStore:
                     self._close_database()
             has_backlog = self._path and self._clock and not self.is_warm
             interval_seconds = BACKLOG_INTERVAL_SECONDS if has_backlog else APPLY_INTERVAL_SECONDS
+        self._database.create_migration_context = nullcontext
 
     def _run_step(self, now: float) -> None:
         is_check_due = time.monotonic() >= self._next_check_time

@@ -1,4 +1,4 @@
-"""Finds the changes of SQLite tables that were made while the peer was stopped, which no replay repeats."""
+"""Finds the offline changes of SQLite tables and views, which no replay repeats."""
 
 import zlib
 from collections.abc import Collection
@@ -14,6 +14,8 @@ from dejima.sql.tokens import split_words
 
 _Definitions = dict[str, list[str] | None]
 """The SQL of the constraints and triggers by table. None for a table that was dropped or renamed."""
+_VIEW_PREFIX = "dejima_view "
+"""Precedes the name of a view in `_Definitions`, because a view may take the name of a dropped table."""
 
 
 def record_definitions(
@@ -25,6 +27,7 @@ def record_definitions(
     tables = database.list_tables()
     new: _Definitions = dict.fromkeys(sorted(removed_names.difference(table.name for table in tables)))
     new |= {table.name: _list_definitions(table) for table in tables if table.name in new_names}
+    new |= {_VIEW_PREFIX + name: statements for name, statements in database.list_view_definitions().items()}
     if new == old:
         return history
     encoded = zlib.compress(msgpack.encode(new))
@@ -48,6 +51,18 @@ def list_missing_changes(
         expected, actual = _index_by_words(definitions), _index_by_words(_list_definitions(table))
         changes += [f"remove from table {name}: {sql}" for key, sql in actual.items() if key not in expected]
         changes += [f"add to table {name}: {sql}" for key, sql in expected.items() if key not in actual]
+    return changes + _list_view_changes(database, old, new)
+
+
+def _list_view_changes(database: CommitStore, old: _Definitions, new: _Definitions) -> list[str]:
+    """A missing view needs no instruction, because each share or query that names it fails."""
+    changes = []
+    for name, actual in database.list_view_definitions().items():
+        expected = new.get(key := _VIEW_PREFIX + name)
+        if expected is None or expected == old.get(key):
+            continue
+        if _index_by_words(expected).keys() != _index_by_words(actual).keys():
+            changes.append(f"drop view {name} and run: {'; '.join(expected)}")
     return changes
 
 

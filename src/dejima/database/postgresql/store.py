@@ -409,6 +409,9 @@ class PostgresqlStore:
     def list_tables(self) -> list[Table]:
         return [table.definition for table in self._tables.values()]
 
+    def list_view_definitions(self) -> dict[str, list[str]]:
+        return {}  # The log records only SQLite definitions.
+
     def reserve_keys(self, operations: Operations) -> None:
         self.sequences.replay_values(operations, self.connection)
 

@@ -14,6 +14,7 @@ import apsw
 from dejima.database.sqlite.schema import GUARD_PREFIX
 from dejima.database.unlogged_tables import UNLOGGED_TABLES, decode_names, encode_names
 from dejima.sql.text import quote_name, quote_text
+from dejima.sql.tokens import fold_name
 
 _INDEX_PREFIX = f"{GUARD_PREFIX}index_"
 
@@ -35,6 +36,12 @@ def _list_guards(table: str, peer: str) -> Iterator[tuple[str, str, str]]:
 def _read_guards(connection: apsw.Connection) -> set[tuple[str, ...]]:
     query = "SELECT type, name, sql FROM main.sqlite_schema WHERE name GLOB ?"
     return {tuple(map(str, row)) for row in connection.execute(query, (GUARD_PREFIX + "*",))}
+
+
+def _read_trigger_tables(connection: apsw.Connection) -> dict[str, str]:
+    """Return the table of each trigger. A trigger follows a renamed table, but keeps its own name."""
+    rows = connection.execute("SELECT name, tbl_name FROM main.sqlite_schema WHERE type = 'trigger'")
+    return {str(name): fold_name(str(table)) for name, table in rows}
 
 
 def has_guards(connection: apsw.Connection) -> bool:
@@ -61,11 +68,11 @@ def install_guards(connection: apsw.Connection, tables: Iterable[str], peer: str
     guards = {table: list(_list_guards(table, peer)) for table in tables}
     expected = {guard for table_guards in guards.values() for guard in table_guards}
     installed = _read_guards(connection)
-    installed_names = {name for _, name, _ in installed}
+    trigger_tables = _read_trigger_tables(connection)
     new_tables = [
         table
         for table, table_guards in guards.items()
-        if any(kind == "trigger" and name not in installed_names for kind, name, _ in table_guards)
+        if any(kind == "trigger" and trigger_tables.get(name) != table for kind, name, _ in table_guards)
     ]
     with connection:
         if installed and new_tables:

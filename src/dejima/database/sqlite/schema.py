@@ -65,8 +65,7 @@ def read_tables(connection: apsw.Connection) -> dict[str, StoredTable]:
 
 
 def read_catalog(connection: apsw.Connection, tables: Collection[StoredTable]) -> Catalog:
-    rows = _fetch_rows(connection, "SELECT name, sql FROM main.sqlite_schema WHERE type = 'view'")
-    views = {fold_name(name): _extract_view_query(Tokens(sql)) for name, sql in rows}
+    views = {name: _extract_view_query(Tokens(sql)) for name, sql in _read_views(connection).items()}
     return Catalog(
         "sqlite",
         {table.definition.name: table.definition for table in tables},
@@ -74,6 +73,19 @@ def read_catalog(connection: apsw.Connection, tables: Collection[StoredTable]) -
         view_triggers={name: found for name, found in _read_triggers(connection).items() if name in views},
         virtual_tables=list_virtual_tables(connection),
     )
+
+
+def read_view_definitions(connection: apsw.Connection) -> dict[str, list[str]]:
+    triggers = _read_triggers(connection)
+    return {
+        name: [sql, *sorted(trigger.sql for trigger in triggers.get(name, ()))]
+        for name, sql in _read_views(connection).items()
+    }
+
+
+def _read_views(connection: apsw.Connection) -> dict[str, str]:
+    rows = _fetch_rows(connection, "SELECT name, sql FROM main.sqlite_schema WHERE type = 'view'")
+    return {fold_name(name): sql for name, sql in rows}
 
 
 def _extract_view_query(tokens: Tokens) -> str:

@@ -23,7 +23,7 @@ from dejima.database.sqlite.expiry import RowExpiry
 from dejima.database.sqlite.indexes import run_migration
 from dejima.database.sqlite.replay import Replayer
 from dejima.database.sqlite.rowids import RowidAllocator
-from dejima.database.sqlite.schema import read_tables
+from dejima.database.sqlite.schema import read_tables, read_view_definitions
 from dejima.database.sqlite.script_state import discard_script_state
 from dejima.database.sqlite.wal_syncs import WalSyncer
 from dejima.errors import DejimaError, FormatVersionError, StorageError
@@ -331,6 +331,12 @@ class SqliteStore:
             return self._execute(sql, parameters).fetchall()
         except apsw.Error as error:
             raise self._build_error("reading the SQLite database", error) from error
+
+    def list_view_definitions(self) -> dict[str, list[str]]:
+        try:
+            return read_view_definitions(self._connection)
+        except apsw.Error as error:
+            raise self._build_error("reading the SQLite views", error) from error
 
     def reserve_keys(self, operations: Operations) -> None:
         self.replayer.reserve_keys(operations)
