@@ -2,10 +2,14 @@
 
 **Found by.** An independent tester (a model), SQL values.
 
-**State.** Open (progress; S1, S17; regression of 65cd1c5).
+**State.** Fixed (progress; S1, S17; regression of 65cd1c5).
 
 **Symptom.** At a SQLite member, `ON CONFLICT (strftime('%s', at) / 3600)` gets 42000 although that unique index exists.
 
 **Cause.** From reading: `_rewrite_operators` inserts `dejima_check_operand` into the conflict target.
 
-**Test.** `tests/api/test_known_values.py::test_conflict_target_matches_an_expression_index`
+**Fix.** A conflict target and its predicate are not rewritten.
+
+**Cost.** None known.
+
+**Test.** `tests/api/test_value_rewrites.py::test_conflict_target_matches_an_expression_index`

@@ -8,22 +8,25 @@ deletion of orphans removed the child. An upsert duplicated a UUID or TIME key. 
 
 **Cause.** A sample of 32 other values selected a UUID's spelling, per column. A time was stored as sent. Indexes compare text.
 
-**Fix.** A value keeps the spelling that the database has for that same value, a new UUID is canonical, and two spellings are
-refused. That includes what the open transaction has sent or read. One scan and then the change feed tell exactly which columns
+**Fix.** A value takes the spelling of the row with its unique or referenced key, any other UUID is canonical, and a key with
+two spellings is refused. That includes what the open transaction has sent or read. One scan and then the change feed tell exactly which columns
 have non-canonical text. Only those need a search, a list of spellings or a collation. The Python client sends its UUIDs' type.
 
 | Rejected option | Why |
 |---|---|
 | Always bind the canonical text | A child misses an existing upper-case parent, and an upsert duplicates it. |
 | Refuse columns with non-canonical text | The empty child has none. For the whole database, one literal would stop every client. |
+| Copy the spelling from any table or row | It [changed text expressions](bug-uuid-in-text-expression-is-respelled.md) and [blocked shared keys](bug-private-uuid-blocks-shared-key.md). |
 | Rewrite stored values | The member's literals and text parameters would miss their rows. |
 
 **Cost.** Each execution with such a parameter takes a thread handoff. With 500,000 rows, the first lookup took 201 ms instead
-of 14 ms, and later ones about 1 ms. With a non-canonical value in an unindexed column of that size, an insert took 149 ms
-instead of 9 ms (one run on a busy machine). Keyset pagination over non-canonical UUIDs is refused.
+of 14 ms, and later ones about 1 ms. Keyset pagination over non-canonical UUIDs is refused.
 
 **Open.**
 
+- A child without a foreign key is canonical or as sent, so a join misses a parent in another spelling.
+- An upsert duplicates a non-canonical key if another column of the key is not a parameter or a literal in VALUES, if a time
+  passes through a derived table, or if one statement spells a new time in two ways (`test_upsert_finds_a_computed_or_repeated_time_key`).
 - Two concurrent transactions can insert one new time key in two spellings. A canonical spelling of keys would separate them from
   columns that have no foreign key, and one of all times would hide `09:30` from the literal that finds it today.
 - An incoming shared UUID is canonical, even if a private table has it in upper case. A foreign key rejects that row, but a plain

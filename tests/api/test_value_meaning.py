@@ -282,13 +282,28 @@ def test_comparison_by_value_locks_the_rows_that_it_reads(url, connection, colum
             connection.execute("SELECT id FROM entry WHERE id = 1 FOR UPDATE NOWAIT")
 
 
-def test_uuid_has_one_spelling_in_parent_and_child(connection):
+@pytest.mark.parametrize(("table", "column"), [("license", "driver_id"), ("entry", "device")])
+def test_uuid_has_one_spelling_in_parent_and_child(request, cluster, url, connection, table, column):
+    if table == "entry" and url == cluster.manifest.peers["a"].sql_url:
+        reason = "without a foreign key, the child is canonical"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     connection.execute(f"INSERT INTO driver (id) VALUES ('{str(KEY).upper()}')")
     connection.execute("INSERT INTO driver (id) VALUES (%s)", [OTHER_KEY])
     for row in enumerate([KEY, OTHER_KEY]):
-        connection.execute("INSERT INTO entry (id, device) VALUES (%s, %s)", row)
-        connection.execute("INSERT INTO license VALUES (%s, %s)", row)
-    assert select_ids(connection, "device IN (SELECT id FROM driver)") == [0, 1]
+        connection.execute(f"INSERT INTO {table} (id, {column}) VALUES (%s, %s)", row)
+    sql = f"SELECT id FROM {table} WHERE {column} IN (SELECT id FROM driver) ORDER BY id"
+    assert connection.execute(sql).fetchall() == [(0,), (1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key's row is unknown before execution")
+@pytest.mark.parametrize("url", ["a"], indirect=True)
+@pytest.mark.parametrize("rows", ["(0 + 1, %s, 0), (2, '09:30', 0)", "(2, %s, 0), (2, '09:30'::time, 0)"])
+def test_upsert_finds_a_computed_or_repeated_time_key(connection, rows):
+    connection.execute("INSERT INTO slot VALUES (1, '09:30', 0)")
+    assert (
+        connection.execute(f"INSERT INTO slot VALUES {rows} ON CONFLICT DO NOTHING", [time(9, 30)]).rowcount
+        == 1
+    )
 
 
 @pytest.mark.parametrize("source", [f"('{KEY.hex}')", f"(CAST(upper('{KEY}') AS {{}})) RETURNING id"])

@@ -8,6 +8,7 @@ from dejima.database.refusals import FOREIGN_KEY_VIOLATION, UNIQUE_VIOLATION, St
 from dejima.database.sqlite.arithmetic import OPERAND_FUNCTION, check_operand
 from dejima.database.sqlite.collations import register_collations
 from dejima.database.sqlite.damage import is_corruption, mark_corrupt
+from dejima.database.sqlite.spellings import REFUSAL_FUNCTION, refuse_spelling
 from dejima.errors import StorageError
 from dejima.transactions import Status
 
@@ -43,6 +44,7 @@ def open_connection(filename: str, flags: int) -> apsw.Connection:
     connection.config(apsw.SQLITE_DBCONFIG_ENABLE_QPSG, 1)
     register_collations(connection)
     connection.create_scalar_function(OPERAND_FUNCTION, check_operand, 1, deterministic=True)
+    connection.create_scalar_function(REFUSAL_FUNCTION, refuse_spelling, 1)
     connection.create_scalar_function(ORIGIN_FUNCTION, lambda *_: None, 0)  # ALTER TABLE checks triggers.
     return connection
 

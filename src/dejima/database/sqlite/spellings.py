@@ -4,15 +4,17 @@ import re
 import threading
 from functools import lru_cache
 from itertools import chain
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NoReturn
 
+from dejima.database.refusals import StepError
 from dejima.sql.catalog import Catalog
 from dejima.sql.text import quote_name
-from dejima.transactions import RefusalError
+from dejima.transactions import RefusalError, Status
 
 if TYPE_CHECKING:
     from dejima.database.sqlite.reader import SqliteReader
 
+REFUSAL_FUNCTION = "dejima_refuse_spelling"
 UUID_PATTERN = re.compile(r"(\{)?[0-9a-f]{8}(-?)(?:[0-9a-f]{4}\2){3}[0-9a-f]{12}(?(1)\})", re.IGNORECASE)
 TIME_PATTERN = re.compile(r"([0-9]{2}:[0-9]{2})(?::([0-9]{2})(?:\.([0-9]{1,9}))?)?")
 _NUMBER_PATTERN = re.compile("[0-9]+(e[0-9]+)?", re.IGNORECASE)
@@ -27,6 +29,12 @@ ColumnName = tuple[str, str]
 """The table and the column."""
 IrregularSpellings = dict[str, frozenset[str]]
 """By canonical text, the stored texts that `list_spellings` omits, such as a UUID in mixed case."""
+
+
+def refuse_spelling(*arguments: object) -> NoReturn:
+    """The SQL function that reports a failed binding when its statement is executed."""
+    [message] = arguments
+    raise StepError("unsupported_feature", str(message), status=Status.INVALID)
 
 
 def get_canonical_text(text: str) -> str:

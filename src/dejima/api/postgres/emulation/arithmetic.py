@@ -11,12 +11,13 @@ from dejima.api.postgres.emulation.inference import (
     MAX_CACHED_SQL_LENGTH,
     list_relations,
 )
-from dejima.api.postgres.emulation.type_resolver import Relation, TypeResolver
+from dejima.api.postgres.emulation.type_resolver import FUNCTION_TYPES, Relation, TypeResolver
 from dejima.database.interface import Reader
 from dejima.database.sqlite.arithmetic import OPERAND_FUNCTION
 from dejima.sql.errors import StatementError
-from dejima.sql.expressions.source_text import get_source_spans
+from dejima.sql.expressions.source_text import SourceSpans, get_source_spans
 from dejima.sql.parsing import parse_sql
+from dejima.sql.text import quote_name
 from dejima.sql.tokens import split_words
 from dejima.sql.tree import exp
 from dejima.sql.types import translate_calls
@@ -30,6 +31,8 @@ _NUMERIC_CAST_PATTERN = re.compile(r"\bas\s+(numeric|decimal)\b", re.IGNORECASE)
 _OPERATORS = (exp.Add, exp.Sub, exp.Mul, exp.Div, exp.Mod)
 _NUMBER_TYPES = ("smallint", "int", "integer", "bigint", "float", "decimal", "boolean")
 _OPERAND_SPANS = "operand_spans"
+_FUNCTION_TYPES = FUNCTION_TYPES | {"unixepoch": "bigint"}
+"""With `subsec`, its result is a float, whose division needs no rewrite either."""
 
 
 def may_need_rewrite(reader: Reader, sql: str) -> bool:
@@ -55,9 +58,11 @@ def _rewrite_operators(sql: str, tables: tuple[Relation, ...], temporal_names: f
         tree = parse_sql(sql, "sqlite", keeps_text=True)
         spans = get_source_spans(tree)
         for node in tree.find_all(*_OPERATORS):  # `translate_calls` copies nodes, with their `meta`.
-            node.meta[_OPERAND_SPANS] = spans.get(id(node.this)), spans.get(id(node.expression))
+            if not _is_in_conflict_target(node):  # That must equal the expression of its index.
+                node.meta[_OPERAND_SPANS] = spans.get(id(node.this)), spans.get(id(node.expression))
+        output_spans = _list_unnamed_outputs(tree, spans)
         translate_calls(tree, "sqlite")
-        resolver, insertions = TypeResolver(tables), list[tuple[int, str]]()
+        resolver, insertions = TypeResolver(tables, function_types=_FUNCTION_TYPES), list[tuple[int, str]]()
         has_numeric_cast = _NUMERIC_CAST_PATTERN.search(sql)
         for node in tree.find_all(*_OPERATORS):
             left_span, right_span = node.meta.get(_OPERAND_SPANS, (None, None))
@@ -69,12 +74,38 @@ def _rewrite_operators(sql: str, tables: tuple[Relation, ...], temporal_names: f
                 # SQLite's cast to NUMERIC keeps an integer, whose division truncates.
                 insertions.append((right_span[0], "1.0 / "))
         text = spans.text
+        insertions += [
+            (end, f" AS {quote_name(text[start:end])}")
+            for start, end in output_spans
+            if any(start <= offset < end for offset, _ in insertions)
+        ]
         for offset, inserted in sorted(
             insertions, key=lambda each: (each[0], each[1][0] == " "), reverse=True
         ):
             text = text[:offset] + inserted + text[offset:]
         return text if insertions else sql
     return sql
+
+
+def _is_in_conflict_target(node: exp.Expr) -> bool:
+    while node.parent and not isinstance(node.parent, exp.OnConflict):
+        node = node.parent
+    return node.arg_key in ("conflict_keys", "index_predicate")
+
+
+def _list_unnamed_outputs(tree: exp.Expr, spans: SourceSpans) -> list[tuple[int, int]]:
+    """Return the span of each result column without an alias, which SQLite names by its text."""
+    found = []
+    for clause in tree.find_all(exp.Select, exp.Returning):
+        for output in clause.expressions:
+            first = last = output
+            while isinstance(first, exp.Connector):
+                first = first.this
+            while isinstance(last, exp.Connector):
+                last = last.expression
+            if not isinstance(output, exp.Alias) and id(first) in spans and id(last) in spans:
+                found.append((spans[id(first)][0], spans[id(last)][1]))
+    return found
 
 
 def _may_be_temporal(operand: exp.Expr, resolver: TypeResolver, temporal_names: frozenset[str]) -> bool:

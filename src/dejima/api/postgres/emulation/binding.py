@@ -24,7 +24,7 @@ from dejima.api.postgres.emulation.type_resolver import DATETIME_RESULT, Paramet
 from dejima.config.model import ColumnType
 from dejima.database.interface import Reader
 from dejima.database.sqlite.collations import TIME_COLLATION, UUID_COLLATION
-from dejima.database.sqlite.spellings import ColumnName, get_canonical_text
+from dejima.database.sqlite.spellings import REFUSAL_FUNCTION, ColumnName, get_canonical_text
 from dejima.database.timestamp_comparisons import rewrite_timestamp_comparisons
 from dejima.database.timestamp_formats import NATIVE_FORMAT, TimestampFormat
 from dejima.sql.tokens import Tokens, replace_parameters, split_words
@@ -68,6 +68,8 @@ class Use(NamedTuple):
     is_in_untyped_division: bool = False
     is_listed: bool = False
     is_in_equality: bool = False
+    is_derived_output: bool = False
+    occurrence_index: int = 0
 
     def get_collation(self, type_name: str) -> str | None:
         """Return the collation that a value of `type_name` needs here. No index serves it."""
@@ -113,6 +115,8 @@ class ParameterBinder(Struct, frozen=True):
     """By parameter name, in the order of the text."""
     ambiguous_names: set[str] = set()
     """The parameters that have no type, and are compared with a value to which SQLite converts nothing."""
+    split_sql: str = ""
+    """The statement with one parameter per use. If empty, it has that form already."""
 
     def _bind_uuids(
         self, statement: Statement, names: Collection[str], resolver: SpellingResolver
@@ -130,48 +134,47 @@ class ParameterBinder(Struct, frozen=True):
         if is_sorted:
             ranges = (use.columns or named_columns for _, use, _ in items if use.is_in_range)
             resolver.check_order(frozenset[ColumnName]().union(*ranges))
-        stored = resolver.find_stored_uuids({value for _, use, value in items if not use.is_compared})
         # USING ignores the collation of a derived table, so the statement's own tables select its spelling.
-        texts = {
-            stored.get(value, value) for _, use, value in items if use.needs_collation and not use.is_compared
-        }
-        derived = stored | (resolver.find_stored_spellings(texts, named_columns, "uuid") if texts else {})
+        values = {value for _, use, value in items if use.is_derived_output}
+        derived = resolver.find_derived_spellings(values, named_columns) if values else {}
+        # `use.columns` has only the first branch of a compound query.
+        branch_columns = named_columns if "union" in words else frozenset()
         bindings = {}
         for name, use, value in items:
             is_by_value = use.needs_collation and not (use.is_in_range and is_sorted)
-            candidates = resolver.list_candidates(value, use.columns or named_columns) if is_by_value else []
+            columns = (use.columns or named_columns) | branch_columns
+            candidates = resolver.list_candidates(value, columns) if is_by_value else []
             is_lookup = use.columns and (use.is_listed or use.is_in_equality)
             if is_lookup and len(items) <= _MAX_EXPANDED_UUID_COUNT:
                 bindings[name, use] = Binding(value, spellings=candidates)
             else:
-                text = (
-                    value
-                    if use.is_compared
-                    else (derived if use.needs_collation else stored).get(value, value)
-                )
+                text = derived.get(value, value) if use.is_derived_output else value
                 bindings[name, use] = Binding(text, UUID_COLLATION if candidates else None)
-        return bindings
+        texts = {name: value for name, _, value in items}
+        return bindings | self._bind_keys(statement, texts, "uuid", resolver)
 
-    def _bind_time_keys(
-        self, statement: Statement, names: Collection[str], resolver: SpellingResolver
+    def _bind_keys(
+        self, statement: Statement, texts: Mapping[str, str], type_name: str, resolver: SpellingResolver
     ) -> dict[tuple[str, Use], Binding]:
-        """A time that its key does not hold yet has the first spelling in `statement`."""
-        named_columns = resolver.list_columns("time", set(split_words(statement.sql, "sqlite")))
-        groups: dict[frozenset[ColumnName], list[tuple[str, Use, str]]] = {}
-        for name in names:
+        """Bind the stored uses of `texts`, which has the spelling of a new key by parameter name."""
+        groups, uses = dict[ColumnName, dict[str, str]](), dict[str, tuple[str, Use]]()
+        for name, text in texts.items():
             for use in self.uses.get(name, ()):
-                columns = named_columns if use.needs_collation else use.columns  # It is in a derived table.
-                if not use.is_compared and (keys := resolver.list_keys(columns, "time")):
-                    groups.setdefault(keys, []).append(
-                        (name, use, get_canonical_text(statement.parameters[name]))
-                    )
-        bindings = {}
-        for keys, items in groups.items():
-            texts = {statement.parameters[name] for name, _, _ in items}
-            stored = resolver.find_stored_spellings(texts, keys, "time")
-            for name, use, value in items:
-                bindings[name, use] = Binding(stored.setdefault(value, statement.parameters[name]))
-        return bindings
+                if use.columns and use.type_name == type_name and not use.is_compared:
+                    use_name = _get_use_name(name, use.occurrence_index)
+                    groups.setdefault(min(use.columns), {})[use_name] = text
+                    uses[use_name] = name, use
+        parameters = {
+            _get_use_name(name, use.occurrence_index): value
+            for name, value in statement.parameters.items()
+            for use in self.uses.get(name, ())
+        }
+        split = Statement(self.split_sql or statement.sql, parameters)
+        return {
+            uses[use_name]: Binding(text)
+            for column, group in groups.items()
+            for use_name, text in resolver.find_key_spellings(split, group, column, type_name).items()
+        }
 
     def resolve_spellings(
         self,
@@ -191,7 +194,8 @@ class ParameterBinder(Struct, frozen=True):
             for kind in SPELLED_TYPES
         )
         bindings = self._bind_uuids(statement, uuids, resolver) if uuids else {}
-        return bindings | (self._bind_time_keys(statement, times, resolver) if times else {})
+        texts = {name: statement.parameters[name] for name in times}
+        return bindings | self._bind_keys(statement, texts, "time", resolver)
 
     def convert_statement(
         self, statement: Statement, type_names: Mapping[str, str], resolved: Mapping[tuple[str, Use], Binding]
@@ -271,7 +275,7 @@ def create_binder(
     def find_format(column: StoredColumn) -> TimestampFormat | None:
         return NATIVE_FORMAT if column == DATETIME_RESULT else sqlite_reader.find_timestamp_format(*column)
 
-    def describe_use(name: str, is_temporal: bool) -> Use:
+    def describe_use(name: str, index: int, is_temporal: bool) -> Use:
         type_name, is_compared = split.parameter_types.get(name), name in split.compared_parameters
         formats = set(map(find_format, split.parameter_columns.get(name, ()))) if is_temporal else set()
         found = formats.pop() if len(formats) == 1 else None
@@ -288,14 +292,16 @@ def create_binder(
             name in split.untyped_division_parameters,
             name in split.listed_parameters,
             name in split.equality_parameters,
+            name in split.derived_output_parameters,
+            index,
         )
 
     uses = {
         name: [
             describe_use(
-                each, name in temporal_names or description.parameter_types.get(name) in TEMPORAL_TYPES
+                each, index, name in temporal_names or description.parameter_types.get(name) in TEMPORAL_TYPES
             )
-            for each in names
+            for index, each in enumerate(names)
         ]
         for name, names in use_names.items()
     }
@@ -304,7 +310,7 @@ def create_binder(
         for name in description.compared_parameters
         if any(each.table in sqlite_reader.get_views() for each in description.parameter_columns[name])
     }
-    return ParameterBinder(description, uses, ambiguous_names - description.parameter_types.keys())
+    return ParameterBinder(description, uses, ambiguous_names - description.parameter_types.keys(), split_sql)
 
 
 def bind_statements(
@@ -331,5 +337,15 @@ def _bind_statement(
     temporal_names = [name for name in type_names if type_names[name] in TEMPORAL_TYPES]
     decimal_types = tuple((name, kind) for name, kind in type_names.items() if kind == "decimal")
     binder = create_binder(reader, statement.sql, temporal_names, decimal_types)
-    resolved = binder.resolve_spellings(reader, statement, type_names, uncommitted)
+    try:
+        resolved = binder.resolve_spellings(reader, statement, type_names, uncommitted)
+    except RefusalError as error:
+        if error.refusal.code != "unsupported_feature":
+            raise
+        # It depends on stored rows, so it must follow the lookup of the idempotency key.
+        parameters = statement.parameters | {"dejima_message": error.refusal.message}
+        refusing = Statement(
+            f"SELECT {REFUSAL_FUNCTION}(:dejima_message)", parameters, statement.expected_row_count
+        )
+        return attach_original(refusing, statement)
     return attach_original(binder.convert_statement(statement, type_names, resolved), statement)

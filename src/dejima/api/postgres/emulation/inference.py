@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, cast
 from msgspec import Struct
 
 from dejima.api.postgres.emulation.type_resolver import (
+    TYPE_PRESERVING_NODES,
     Columns,
     ParameterTypes,
     Relation,
@@ -60,6 +61,8 @@ class Description(Struct, frozen=True):
     """Of the terms of ORDER BY. None stands for an unknown type, such as that of a column number."""
     condition_indexes: list[int] = []
     """Of the result columns whose values are those of conditions."""
+    derived_output_parameters: set[str] = set()
+    """Those of `derived_parameters` whose value is that of the column."""
 
 
 def describe_statement(reader: Reader, sql: str, parameter_types: ParameterTypes = ()) -> Description:
@@ -182,6 +185,11 @@ def _describe_parameter(placeholder: exp.Expr, resolver: TypeResolver, descripti
         description.target_columns.setdefault(name, set()).update(columns)
     elif not description.parameter_columns[name] and placeholder.find_ancestor(exp.CTE, exp.From, exp.Join):
         description.derived_parameters.add(name)
+        parent = placeholder.parent
+        while isinstance(parent, (*TYPE_PRESERVING_NODES, exp.If, exp.Case)):
+            parent = parent.parent
+        if isinstance(parent, exp.Select | exp.Tuple):
+            description.derived_output_parameters.add(name)
 
 
 def _get_outputs(statement: exp.Expr) -> list[exp.Expr]:

@@ -1,19 +1,22 @@
 """Binds UUIDs and times, which SQLite compares as text, so that one value has one spelling.
 
-A value that the database holds keeps its stored spelling. The spelling of one value never selects another's.
+A stored parameter takes the spelling of the row that has its unique key, or that its foreign key references.
 """
 
 import json
 import re
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from contextlib import suppress
-from functools import cache
+from functools import cache, cached_property
 from itertools import chain
-from typing import TYPE_CHECKING, cast
+from typing import TYPE_CHECKING, Any, cast
 
 from dejima.api.postgres.emulation.inference import describe_statement
+from dejima.api.postgres.emulation.key_values import Key, list_inserted_rows, list_keys
+from dejima.config.model import ColumnType
 from dejima.database.interface import Reader
 from dejima.database.refusals import StepError
+from dejima.database.sqlite.collations import TIME_COLLATION, UUID_COLLATION
 from dejima.database.sqlite.spellings import (
     TIME_PATTERN,
     ColumnName,
@@ -22,7 +25,10 @@ from dejima.database.sqlite.spellings import (
     list_spellings,
     scan_column,
 )
+from dejima.sql.text import quote_name
+from dejima.sql.tokens import split_words
 from dejima.transactions import RefusalError, Statement, StatementResult, Status
+from dejima.values import get_collation_name
 
 if TYPE_CHECKING:
     from dejima.database.sqlite.reader import SqliteReader
@@ -32,30 +38,47 @@ SPELLING_INFIX = "_spelling_"
 """Is in the name of each parameter of a lookup's list of spellings."""
 _LITERAL_PATTERN = re.compile("'([-{}:.0-9a-fA-F]{5,38})'")
 _LITERAL_PARAMETER = "dejima_literal"
+_COLLATIONS = {"time": TIME_COLLATION, "uuid": UUID_COLLATION} | dict.fromkeys(
+    ("timestamp", "timestamptz"), get_collation_name(ColumnType.TIMESTAMP)
+)
+
+_Writes = dict[tuple[str, str], list[dict[str, Any]]]
+"""By SQL and parameter name, which is empty for a literal: the parameters of each execution."""
 
 
 class UncommittedSpellings:
     """The times and the non-canonical UUIDs that an open transaction has written. No reader sees those."""
 
     def __init__(self) -> None:
-        self.sent_texts: dict[str, set[tuple[str, str, str]]] = {}
-        """By canonical text: the spelling, its statement and its parameter, which is empty for a literal."""
-        self.returned_texts: dict[str, set[str]] = {}
-        """By canonical text, the UUIDs in results. A default or a trigger may have written them."""
+        self.sent_texts: dict[str, dict[str, _Writes]] = {}
+        """By canonical text and spelling."""
+        self.returned_texts: dict[str, set[tuple[str, str]]] = {}
+        """By canonical text, the UUIDs in results, with their SQL. A default may have written them."""
+        self._unsplit_sql: set[str] = set()
+        self._words: set[str] = set()
+
+    def collect_words(self) -> set[str]:
+        """Return the words of the recorded statements."""
+        while self._unsplit_sql:
+            self._words.update(split_words(self._unsplit_sql.pop(), "sqlite"))
+        return self._words
 
     def record_statement(self, statement: Statement) -> None:
+        self._unsplit_sql.add(statement.sql)
         literals = (("", text) for text in _LITERAL_PATTERN.findall(statement.sql))
         for name, text in chain(statement.parameters.items(), literals):
             if type(text) is str and SPELLING_INFIX not in name:
                 canonical_text = get_canonical_text(text)
                 if canonical_text != text or TIME_PATTERN.fullmatch(text):
-                    self.sent_texts.setdefault(canonical_text, set()).add((text, statement.sql, name))
+                    spellings = self.sent_texts.setdefault(canonical_text, {})
+                    writes = spellings.setdefault(text, {})
+                    writes.setdefault((statement.sql, name), []).append(statement.parameters)
 
-    def record_result(self, result: StatementResult) -> None:
+    def record_result(self, result: StatementResult, sql: str) -> None:
         for index, type_name in enumerate(result.column_types):
             for row in result.rows if type_name == "uuid" else ():
                 if type(text := row[index]) is str and (canonical_text := get_canonical_text(text)) != text:
-                    self.returned_texts.setdefault(canonical_text, set()).add(text)
+                    self.returned_texts.setdefault(canonical_text, set()).add((text, sql))
 
 
 class SpellingResolver:
@@ -69,45 +92,110 @@ class SpellingResolver:
     def list_columns(self, type_name: str, tables: Collection[str] | None = None) -> frozenset[ColumnName]:
         """Return the managed columns of `type_name`: all of them, or those that `tables` may show."""
         columns = self._reader.typed_columns.get(type_name, frozenset())
-        if tables is None or not self._reader.catalog.views.keys().isdisjoint(tables):
+        if tables is None:
             return columns
-        return frozenset(each for each in columns if each[0] in tables)
-
-    def list_keys(self, columns: Collection[ColumnName], type_name: str) -> frozenset[ColumnName]:
-        """Return those of `columns` that are in a unique index, and the keys that they reference."""
-        keys = set[ColumnName]()
-        for table_name, name in columns:
-            if table := self._reader.catalog.tables.get(table_name):
-                if any(index.is_unique and name in index.columns for index in table.indexes):
-                    keys.add((table_name, name))
-                for key in table.foreign_keys:
-                    pairs = zip(key.columns, key.parent_columns, strict=False)
-                    keys.update((key.parent_table, parent) for child, parent in pairs if child == name)
-        return self.list_columns(type_name) & keys
+        names = set(tables)
+        for view in self._reader.catalog.views.keys() & names:
+            try:
+                self._reader.describe_statement(f"SELECT * FROM {quote_name(view)}")
+            except RefusalError:  # No statement reads this view.
+                continue
+            names |= self._reader.list_read_tables(view)
+        return frozenset(each for each in columns if each[0] in names)
 
     def list_candidates(self, value: str, columns: frozenset[ColumnName]) -> list[str]:
         """Return the spellings that the UUID `value` may have in `columns`, or none if they are canonical."""
-        noncanonical = self._get_noncanonical_columns(columns, "uuid")
+        noncanonical = self._get_noncanonical_columns(columns | self._source_columns, "uuid")
         others = self._find_uncommitted_texts(value, self.list_columns("uuid"))
+        others.update(text for text, _ in self._uncommitted.returned_texts.get(value, ()))
         others.update(*(each.get(value, ()) for each in noncanonical.values()))
-        return (
-            list(dict.fromkeys([*list_spellings(value), *sorted(others)])) if noncanonical or others else []
+        if (
+            noncanonical
+            or others
+            or self._uncommitted.collect_words() & self._reader.catalog.unmanaged_tables
+        ):
+            return list(dict.fromkeys([*list_spellings(value), *sorted(others)]))
+        return []
+
+    @cached_property
+    def _source_columns(self) -> frozenset[ColumnName]:
+        """The UUID columns whose values the uncommitted writes may have copied to any other column."""
+        words, tables = self._uncommitted.collect_words(), self._reader.catalog.tables
+        has_trigger = any(tables[name].triggers for name in words & tables.keys())
+        return self.list_columns("uuid", None if has_trigger else words)
+
+    def find_derived_spellings(self, values: set[str], columns: frozenset[ColumnName]) -> dict[str, str]:
+        """Return how `columns` and the keys that they reference spell the UUIDs `values`."""
+        keys = {key.column for column in columns for key in list_keys(self._reader.catalog, *column)}
+        found = self._find_spellings(values, columns | (self.list_columns("uuid") & keys), "uuid")
+        return {value: self._get_only_spelling(texts, "uuid") for value, texts in found.items() if texts}
+
+    def find_key_spellings(
+        self, statement: Statement, texts: dict[str, str], column: ColumnName, type_name: str
+    ) -> dict[str, str]:
+        """Return what to store in `column` for `texts`, which are parameters of `statement` by name."""
+        catalog, resolved = self._reader.catalog, dict[str, str]()
+        for key in list_keys(catalog, *column):
+            if key.column not in self.list_columns(type_name):
+                continue
+            found = self._find_spellings(set(texts.values()), frozenset([key.column]), type_name)
+            for name in texts.keys() - resolved.keys():
+                spellings = found[get_canonical_text(texts[name])]
+                if key.other_columns and spellings - {texts[name]}:
+                    rows = list_inserted_rows(statement, name, catalog.tables[column[0]])
+                    spellings = {each for each in spellings for row in rows if self._has_row(key, each, row)}
+                    spellings = spellings & {texts[name]} or spellings
+                if spellings:
+                    resolved[name] = self._get_only_spelling(spellings, type_name)
+        return texts | resolved
+
+    def _has_row(self, key: Key, text: str, row: dict[str, Any]) -> bool:
+        """Return whether `key` has a row with `text` and the other values of the inserted `row`.
+
+        An unknown value matches only in a referenced key, where the foreign key checks the result.
+        """
+        values = {name: row[source] for name, source in key.other_columns.items() if source in row}
+        if len(values) < len(key.other_columns) and not key.is_referenced:
+            return False
+        table = self._reader.catalog.tables[key.column[0]]
+        conditions, parameters = [f"{quote_name(key.column[1])} = :text"], {"text": text}
+        for index, (name, value) in enumerate(values.items()):
+            collations = (
+                f" COLLATE {collation}"
+                for type_name, collation in _COLLATIONS.items()
+                if (table.name, name) in self.list_columns(type_name)
+            )
+            conditions.append(f"{quote_name(name)} = :value_{index}{next(collations, '')}")
+            parameters[f"value_{index}"] = value
+        sql = f"SELECT 1 FROM {quote_name(table.name)} WHERE {' AND '.join(conditions)} LIMIT 1"
+        uncommitted_rows = (
+            each
+            for write in self._list_writes(text, frozenset([key.column]))
+            for each in list_inserted_rows(*write, table)
+        )
+        return bool(list(self._reader.stream_rows(sql, **parameters))) or any(
+            all(
+                get_canonical_text(str(each.get(name))) == get_canonical_text(str(value))
+                for name, value in values.items()
+                if name in each or not key.is_referenced
+            )
+            for each in uncommitted_rows
         )
 
-    def find_stored_uuids(self, values: set[str]) -> dict[str, str]:
-        """Search the keys first, which have indexes, and then all columns."""
-        columns, stored = self.list_columns("uuid"), dict[str, str]()
-        for searched in (self.list_keys(columns, "uuid"), columns) if values else ():
-            if remaining := values - stored.keys():
-                stored |= self.find_stored_spellings(remaining, searched, "uuid")
-        return stored
+    def _get_only_spelling(self, spellings: set[str], type_name: str) -> str:
+        if len(spellings) > 1:
+            raise self._build_error(
+                f"the database has one {type_name} as {' and '.join(map(repr, sorted(spellings)))}: "
+                "update those rows to one spelling, or send the parameter as text"
+            )
+        return min(spellings)
 
-    def find_stored_spellings(
+    def _find_spellings(
         self, sent_texts: Collection[str], columns: frozenset[ColumnName], type_name: str
-    ) -> dict[str, str]:
-        """Return how `columns` spell `sent_texts`, by canonical text. Refuse a value that has two spellings.
+    ) -> dict[str, set[str]]:
+        """Return how `columns` spell `sent_texts`, by canonical text.
 
-        The result may omit a value that is both sent and stored in canonical form.
+        The result may be empty for a value that is both sent and stored in canonical form.
         """
         values = set(map(get_canonical_text, sent_texts))
         found = {value: self._find_uncommitted_texts(value, columns) for value in values}
@@ -119,13 +207,14 @@ class SpellingResolver:
         remaining = list({value for text in known_texts if (value := get_canonical_text(text)) != text})
         for column in columns - noncanonical.keys() if remaining else ():
             self._add_stored_texts(found, column, remaining)
-        for spellings in found.values():
-            if len(spellings) > 1:
-                raise self._build_error(
-                    f"the database has one {type_name} as {' and '.join(map(repr, sorted(spellings)))}: "
-                    "update those rows to one spelling, or send the parameter as text"
-                )
-        return {value: min(spellings) for value, spellings in found.items() if spellings}
+        tables = {table for table, _ in columns}
+        for value in values:
+            found[value] = found[value] or {
+                text
+                for text, sql in self._uncommitted.returned_texts.get(value, ())
+                if set() < self._reader.catalog.tables.keys() & split_words(sql, "sqlite") <= tables
+            }
+        return found
 
     def check_order(self, columns: frozenset[ColumnName]) -> None:
         """Refuse a range of non-canonical UUIDs in a sorted query, whose pages would omit rows."""
@@ -159,15 +248,19 @@ class SpellingResolver:
             found.setdefault(get_canonical_text(text), set()).add(text)
 
     def _find_uncommitted_texts(self, value: str, columns: frozenset[ColumnName]) -> set[str]:
-        texts = set(self._uncommitted.returned_texts.get(value, ()))
-        for text, sql, name in self._uncommitted.sent_texts.get(value, ()):
+        texts = self._uncommitted.sent_texts.get(value, ())
+        return {text for text in texts if any(self._list_writes(text, columns))}
+
+    def _list_writes(self, text: str, columns: frozenset[ColumnName]) -> Iterator[tuple[Statement, str]]:
+        """Yield each uncommitted statement that stores `text` in `columns`, and its parameter's name."""
+        writes = self._uncommitted.sent_texts.get(get_canonical_text(text), {}).get(text, {})
+        for (sent_sql, name), executions in writes.items():
+            sql = sent_sql if name else sent_sql.replace(f"'{text}'", f":{_LITERAL_PARAMETER} ")
             with suppress(RefusalError):  # That statement has failed.
-                description = self._describe_statement(
-                    sql if name else sql.replace(f"'{text}'", f":{_LITERAL_PARAMETER} ")
-                )
-                if not columns.isdisjoint(description.target_columns.get(name or _LITERAL_PARAMETER, ())):
-                    texts.add(text)
-        return texts
+                targets = self._describe_statement(sql).target_columns
+                if not columns.isdisjoint(targets.get(name or _LITERAL_PARAMETER, ())):
+                    for parameters in executions:
+                        yield Statement(sql, parameters), name or _LITERAL_PARAMETER
 
     def _build_error(self, message: str) -> RefusalError:
         return self._reader.build_error(StepError("unsupported_feature", message, status=Status.INVALID))

@@ -35,6 +35,7 @@ CAST_PATTERN = re.compile(
 PARAMETER_PATTERN = re.compile(r"\$[0-9]{1,9}")
 ESCAPE_PATTERN = re.compile(rb"\\(?:([0-7]{1,3})|x([0-9a-fA-F]{1,2})|(.))", re.DOTALL)
 ESCAPED_BYTES = {b"b": b"\b", b"f": b"\f", b"n": b"\n", b"r": b"\r", b"t": b"\t", b"v": b"\v"}
+_AS_UUID_PATTERN = re.compile(r"(?:\s*::\s*uuid\b)?\s*as\s+uuid\s*\)", re.IGNORECASE)
 SORTED_INSERT_PATTERN = re.compile(
     r"(?P<target>INSERT INTO [^()']++\([^()']++\)) SELECT p0(?>[^']*? FROM \(VALUES )(?P<rows>.+)"
     r"\) AS imp_sen\((?P<aliases>(?:p\d++, )++)sen_counter\) ORDER BY sen_counter"
@@ -97,7 +98,15 @@ def translate_statement(sql: str) -> Translation:
             start -= 1
         if text[0] in "'$" or text == "null":
             cast, cast_end = _parse_cast(sql, end)
-            pieces += [sql[offset:start], _translate_value(sql[start:end], cast, translation)]
+            is_in_cast = index >= 2 and tokens[index - 2] == "cast" and tokens[index - 1] == "("
+            if match := is_in_cast and _AS_UUID_PATTERN.match(sql, end):  # SQLite's cast yields a number.
+                value_sql = (
+                    _translate_value(sql[start:end], Cast(OIDS_BY_NAME["uuid"], ()), translation) + " "
+                )
+                start, cast_end = tokens.items[index - 2].start, match.end()
+            else:
+                value_sql = _translate_value(sql[start:end], cast, translation)
+            pieces += [sql[offset:start], value_sql]
             offset = cast_end
     translation.sql = "".join(pieces) + sql[offset:]
     return translation

@@ -319,7 +319,7 @@ class TransactionManager:
     def _set_result(self, execution: Execution, result: StatementResult) -> None:
         execution.result = result
         if self._has_write:
-            self.spellings.record_result(result)
+            self.spellings.record_result(result, execution.statement.sql)
         if execution.tag != "SELECT":
             self._client_state[CHANGES_PARAMETER] = result.row_count
         if result.last_insert_rowid is not None:

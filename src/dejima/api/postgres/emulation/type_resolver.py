@@ -1,6 +1,6 @@
 """Relates an expression of a SQLite statement to the types and the stored columns that it meets."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import cached_property
 from itertools import chain
@@ -67,10 +67,16 @@ _Counterpart = exp.Expr | StoredColumn | str
 
 class TypeResolver:
     def __init__(
-        self, tables: Sequence[Relation], parameter_types: ParameterTypes = (), *, widens_sums: bool = False
+        self,
+        tables: Sequence[Relation],
+        parameter_types: ParameterTypes = (),
+        *,
+        widens_sums: bool = False,
+        function_types: Mapping[str, str] = FUNCTION_TYPES,
     ) -> None:
         """With `widens_sums`, a sum of bigints is a decimal, as in PostgreSQL."""
         self._relations, self._widens_sums = tables, widens_sums
+        self._function_types = function_types
         self._views: dict[str, exp.Expr] = {}
         self._parameter_types = dict(parameter_types)
         catalog = Catalog("sqlite", {})
@@ -103,7 +109,12 @@ class TypeResolver:
         """A sum is widened only where that selects the type of a parameter's division."""
         if self._widens_sums:
             return self
-        return TypeResolver(self._relations, tuple(self._parameter_types.items()), widens_sums=True)
+        return TypeResolver(
+            self._relations,
+            tuple(self._parameter_types.items()),
+            widens_sums=True,
+            function_types=self._function_types,
+        )
 
     def _infer_type(self, node: exp.Expr) -> str | None:
         if not self._widens_sums and any(each.find(exp.Placeholder) for each in node.find_all(exp.Div)):
@@ -121,7 +132,7 @@ class TypeResolver:
         if self._widens_sums and _counts_whole_seconds(node):
             return "bigint"
         if isinstance(node, exp.Anonymous) and node.name.lower() in FUNCTION_TYPES:
-            return FUNCTION_TYPES[node.name.lower()]
+            return self._function_types[node.name.lower()]
         copy = exp.paren(node)
         for original, operand in list(zip(_find_operands(node), _find_operands(copy), strict=True)):
             operand_type = (

@@ -1,0 +1,214 @@
+"""Rewritten parameters and arithmetic keep their meaning. Peer a uses SQLite, and peer b PostgreSQL."""
+
+import re
+from contextlib import closing, suppress
+from datetime import time
+from unittest.mock import patch
+from urllib.parse import urlsplit
+from uuid import UUID, uuid4
+
+import apsw
+import psycopg
+import pytest
+
+from dejima.api.postgres.emulation.binding import bind_statements
+from dejima.client import Client, InvalidError, Statement
+from dejima.database.sqlite.reader import SqliteReader
+from dejima.sql.catalog import Catalog, Column, Index, Table
+from tests.support.alliances import create_item_alliance
+
+KEY = UUID("aaaaaaaa-0000-4000-8000-000000000001")
+HOUR = "strftime('%s', at) / 3600"
+SHARED_SCHEMA = "CREATE TABLE car (id UUID PRIMARY KEY, seats BIGINT);"
+SQLITE_SCHEMA = f"""CREATE TABLE log (id INTEGER PRIMARY KEY, device UUID);
+INSERT INTO log VALUES (1, '{str(KEY).upper()}');
+CREATE TABLE queue (device UUID PRIMARY KEY);
+CREATE TABLE badge (id UUID PRIMARY KEY);
+CREATE TABLE lease (owner TEXT PRIMARY KEY);
+CREATE TABLE slot (room INTEGER, starts_at TIME, PRIMARY KEY (room, starts_at));
+CREATE TABLE booking (id INTEGER PRIMARY KEY, room INTEGER, starts_at TIME);
+CREATE TABLE ride (id INTEGER PRIMARY KEY, at TIMESTAMP, cents INTEGER);
+INSERT INTO ride VALUES (1, '2026-01-01 10:05:00', 100), (2, '2026-01-01 10:35:00', 200);
+CREATE TABLE hourly (id INTEGER PRIMARY KEY, at TIMESTAMP);
+CREATE UNIQUE INDEX hourly_hour ON hourly ({HOUR});"""
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_alliance, create_postgresql_database):
+    alliance = create_item_alliance("ab")
+    alliance.peers["b"].update(database=create_postgresql_database(), managed_tables="all")
+    alliance.peers["a"]["managed_tables"] = "all"
+    alliance.schemas["a"] += SHARED_SCHEMA + SQLITE_SCHEMA
+    alliance.schemas["b"] += SHARED_SCHEMA
+    views = dict.fromkeys("ab", "SELECT id, seats FROM car")
+    alliance.add_group("ab", views, table="car", columns={"id": "uuid", "seats": "integer"})
+    return start_module_alliance(alliance)
+
+
+@pytest.fixture
+def connection(cluster):
+    with psycopg.connect(cluster.manifest.peers["a"].sql_url, autocommit=True) as connection:
+        connection.execute("DELETE FROM car; DELETE FROM queue; DELETE FROM log WHERE id > 1")
+        yield connection
+
+
+def create_client(cluster):
+    peer = cluster.manifest.peers["a"]
+    return Client(peer.http_url, token=urlsplit(peer.sql_url).password, timeout_seconds=120)
+
+
+def test_retry_of_a_committed_key_ignores_later_spellings(cluster, connection):
+    sql = "INSERT INTO log (device) VALUES (:device)"
+    with create_client(cluster) as client:
+        client.execute_statement(sql, {"device": KEY}, idempotency_key="first")
+        cluster.commit_transaction("b", f"INSERT INTO car VALUES ('{KEY}', 4)")
+        client.execute_statement(sql, {"device": KEY}, idempotency_key="first")
+    assert connection.execute("SELECT id FROM log").rowcount == 2
+
+
+def test_uuid_in_a_text_expression_is_canonical(connection):
+    connection.execute(f"INSERT INTO lease VALUES ('driver:{KEY}')")
+    assert connection.execute("DELETE FROM lease WHERE owner <> 'driver:' || %s", [KEY]).rowcount == 0
+
+
+def test_time_has_one_spelling_in_parent_and_child(connection):
+    connection.execute("INSERT INTO slot VALUES (1, '09:30')")
+    connection.execute("INSERT INTO slot VALUES (2, %s)", [time(9, 30)])
+    connection.execute("INSERT INTO booking VALUES (1, 2, %s)", [time(9, 30)])
+    assert connection.execute("SELECT id FROM booking JOIN slot USING (room, starts_at)").rowcount == 1
+
+
+def test_numeric_cast_keeps_another_integer_division(connection):
+    sql = "SELECT CAST(sum(cents) AS NUMERIC) FROM ride GROUP BY unixepoch(at) / 3600"
+    assert connection.execute(sql).fetchall() == [(300,)]
+
+
+def test_copied_uuid_is_compared_by_value(connection):
+    with connection.transaction(force_rollback=True):
+        connection.execute("INSERT INTO queue SELECT device FROM log")
+        assert connection.execute("DELETE FROM queue WHERE device <> %s", [KEY]).rowcount == 0
+        assert connection.execute("DELETE FROM queue WHERE device = %s", [KEY]).rowcount == 1
+
+
+@pytest.mark.parametrize("has_row", [False, True])
+def test_private_spelling_does_not_block_a_shared_key(cluster, connection, has_row):
+    if has_row:
+        cluster.commit_transaction("b", f"INSERT INTO car VALUES ('{KEY}', 4)")
+    connection.execute("INSERT INTO car VALUES (%s, 5) ON CONFLICT (id) DO UPDATE SET seats = 5", [KEY])
+    assert connection.execute("SELECT id, seats FROM car").fetchall() == [(KEY, 5)]
+
+
+def test_new_uuids_do_not_scan_an_unrelated_table(tmp_path):
+    path = str(tmp_path / "member.db")
+    columns, index = (Column("device", "UUID"),), Index("queue_key", ("device",), is_unique=True)
+    tables = Table("log", columns, ()), Table("queue", columns, ("device",), (index,))
+    catalog = Catalog("sqlite", {table.name: table for table in tables})
+    with closing(apsw.Connection(path)) as database:
+        database.execute(f"PRAGMA journal_mode = WAL; {SQLITE_SCHEMA}").fetchall()
+        database.execute("CREATE TABLE dejima_commits (position INTEGER)")
+    with (
+        closing(SqliteReader(path, "a", catalog, {})) as reader,
+        patch.object(reader, "stream_rows", wraps=reader.stream_rows) as stream_rows,
+    ):
+        bind_statements(
+            reader, [Statement("INSERT INTO queue VALUES (:id)", {"id": str(uuid4())})], [{"id": "uuid"}]
+        )
+    assert {re.search(r'FROM "(\w+)"', call.args[0])[1] for call in stream_rows.call_args_list} == {"queue"}
+
+
+@pytest.mark.parametrize("expression", ["CAST(%s AS UUID)", "cast( %s::uuid as uuid )"])
+def test_cast_to_uuid_keeps_the_value(connection, expression):
+    value = uuid4()
+    connection.execute(f"INSERT INTO queue VALUES ({expression})", [value])
+    sql = f"SELECT CAST(device AS TEXT) FROM queue WHERE device = CAST('{value}' AS UUID)"
+    sql += f"AND device = {expression}"
+    assert connection.execute(sql, [str(value)]).fetchall() == [(str(value),)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite's cast to UUID yields a number")
+def test_cast_of_a_column_to_uuid_keeps_the_value_or_is_refused(connection):
+    with suppress(psycopg.NotSupportedError):
+        connection.execute("INSERT INTO queue SELECT CAST(device AS UUID) FROM log")
+        assert connection.execute("SELECT lower(device) FROM queue").fetchall() == [(str(KEY),)]
+
+
+def test_refusal_of_a_spelling_follows_the_lookup_of_the_key(cluster, connection):
+    sql = "INSERT INTO log (device) SELECT device FROM queue WHERE device >= :device ORDER BY device"
+    connection.execute("INSERT INTO queue VALUES (%s)", [KEY])
+    with create_client(cluster) as client:
+        client.execute_statement(sql, {"device": KEY}, idempotency_key="range")
+        connection.execute("UPDATE queue SET device = upper(device)")
+        client.execute_statement(sql, {"device": KEY}, idempotency_key="range")
+        with pytest.raises(InvalidError, match=r"cannot sort queue\.device"):
+            client.execute_statement(sql, {"device": KEY})
+        with pytest.raises(InvalidError, match=r"cannot sort queue\.device"):
+            client.execute_query(sql[sql.index("SELECT") :], {"device": KEY})
+    assert connection.execute("SELECT id FROM log").rowcount == 2
+
+
+def test_uuid_in_a_union_is_compared_by_value(connection):
+    sql = "SELECT 1 FROM (SELECT device FROM queue UNION ALL SELECT device FROM log) WHERE device = %s"
+    assert connection.execute(sql, [KEY]).rowcount == 1
+
+
+def test_conflict_target_matches_an_expression_index(connection):
+    sql = f"INSERT INTO hourly VALUES (1, '2026-01-01 10:05:00') ON CONFLICT ({HOUR}) DO NOTHING"
+    assert connection.execute(sql).rowcount == 1
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "{}",
+        "1 + {}",
+        "({})",
+        "id AND {} > 0",
+        "NOT {}",
+        "{} IS NOT NULL",
+        "{} NOT IN (1)",
+        "{} COLLATE BINARY",
+        "CASE WHEN id THEN {} END",
+        "(SELECT {})",
+        "sum({}) OVER ()",
+        "sum({}) FILTER (WHERE id)",
+        "{} || 'h'",
+        "{} NOT LIKE 'a' ESCAPE 'b'",
+        "{} BETWEEN 1 AND 2",
+        "-{}",
+        "{} NOTNULL",
+    ],
+)
+def test_arithmetic_keeps_the_column_name(connection, template):
+    expression = template.format(HOUR)
+    for sql in (f"SELECT {expression} FROM ride", f"SELECT * FROM (SELECT DISTINCT {expression} FROM ride)"):
+        assert connection.execute(sql).description[0].name == expression
+
+
+def test_time_takes_the_spelling_of_its_own_key(connection):
+    connection.execute("INSERT INTO slot VALUES (3, '10:30'), (4, '10:30:00.000')")
+    sql = "INSERT INTO slot (starts_at, room) VALUES (%s, %s) ON CONFLICT DO NOTHING"
+    assert [connection.execute(sql, [time(10, 30), room]).rowcount for room in (3, 4, 5)] == [0, 0, 1]
+    sql = "INSERT INTO slot VALUES (3, %(at)s), (4, %(at)s), (6, %(at)s) ON CONFLICT DO NOTHING"
+    cursor = connection.execute(f"{sql} RETURNING room, starts_at || ''", {"at": time(10, 30)})
+    assert cursor.fetchall() == [(6, "10:30:00")]
+
+
+def test_uuid_in_a_text_function_of_a_join_is_canonical(connection):
+    sql = f"SELECT 1 FROM log JOIN ride ON instr('{KEY}', %s) > 0"
+    assert connection.execute(sql, [KEY]).rowcount == 2
+
+
+def test_uuid_read_from_a_private_table_does_not_block_a_shared_key(connection):
+    with connection.transaction():
+        connection.execute("UPDATE log SET id = id RETURNING device")
+        connection.execute("INSERT INTO car VALUES (%s, 5)", [KEY])
+    assert connection.execute("SELECT id FROM car").fetchall() == [(KEY,)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="uncommitted computed spellings are not tracked"
+)
+def test_computed_uuid_is_compared_by_value(connection):
+    with connection.transaction(force_rollback=True):
+        connection.execute(f"INSERT INTO badge VALUES (upper('{KEY}'))")
+        assert connection.execute("DELETE FROM badge WHERE id = %s", [KEY]).rowcount == 1
