@@ -48,7 +48,6 @@ def test_operator_on_a_domain_column_locks_what_it_reads(cluster):
         assert first.execute("SELECT id FROM driver").rowcount >= 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the peer's level counts as the client's")
 def test_block_chained_to_a_failed_one_has_one_snapshot(cluster, connection):
     with psycopg.connect(cluster.manifest.peers["b"].sql_url, autocommit=True) as reader:
         for sql in ("SET default_transaction_read_only = on", "BEGIN", "SELECT 1 / 0", "ROLLBACK AND CHAIN"):

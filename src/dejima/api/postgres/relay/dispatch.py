@@ -39,6 +39,7 @@ from dejima.sql import wire
 from dejima.sql.text import quote_name
 from dejima.transactions import Refusal, Status
 
+_RAISED_LEVEL = "isolation level repeatable read"
 _BEGIN_COMPLETE, _COMMIT_COMPLETE, _NOTIFY_COMPLETE = (
     wire.build_message(b"C", tag) for tag in (b"BEGIN\0", b"COMMIT\0", b"NOTIFY\0")
 )
@@ -180,7 +181,7 @@ class Dispatcher:
                     "with a read-only token, send Sync between a query and BEGIN"
                 )
             await self._channel.run_calls(calls.USE_ONE_SNAPSHOT)
-            transaction.add_options("isolation level repeatable read")
+            transaction.add_options(_RAISED_LEVEL)
 
     async def _check_partial_copy(self, transaction: Transaction) -> None:
         """Fail `transaction` if its snapshot may have part of a copy that `find_read_refusal` now permits."""
@@ -220,7 +221,7 @@ class Dispatcher:
         if modes:
             await self._channel.run_calls(self._backend.build_call(f"BEGIN {modes}"))
             chained = self.begin_transaction()
-            is_level_named = "isolation" in transaction.options
+            is_level_named = "isolation" in transaction.options.replace(_RAISED_LEVEL, "")
             chained.add_options(modes if is_level_named else modes.replace("isolation", "inherited"))
             chained.bindings = None
 
