@@ -1,11 +1,13 @@
 """A change of shared rows that no guard can refuse is found without an operator, and stops its group."""
 
+import time
 from contextlib import suppress
 from pathlib import Path
 
 import httpx
 import pytest
 
+from dejima.server.verification.responder import SILENCE_TIMEOUT_SECONDS
 from tests.support.alliances import create_item_alliance
 from tests.support.clusters import run_command, wait_until
 
@@ -119,3 +121,19 @@ def test_partition_dropped_at_a_stopped_peer_stops_the_group_until_it_is_resynch
     cluster.start_node("b")
     cluster.commit_when_available("a", INCREMENT)
     assert cluster.query_rows("b", "SELECT count(*) FROM item, note") == [(10,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the monitor pauses for 400 s")
+def test_group_resumes_after_its_required_comparison_has_timed_out(start_alliance):
+    cluster = start_alliance(create_item_alliance("ab"))
+    cluster.stop_node("b")
+    cluster.stop_node("a")
+    cluster.corrupt_database("a", "VACUUM")
+    cluster.start_node("a", wait=False)
+    wait_until(Path(cluster.manifest.peers["a"].data_directory, "ready").exists)
+    time.sleep(SILENCE_TIMEOUT_SECONDS + 3)
+    assert "comparing the copies" in cluster.get_status("a")["groups"]["ab"]
+
+    cluster.start_node("b")
+
+    cluster.commit_when_available("b", INCREMENT)

@@ -144,3 +144,28 @@ def test_writes_stop_until_an_oversized_partition_is_detached(start_member, tmp_
         wait_until(lambda: "detach them" in cluster.get_status("a")["database_problem"])
         direct.execute("ALTER TABLE trip DETACH PARTITION staging")
     cluster.commit_when_available("a", INCREMENT)
+
+
+@pytest.mark.xfail(strict=True, reason="the replay does not create the schema")
+def test_restore_creates_the_schema_of_a_new_partition(start_member):
+    cluster, check_restore = start_member()
+    with cluster.connect_database("a") as direct:
+        direct.execute("CREATE SCHEMA recent")
+        direct.execute("CREATE TABLE recent.trip_4 PARTITION OF trip FOR VALUES FROM (40) TO (50)")
+    cluster.commit_transaction("a", "INSERT INTO trip VALUES (41, 0)")
+    check_restore()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log lacks a partition's own definitions")
+def test_restore_creates_the_indexes_and_constraints_of_a_new_partition(start_member):
+    cluster, check_restore = start_member()
+    with cluster.connect_database("a") as direct:
+        direct.execute(
+            "CREATE TABLE trip_4 PARTITION OF trip (CONSTRAINT valid_fare CHECK (fare >= 0)) "
+            "FOR VALUES FROM (40) TO (50); CREATE UNIQUE INDEX unique_fare ON trip_4 (fare)"
+        )
+    cluster.commit_transaction("a", "INSERT INTO trip VALUES (41, 0)")
+    check_restore()
+
+    sql = "SELECT to_regclass('unique_fare')::text, count(*) FROM pg_constraint WHERE conname = 'valid_fare'"
+    assert cluster.query_database("a", sql) == [("unique_fare", 1)]

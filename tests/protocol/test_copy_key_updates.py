@@ -209,3 +209,32 @@ def test_new_row_gets_no_private_data_through_a_key_that_two_rows_have_left():
     rides = resynchronize_peer(*run_after_backup([*statements, "DELETE FROM ride WHERE id = 8"]))
 
     assert rides == [SECOND, (9, None, None)]
+
+
+def resynchronize_twice(first_statements, second_statements):
+    """Between the two lists, b resynchronizes, inserts a new ride with key 1, and takes a new backup."""
+    scenario, backup = run_after_backup(first_statements)
+    assert resynchronize_peer(scenario, backup) == [SECOND]
+
+    def commit_statement(sql):
+        assert scenario.wait_for_status(scenario.submit_transaction("b", SqlAction(sql))) is Status.COMMITTED
+
+    commit_statement("INSERT INTO ride (id, note) VALUES (1, 'new')")
+    backup = scenario.nodes["b"].create_backup()
+    for sql in second_statements:
+        commit_statement(sql)
+    return resynchronize_peer(scenario, backup)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key update is repeated")
+def test_second_resynchronization_repeats_no_key_update_of_the_first():
+    rides = resynchronize_twice([change_key(1, 7), "DELETE FROM ride WHERE id = 7"], [insert_ride(7)])
+
+    assert rides == [(1, "new", None), SECOND, (7, None, None)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first key history omits the deletion")
+def test_second_resynchronization_repeats_no_deletion_of_the_first():
+    rides = resynchronize_twice(["DELETE FROM ride WHERE id = 1"], [change_key(1, 7)])
+
+    assert rides == [SECOND, (7, "new", None)]
