@@ -123,7 +123,6 @@ def test_partition_dropped_at_a_stopped_peer_stops_the_group_until_it_is_resynch
     assert cluster.query_rows("b", "SELECT count(*) FROM item, note") == [(10,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the monitor pauses for 400 s")
 def test_group_resumes_after_its_required_comparison_has_timed_out(start_alliance):
     cluster = start_alliance(create_item_alliance("ab"))
     cluster.stop_node("b")

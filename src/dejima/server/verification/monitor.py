@@ -57,7 +57,9 @@ class CopyMonitor:
         else:
             self._restart_deadline = time.monotonic() + min(RESTART_DELAY_SECONDS, self._interval_seconds)
         self._version, self._stamp = self._version_file.read_text(), stamp
+        self._unverified_groups: set[str] = set()
         if stamp.has_changed(version):
+            self._unverified_groups.update(peer.reconfiguration.records)
             peer.reconfiguration.require_comparisons()
             self._version, self._restart_deadline = "", math.inf
         else:
@@ -74,8 +76,21 @@ class CopyMonitor:
             if self._service.is_ready():
                 await self._compare_due_groups()
             free_seconds += DATABASE_CHECK_SECONDS / PAUSE_FACTOR - (time.monotonic() - start_time)
-            await asyncio.sleep(-PAUSE_FACTOR * min(free_seconds, 0))
+            await self._pause_comparisons(-PAUSE_FACTOR * min(free_seconds, 0))
             free_seconds = min(max(free_seconds, 0), _FREE_SECONDS)
+
+    async def _pause_comparisons(self, pause_seconds: float) -> None:
+        """For `pause_seconds`, compare only the groups that refuse writes until they are compared."""
+        deadline = time.monotonic() + pause_seconds
+        while (remaining_seconds := deadline - time.monotonic()) > 0:
+            await asyncio.sleep(min(remaining_seconds, DATABASE_CHECK_SECONDS))
+            if self._unverified_groups and self._service.is_ready():
+                comparisons = [
+                    self._compare_group(name, record.definition)
+                    for name, record in self._reconfiguration.records.items()
+                    if name in self._unverified_groups and record.stage is Stage.STARTED
+                ]
+                await asyncio.gather(*comparisons)
 
     async def _compare_due_groups(self) -> None:
         adapter = self._database.adapter
@@ -115,6 +130,7 @@ class CopyMonitor:
             return False
         if tables:
             logger.error("copies_differ", extra={"cause": f"{name} takes no writes: {', '.join(tables)}"})
+        self._unverified_groups.discard(name)
         self._reconfiguration.record_comparison(name, are_copies_equal=not tables)
         self._driver.schedule_poll()
         return True
