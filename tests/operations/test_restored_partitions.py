@@ -146,7 +146,6 @@ def test_writes_stop_until_an_oversized_partition_is_detached(start_member, tmp_
     cluster.commit_when_available("a", INCREMENT)
 
 
-@pytest.mark.xfail(strict=True, reason="the replay does not create the schema")
 def test_restore_creates_the_schema_of_a_new_partition(start_member):
     cluster, check_restore = start_member()
     with cluster.connect_database("a") as direct:

@@ -182,8 +182,7 @@ class _LayoutEditor:
         """Return whether the expected name was another one, and free."""
         if node.sql_name == expected.sql_name or self._find_table(expected):
             return False
-        if not self._session.execute("SELECT WHERE to_regnamespace(%s) > 0", (expected.schema_sql,)).rowcount:
-            self._run_statement(f"CREATE SCHEMA {expected.schema_sql}")
+        self._create_missing_schema(expected.schema_sql)
         if node.name_sql != expected.name_sql:
             self._run_statement(f"ALTER TABLE {node.sql_name} RENAME TO {expected.name_sql}")
         if node.schema_sql != expected.schema_sql:
@@ -191,6 +190,10 @@ class _LayoutEditor:
                 f"ALTER TABLE {node.schema_sql}.{expected.name_sql} SET SCHEMA {expected.schema_sql}"
             )
         return True
+
+    def _create_missing_schema(self, schema_sql: str) -> None:
+        if not self._session.execute("SELECT WHERE to_regnamespace(%s) > 0", (schema_sql,)).rowcount:
+            self._run_statement(f"CREATE SCHEMA {schema_sql}")
 
     def _add_partition(self, addition: Addition) -> None:
         node, parent = self._expected_nodes[addition.key], self._expected_nodes[addition.key[:-1]]
@@ -201,6 +204,7 @@ class _LayoutEditor:
             self._run_statement(f"DELETE FROM {name}")
             self._run_statement(f"ALTER TABLE {parent.sql_name} ATTACH PARTITION {name} {bound}")
         else:
+            self._create_missing_schema(node.schema_sql)
             self._run_statement(
                 f"CREATE TABLE {name} PARTITION OF {parent.sql_name} {bound} {addition.partitioning_sql}"
             )
