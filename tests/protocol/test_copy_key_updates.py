@@ -226,7 +226,6 @@ def resynchronize_twice(first_statements, second_statements):
     return resynchronize_peer(scenario, backup)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key update is repeated")
 def test_second_resynchronization_repeats_no_key_update_of_the_first():
     rides = resynchronize_twice([change_key(1, 7), "DELETE FROM ride WHERE id = 7"], [insert_ride(7)])
 

@@ -47,6 +47,8 @@ class KeyUpdates:
         """The old keys. No other change may touch their rows, even if the update is refused."""
         self.ambiguity = ""
         """Why a row could get the private data of another."""
+        self.missing_ids: list[str] = []
+        """The transactions of the key history for which the database has no entry."""
         self.is_planned = False
         self.has_failed = False
 
@@ -55,9 +57,10 @@ class KeyUpdates:
         entry_keys = [format_entry_key(transaction_id) for transaction_id, _ in history.items]
         entries = (yield LookUpResults(entry_keys)) if entry_keys else []
         self.has_failed = UNREADABLE_RESULT in entries
-        missing = [item[1] for item, entry in zip(history.items, entries, strict=True) if entry is None]
+        missing = [item for item, entry in zip(history.items, entries, strict=True) if entry is None]
+        self.missing_ids = list(dict(missing))
         for table, reused_keys in history.reused_keys.items():
-            if table_changes := [each for each in missing if each.table == table]:
+            if table_changes := [each for _, each in missing if each.table == table]:
                 # A marker without keys is refused only where a replacement would drop private data.
                 marker = create_key_update_marker(table, (), ())
                 [trial] = yield RunTrials(

@@ -10,10 +10,10 @@ from enum import Enum, auto
 
 from msgspec.structs import replace
 
-from dejima.database.interface import Operations
-from dejima.database.key_changes import KeyHistory
+from dejima.database.interface import Commit, Operations
+from dejima.database.key_changes import KeyHistory, create_entry
 from dejima.protocol.apply.ordering import TimestampOrder
-from dejima.protocol.apply.queue import ApplyQueue
+from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
 from dejima.protocol.decision.consensus import Consensus
 from dejima.protocol.decision.delivery import Delivery
 from dejima.protocol.decision.fencing import Fencing
@@ -21,6 +21,7 @@ from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.copy_receiver import CopyReceiver, Receivers
 from dejima.protocol.membership.groups import Groups
+from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT
 from dejima.protocol.membership.key_recovery import KeyRecovery
 from dejima.protocol.membership.key_updates import KeyUpdates
 from dejima.protocol.membership.roster import Roster
@@ -114,7 +115,8 @@ class Resynchronizer:
             return False
         *previous_counts, difference_count = self._difference_counts
         if difference_count == 0:
-            if has_all_keys := self._fetch_keys():
+            self._store_missing_entries()
+            if has_all_keys := not self._apply_queue.queue and self._fetch_keys():
                 self._finish_repair()
             return has_all_keys
         self._remaining_groups = None
@@ -126,6 +128,15 @@ class Resynchronizer:
             fencing.fence_peer(f"resynchronization failed: {cause}; restore a newer backup and repeat it")
         self._difference_counts.append(0)
         return False
+
+    def _store_missing_entries(self) -> None:
+        """Commit an empty entry for each of `missing_ids`, so that no later resynchronization repeats it."""
+        for plan in self._key_updates.values():
+            entries = [create_entry(0, transaction_id, []) for transaction_id in plan.missing_ids]
+            plan.missing_ids = []
+            for start in range(0, len(entries), CHUNK_ROW_COUNT):
+                commit = Commit(COPY_ID, [], entries[start : start + CHUNK_ROW_COUNT])
+                self._apply_queue.enqueue_local(QueuedCommit(commit, {}, view_changes={}))
 
     def _advance_phase(self, difference_count: int) -> None:
         """After `PLANNING`, `difference_count` is the number of groups that differ."""
