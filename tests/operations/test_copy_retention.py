@@ -13,26 +13,30 @@ from dejima.server import sweeps
 
 HOUR_SECONDS = 3600
 RETENTION = Retention(36 * HOUR_SECONDS, 24 * HOUR_SECONDS, 24 * HOUR_SECONDS)
-XFAIL = pytest.mark.xfail(strict=True, reason="the file's age is computed from the system clock")
 
 
 @pytest.mark.parametrize("role", ["primary", "standby"])
-@pytest.mark.parametrize("jump_hours", [0, pytest.param(48, marks=XFAIL), pytest.param(-48, marks=XFAIL)])
-def test_clock_jump_does_not_change_the_retention_of_a_replaced_file(role, jump_hours, monkeypatch, tmp_path):
+@pytest.mark.parametrize(("jump_hours", "creation_hours"), [(0, 0), (48, 0), (48, 5), (-48, 5)])
+def test_clock_jump_does_not_shorten_the_retention(role, jump_hours, creation_hours, monkeypatch, tmp_path):
     replaced_path = tmp_path / "database.db.replaced"
-    replaced_path.touch()
     launch = SimpleNamespace(
         retention=RETENTION, data_directory=str(tmp_path), database_url=f"sqlite:///{tmp_path}/database.db"
     )
-    start_time, elapsed_seconds = time.time() + 1, 0
+    creation_seconds, elapsed_seconds = creation_hours * HOUR_SECONDS, 0
+    creation_time = time.time() + HOUR_SECONDS / 2  # After the file's real ctime, by less than one sweep.
+
+    def add_jump(seconds):
+        return seconds + (jump_hours * HOUR_SECONDS if seconds >= 2 * HOUR_SECONDS else 0)
 
     def read_system_time():
-        jump_seconds = jump_hours * HOUR_SECONDS if elapsed_seconds >= 2 * HOUR_SECONDS else 0
-        return start_time + elapsed_seconds + jump_seconds
+        return creation_time + add_jump(elapsed_seconds) - add_jump(creation_seconds)
 
     async def advance_time(seconds):
         nonlocal elapsed_seconds
-        if not replaced_path.exists() or elapsed_seconds > 100 * HOUR_SECONDS:
+        if elapsed_seconds == creation_seconds:
+            replaced_path.touch()
+        is_deleted = elapsed_seconds > creation_seconds and not replaced_path.exists()
+        if is_deleted or elapsed_seconds > 100 * HOUR_SECONDS:
             raise asyncio.CancelledError
         elapsed_seconds += seconds
 
@@ -46,4 +50,4 @@ def test_clock_jump_does_not_change_the_retention_of_a_replaced_file(role, jump_
         else:
             asyncio.run(sweeps.run_standby_sweeps(launch))
 
-    assert elapsed_seconds == RETENTION.log_seconds
+    assert elapsed_seconds - creation_seconds == RETENTION.log_seconds
