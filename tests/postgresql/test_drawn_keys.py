@@ -191,7 +191,6 @@ def test_indirect_draws_pass_a_distant_key(cluster, connection, partner_key, por
     assert len({key for (key,) in rows} - {partner_key}) == 350
 
 
-@pytest.mark.xfail(strict=True, reason="a locked table is not searched")
 @pytest.mark.parametrize("lock_sql", ["LOCK item", "ALTER TABLE item ADD extra int"])
 def test_single_draws_under_a_table_lock_pass_a_distant_key(connection, partner_key, lock_sql):
     with connection.transaction(force_rollback=True):
@@ -203,7 +202,6 @@ def test_single_draws_under_a_table_lock_pass_a_distant_key(connection, partner_
     assert len(set(keys) - {partner_key}) == 350
 
 
-@pytest.mark.xfail(strict=True, reason="a locked table is not searched")
 def test_draws_wait_for_the_table_lock_of_another_session(cluster, connection, partner_key):
     sql = "SELECT nextval('item_id_seq') FROM generate_series(1, 350)"
     with ThreadPoolExecutor(1) as pool, psycopg.connect(cluster.manifest.peers["a"].sql_url) as holder:
@@ -213,7 +211,6 @@ def test_draws_wait_for_the_table_lock_of_another_session(cluster, connection, p
     assert len({key for (key,) in future.result()} - {partner_key}) == 350
 
 
-@pytest.mark.xfail(strict=True, reason="a trial ignores a locked table")
 def test_http_draws_under_a_table_lock_are_refused(cluster, connection):
     sql = "SELECT nextval('item_id_seq')"
     with connection.transaction():
@@ -223,7 +220,6 @@ def test_http_draws_under_a_table_lock_are_refused(cluster, connection):
     cluster.commit_transaction("a", sql)
 
 
-@pytest.mark.xfail(strict=True, reason="each attempt gets 40001")
 @pytest.mark.parametrize("is_interactive", [False, True])
 @pytest.mark.parametrize("clause", ["", UPSERT])
 def test_transaction_that_sets_its_sequence_to_a_stored_key_gets_a_final_error(

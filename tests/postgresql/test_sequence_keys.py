@@ -177,9 +177,11 @@ def test_unused_sequence_skips_only_the_keys_that_clients_reach(start_alliance):
         assert connection.execute("TABLE visit").rowcount == 12
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the peer cannot read the locked table")
 def test_keys_drawn_under_a_table_lock_pass_a_distant_key(cluster, connection):
     insert_distant_keys(cluster, [300])
+    connection.execute("BEGIN; LOCK item")
+    assert get_result(connection, DRAW_KEYS.format(350)) == "40001"
+    connection.execute("ROLLBACK")
     with connection.transaction():
         connection.execute("LOCK item")
         rows = connection.execute(DRAW_KEYS.format(350)).fetchall()

@@ -64,6 +64,19 @@ def test_replay_follows_a_cyclic_sequence_through_most_of_its_range(open_with_op
     assert generate_key(member) == (start + 291) % 300 * sign
 
 
+def test_replay_keeps_later_draws_of_a_cyclic_sequence(open_with_options):
+    member, connection = open_with_options("MAXVALUE 300 CYCLE")
+    generate_key(member)
+    connection.execute("SELECT setval('cab_id_seq', 100)")
+    trial = member.run_statements(
+        "UPDATE cab SET fare = (SELECT count(nextval('cab_id_seq')) FROM generate_series(1, 290))"
+    )
+    assert max(connection.execute("SELECT nextval('cab_id_seq') FROM generate_series(1, 10)")) == (100,)
+    member.restart()
+    member.apply_trial(trial)
+    assert generate_key(member) == 101
+
+
 @pytest.mark.parametrize("sql", [INSERT.format(1), "UPDATE cab SET id = DEFAULT"])
 def test_renamed_sequence_is_logged(open_with_options, sql):
     member, connection = open_with_options("START 1")

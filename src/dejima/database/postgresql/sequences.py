@@ -8,7 +8,7 @@ The sequence of a shared table's key also skips the keys that other members have
 """
 
 import re
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager, suppress
 from typing import Any
 
@@ -23,6 +23,9 @@ from dejima.sql.text import quote_name, quote_text
 from dejima.sql.tokens import split_words
 
 SEQUENCE_TABLE = "pg_catalog.pg_sequence"
+
+RowFetcher = Callable[..., Sequence[Sequence[Any]]]
+"""Has the parameters of `Connection.fetch_rows`."""
 
 _MAX_SKIPPED_VALUE_COUNT = 256
 """A key further ahead of a sequence may be in another member's range, so it is not skipped yet."""
@@ -141,17 +144,16 @@ class SequenceTracker:
             if name in self._key_queries and name in names
         ]
 
-    def find_next_stored_keys(self, connection: Connection, names: Iterable[str]) -> dict[str, int]:
-        """Move each sequence past the keys just ahead of it. Return the next stored key of each, if any."""
-        next_keys = {}
-        for name in names:
-            [(last_key, _)] = connection.fetch_rows(self._key_queries[name][1], name)
-            if last_key is not None:
-                self._advance_to_values(connection, [(name, last_key)])
-            [(next_key,)] = connection.fetch_rows(self._next_key_queries[name])
-            if next_key is not None:
-                next_keys[name] = next_key
-        return next_keys
+    def find_next_stored_key(self, name: str, connection: Connection, fetch_rows: RowFetcher) -> int | None:
+        """Move a sequence past the keys just ahead of it, and return the next stored key, if any.
+
+        `fetch_rows` reads its table. `connection` is the peer's own, because `setval` changes `currval`.
+        """
+        [(last_key, _)] = fetch_rows(self._key_queries[name][1], name)
+        if last_key is not None:
+            self._advance_to_values(connection, [(name, last_key)])
+        next_key: int | None = fetch_rows(self._next_key_queries[name])[0][0]
+        return next_key
 
     def complete_results(
         self,

@@ -154,6 +154,7 @@ def _build_column_block(table: StoredTable, column: Any, keys: list[list[Any]]) 
             END LOOP;
         END LOOP;
         RAISE serialization_failure USING MESSAGE = {quote_text(STORED_KEY_MESSAGE)},
-            DETAIL = format('Key (%I)=(%s) already exists.', {quote_text(column.attname)}, {key}),
+            DETAIL = format('Key (%I)=(%s) already exists in table %s.',
+                {quote_text(column.attname)}, {key}, TG_ARGV[0]),
             HINT = 'Run the transaction again.';
     END"""

@@ -30,6 +30,7 @@ from dejima.api.postgres.relay.transaction import Transaction
 from dejima.api.tokens import WRITE_ACCESS
 from dejima.database.postgresql.sessions import calls, guard
 from dejima.database.postgresql.sessions.database import SessionDatabase, build_ended_session_error
+from dejima.database.postgresql.sessions.drawn_keys import LockedTableError
 from dejima.database.postgresql.sessions.encodings import encode_losslessly
 from dejima.database.postgresql.sessions.held_cursors import build_stored_cursor
 from dejima.database.postgresql.sessions.statements import Kind, SessionStatement
@@ -84,6 +85,8 @@ class Dispatcher:
         """The one that was in effect during the open transaction."""
         self._may_notify = False
         """A read-only token has run a statement with `may_notify` in the open transaction."""
+        self._reads_keys_in_session = False
+        """A search for stored keys has met a table lock during the open transaction."""
 
     @cached_property
     def _has_write_token(self) -> bool:
@@ -119,7 +122,7 @@ class Dispatcher:
             statement = self.statements.resolve_execute(statement, state.database)
         next_keys, drawn_keys = dict[str, int](), state.database.drawn_keys
         if command.execution and self._has_write_token and (names := drawn_keys.list_sequences(statement)):
-            next_keys = await self._run_key_check(partial(drawn_keys.find_next_stored_keys, names))
+            next_keys = await self._find_next_stored_keys(names)
             is_alone &= not next_keys  # Only a statement in a transaction block can run again.
         if statement.is_unmanaged and self._has_write_token:
             if transaction is None and is_alone and not statement.may_write:
@@ -152,6 +155,25 @@ class Dispatcher:
             transaction.record_savepoint_command(statement)
         elif command.execution and not transaction.is_implicit and self._may_become_read_only(statement):
             await self._raise_isolation(transaction)
+
+    async def _find_next_stored_keys(self, names: list[str]) -> dict[str, int]:
+        """Only the transaction that has locked a table can read its keys. Any other one gets a conflict."""
+        find_keys = partial(self._state.database.drawn_keys.find_next_stored_keys, names)
+        if self._backend.status == wire.FAILED:
+            return {}
+        if not self._reads_keys_in_session:
+            with suppress(LockedTableError):
+                return await self._run_key_check(find_keys)
+        transaction = self.transaction or self.begin_transaction()  # Only a transaction can run again.
+        if self._backend.status == wire.IN_TRANSACTION:
+            self._reads_keys_in_session = True
+            transaction.locks.get_position()
+            with suppress(LockedTableError):
+                return await self._run_key_check(partial(find_keys, self._backend))
+        else:
+            transaction.is_implicit = True
+        message = "another transaction locks a shared table whose keys this statement generates"
+        raise convert_refusal(Refusal(Status.OVERLOADED, "conflict", message, self._service.name))
 
     async def _run_key_check(self, call: Callable[[], T]) -> T:
         async with self._state.database.drawn_keys.lock:
@@ -484,6 +506,7 @@ class Dispatcher:
         transaction, self.transaction, state = self.transaction, None, self._state
         assert transaction is not None
         transaction.locks.release_locks()
+        self._reads_keys_in_session = False
         self._backend.capture.reset()
         self.statements.portals.clear()
         self.statements.portal_values.clear()

@@ -33,7 +33,7 @@ from dejima.database.postgresql.sessions.roles import RoleLoginError
 from dejima.database.refusals import StepError
 from dejima.sql import wire
 from dejima.sql.scram import Credentials
-from dejima.transactions import Status
+from dejima.transactions import Refusal, Status
 
 MAX_DEFERRAL_SECONDS = 0.01
 """BEGIN and some lock requests travel with the next statement. now() must be about the time of BEGIN."""
@@ -77,6 +77,8 @@ class RelaySession:
         self._channel.confirm_epoch = context.queries.confirm_epoch
         self._state = SessionState(context.service, self._channel, database)
         self._dispatcher = Dispatcher(context, self._channel, self._state)
+        self._last_stored_key_text = ""
+        """Of the last error that began with `STORED_KEY_MESSAGE`."""
 
     @classmethod
     async def create_session(cls, context: RelayContext, client: SqlConnection) -> Self:
@@ -242,6 +244,7 @@ class RelaySession:
                 continue
             if point is not None or (dispatcher.transaction and dispatcher.transaction.is_implicit):
                 error = await self._explain_error(error)
+            error = self._convert_repeated_key_error(error)
             is_key_generated = await self._skip_duplicate_key(
                 error, point.duplicate_details if point else set()
             )
@@ -323,13 +326,29 @@ class RelaySession:
         self._backend.discard_output(point.output_size)
         return True
 
+    def _format_error(self, error: SqlError) -> str:
+        if not isinstance(error, RelayedError):
+            return str(error)
+        text = b": ".join(error.fields.get(field, b"") for field in (b"M", b"D"))
+        return text.decode(self._backend.codec, "replace")
+
+    def _convert_repeated_key_error(self, error: SqlError) -> SqlError:
+        """A sequence reaches one stored key twice only if it was set back, so another retry cannot help."""
+        if (text := self._format_error(error)).startswith(STORED_KEY_MESSAGE):
+            if text == self._last_stored_key_text:
+                message = "a sequence was set back to stored keys; set it past them"
+                return convert_refusal(
+                    Refusal(Status.REJECTED, "unique_violation", message, self._service.name, text)
+                )
+            self._last_stored_key_text = text
+        return error
+
     async def _skip_duplicate_key(self, error: SqlError, tried_details: set[str]) -> bool:
         """Return whether `error` may be due to a sequence that has reached another member's keys."""
         database = self._state.database
         if not isinstance(error, RelayedError) or database.is_closed:
             return False
-        text = b": ".join(error.fields.get(field, b"") for field in (b"M", b"D"))
-        detail = text.decode(self._backend.codec, "replace")
+        detail = self._format_error(error)
         if error.sqlstate != "23505" and not detail.startswith(STORED_KEY_MESSAGE):
             return False
         return await self._channel.run_in_lane(partial(database.skip_duplicate_key, detail, tried_details))
