@@ -36,6 +36,21 @@ CHANGES = [
 ]
 INCREMENT = "UPDATE trip SET fare = fare + 1"
 QUERY = "SELECT tableoid::regclass::text, id, fare FROM trip ORDER BY id"
+ONLINE_DEFINITIONS = f"""CREATE TABLE trip_4 PARTITION OF trip (CONSTRAINT valid_fare CHECK (fare % 5 >= 0))
+    FOR VALUES FROM (40) TO (50);
+CREATE INDEX by_fare ON trip_4 (fare) WHERE fare > 0;
+CREATE TABLE trip_5 PARTITION OF trip (CHECK (fare < 9)) FOR VALUES FROM (50) TO (60) PARTITION BY RANGE (id);
+CREATE TABLE trip_5a PARTITION OF trip_5 DEFAULT; CREATE INDEX ON trip_5 (fare);
+CREATE INDEX ON trip_5a (fare, id); CREATE INDEX ON staging (fare); {ATTACH};
+ALTER TABLE staging ADD CHECK (fare > 0) NOT VALID;"""
+OFFLINE_DEFINITIONS = """CREATE UNIQUE INDEX unique_fare ON trip_4 (fare);
+ALTER TABLE trip_4 ALTER fare SET NOT NULL; ALTER TABLE trip_5 ADD UNIQUE (id, fare);
+ALTER TABLE trip_5 ADD FOREIGN KEY (fare) REFERENCES trip (id);"""
+DEFINITIONS_QUERY = """SELECT indexdef FROM pg_indexes WHERE schemaname = 'public'
+UNION ALL SELECT concat_ws(' ', conrelid::regclass, conname, pg_get_constraintdef(oid)) FROM pg_constraint
+WHERE connamespace = 'public'::regnamespace AND conparentid = 0 AND contype <> 't'
+UNION ALL SELECT concat_ws(' ', table_name, column_name, is_nullable) FROM information_schema.columns
+WHERE table_schema = 'public' ORDER BY 1"""
 
 
 @pytest.fixture
@@ -54,6 +69,8 @@ def start_member(start_alliance, tmp_path):
         def check_restore():
             cluster.stop_node("a")
             expected_rows = cluster.query_database("a", QUERY)
+            with cluster.connect_database("a") as direct:
+                direct.execute("DROP SCHEMA IF EXISTS recent CASCADE")  # restore_copy drops only public.
             database.restore_copy(dump)
             cluster.start_node("a")
             assert cluster.query_database("a", QUERY) == expected_rows
@@ -156,15 +173,17 @@ def test_restore_creates_the_schema_of_a_new_partition(start_member):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log lacks a partition's own definitions")
-def test_restore_creates_the_indexes_and_constraints_of_a_new_partition(start_member):
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_restore_creates_the_indexes_and_constraints_of_a_new_partition(start_member, is_stopped):
     cluster, check_restore = start_member()
+    if is_stopped:
+        cluster.stop_node("a")
     with cluster.connect_database("a") as direct:
-        direct.execute(
-            "CREATE TABLE trip_4 PARTITION OF trip (CONSTRAINT valid_fare CHECK (fare >= 0)) "
-            "FOR VALUES FROM (40) TO (50); CREATE UNIQUE INDEX unique_fare ON trip_4 (fare)"
-        )
-    cluster.commit_transaction("a", "INSERT INTO trip VALUES (41, 0)")
+        direct.execute(ONLINE_DEFINITIONS + (OFFLINE_DEFINITIONS if is_stopped else ""))
+    if is_stopped:
+        cluster.start_node("a")
+    cluster.commit_when_available("a", "INSERT INTO trip VALUES (41, 0)")
+    expected_definitions = cluster.query_database("a", DEFINITIONS_QUERY)
     check_restore()
 
-    sql = "SELECT to_regclass('unique_fare')::text, count(*) FROM pg_constraint WHERE conname = 'valid_fare'"
-    assert cluster.query_database("a", sql) == [("unique_fare", 1)]
+    assert cluster.query_database("a", DEFINITIONS_QUERY) == expected_definitions
