@@ -3,12 +3,15 @@
 **Found by.** Independent tester (a model), recovery, by reading
 
 **Symptom.** A restore could not create a partition in a schema that is newer than the backup. A replayed partition also
-lacks its own indexes and constraints.
+lacked its own indexes and constraints.
 
-**Cause.** The log has only a partition's name, bound and rows.
+**Cause.** The log had only a partition's name, bound and rows.
 
-**Fix.** The replay creates a missing schema. The indexes and constraints are still open.
+**Fix.** The replay creates a missing schema. The log also has the indexes, constraints and `NOT NULL` columns that a new
+partition does not inherit. The replay adds the missing ones after the rows.
 
-**Cost.** None.
+**Cost.** One catalog query per new partition while writes wait, and the index builds during a restore; both are unmeasured.
+A restore stops and names the statement if it needs a function or table that the backup lacks.
 
-**Test.** The last two tests of `tests/operations/test_restored_partitions.py`; the second is an expected failure.
+**Test.** The last two tests of `tests/operations/test_restored_partitions.py`. The first version of the schema test passed
+without the fix, because its restore kept the schema.

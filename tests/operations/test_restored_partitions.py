@@ -172,7 +172,6 @@ def test_restore_creates_the_schema_of_a_new_partition(start_member):
     check_restore()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log lacks a partition's own definitions")
 @pytest.mark.parametrize("is_stopped", [False, True])
 def test_restore_creates_the_indexes_and_constraints_of_a_new_partition(start_member, is_stopped):
     cluster, check_restore = start_member()

@@ -11,6 +11,12 @@ from msgspec.structs import replace
 
 from dejima.database.postgresql import partition_layouts as layouts
 from dejima.database.postgresql.connection import Connection, Session
+from dejima.database.postgresql.partition_definitions import (
+    Definition,
+    build_statement,
+    list_missing_definitions,
+    read_definitions,
+)
 from dejima.database.postgresql.partition_layouts import Layout, Node, NodeKey
 from dejima.database.postgresql.table_images import insert_rows, read_table
 from dejima.database.postgresql.tables import StoredTable
@@ -43,6 +49,7 @@ class Addition(Struct, array_like=True):
     condition: str
     """Selects the rows of the root that belong in the partition."""
     partitioning_sql: str
+    definitions: list[Definition] = []
 
 
 class PartitionChanges(Struct, array_like=True):
@@ -95,7 +102,7 @@ def _describe_additions(session: Session, layout: Layout, logged: Layout) -> dic
         if node in new_nodes:
             [(condition, partitioning_sql)] = session.execute(_DEFINITION_SQL, {"oid": node.oid})
             condition = _HASHED_PARENT_PATTERN.sub(lambda match: f"{names[match[1]]}::regclass", condition)
-            additions[node] = Addition(key, condition, partitioning_sql)
+            additions[node] = Addition(key, condition, partitioning_sql, read_definitions(session, node.oid))
     return additions
 
 
@@ -124,6 +131,7 @@ def install_image(url: str, image: TableImage) -> None:
                 for description, chunks in decompress_parts(image):
                     editor.last_sql = f"COPY {description[0]} ({description[1]})"
                     insert_rows(session, description, chunks)
+                editor.add_definitions()
             except psycopg.Error as error:
                 if session.closed:
                     raise
@@ -141,6 +149,7 @@ class _LayoutEditor:
         self.last_sql = ""
         self._session = session
         self._expected_nodes = layout.index_nodes()
+        self._missing_definitions: list[tuple[str, Definition]] = []
         roots = (self._find_table(node) for node in layout.nodes if not node.path)
         self._root_oids = list(filter(None, roots))
         self._nodes = layouts.read_layout(session, self._root_oids).index_nodes()
@@ -158,8 +167,18 @@ class _LayoutEditor:
             pass
         for addition in changes.additions:
             self._run_statement(f"DELETE FROM {addition.key[0]} WHERE {addition.condition}")
+            table = self._nodes.get(addition.key, self._expected_nodes[addition.key]).sql_name
+            definitions = list_missing_definitions(self._session, table, addition.definitions)
+            self._missing_definitions += [(table, each) for each in definitions]
             if addition.key not in self._nodes:
                 self._add_partition(addition)
+
+    def add_definitions(self) -> None:
+        """Call this after inserting the rows, which may violate a constraint that is NOT VALID."""
+        self._session.execute("SET CONSTRAINTS ALL IMMEDIATE")  # A pending trigger event prevents DDL.
+        for table, each in sorted(self._missing_definitions, key=lambda pair: pair[1].kind == "foreign key"):
+            self.last_sql = build_statement(self._session, table, each)
+            self._session.execute(self.last_sql)
 
     def _remove_partition(self, removal: Removal) -> None:
         node, detached = self._nodes[removal.key], removal.detached
