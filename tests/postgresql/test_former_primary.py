@@ -1,0 +1,124 @@
+"""A former primary is writable again, and precedes the promoted server in the URL."""
+
+import subprocess
+
+import psycopg
+import pytest
+
+from dejima.tools import postgresql
+from tests.postgresql.test_server_selection import INSERT_NOTE, SELECT_WRITES, UPDATE_ITEM, servers  # noqa: F401
+from tests.support.alliances import create_note_alliance
+from tests.support.clusters import run_command, wait_until
+from tests.support.replicas import REPLICAS, create_replicated_alliance, find_primary, wait_until_in_sync
+
+XFAIL = pytest.mark.xfail(strict=True, reason="a start selects the first writable host")
+
+
+@pytest.fixture
+def promoted_servers(servers):  # noqa: F811
+    """Returns `servers`, and a function that copies the running one and then begins its next timeline."""
+    former, current, _ = servers
+
+    def fail_over(cluster):
+        cluster.stop_node("a")
+        former.copy_from(current)
+        current.stop()
+        (current.directory / "data/standby.signal").touch()
+        current.start()
+        current.query_rows("SELECT pg_promote()")
+        cluster.start_node("a")
+        cluster.commit_when_available("a", UPDATE_ITEM)
+        insert_note(cluster)
+        cluster.stop_node("a")
+
+    return *servers, fail_over
+
+
+def insert_note(cluster):
+    with psycopg.connect(cluster.manifest.peers["a"].sql_url) as connection:
+        connection.execute(INSERT_NOTE)
+
+
+@XFAIL
+def test_start_waits_for_the_promoted_server(promoted_servers, start_alliance):
+    former, current, url, fail_over = promoted_servers
+    fail_over(cluster := start_alliance(create_note_alliance("ab", database=url, exempt_tables=["note"])))
+    current.stop()
+    former.start()
+
+    cluster.start_node("a", wait=False)
+
+    wait_until(lambda: "is a former primary" in str(cluster.read_log("a")), 20)
+    current.start()
+    assert cluster.query_rows(find_primary(cluster, ["a"]), SELECT_WRITES) == [(1, 1)]
+
+
+def test_start_accepts_a_former_primary_once_the_url_lacks_its_successor(promoted_servers, start_alliance):
+    former, current, url, fail_over = promoted_servers
+    fail_over(cluster := start_alliance(create_note_alliance("ab", database=url, exempt_tables=["note"])))
+    cluster.stop_all_nodes()
+    former.start()
+    file = cluster.directory / "peers/a/peer.toml"
+    file.write_text(file.read_text().replace(f":{current.port}/", f":{former.port}/"))
+
+    cluster.start_all_nodes()
+
+    assert cluster.query_rows("a", SELECT_WRITES) == [(1, 0)]
+
+
+def test_log_updates_a_former_primary_if_all_tables_are_managed(promoted_servers, start_alliance):
+    former, current, url, fail_over = promoted_servers
+    fail_over(cluster := start_alliance(create_note_alliance("ab", database=url)))
+    current.stop()
+    former.start()
+
+    cluster.start_node("a")
+
+    assert former.query_rows(SELECT_WRITES) == [(1, 1)]
+
+
+def test_dump_can_be_restored_into_the_former_primary(promoted_servers, start_alliance):
+    former, current, url, fail_over = promoted_servers
+    fail_over(cluster := start_alliance(create_note_alliance("ab", database=url, exempt_tables=["note"])))
+    dump = subprocess.check_output([postgresql.get_program_path("pg_dump"), "-Fc", current.url])
+    current.stop()
+    former.start()
+    command = [postgresql.get_program_path("pg_restore"), "--clean", f"--dbname={former.url}"]
+    subprocess.run(command, input=dump, check=True)
+
+    cluster.start_node("a")
+
+    assert cluster.query_rows("a", SELECT_WRITES) == [(1, 1)]
+
+
+@XFAIL
+def test_standby_takes_over_on_the_server_of_its_primary(servers, start_alliance):  # noqa: F811
+    former, current, url = servers
+    replicas = REPLICAS[:2]
+    cluster = start_alliance(
+        create_replicated_alliance(1, database=url, min_log_copies=1, exempt_tables=["note"])
+    )
+    wait_until_in_sync(cluster, replicas)
+    former.copy_from(current)
+    cluster.stop_node(replicas[1])
+    former.start()
+    cluster.start_node(replicas[1])
+    wait_until_in_sync(cluster, replicas)
+    wait_until(lambda: former.query_rows("SELECT 1 FROM pg_class WHERE relpersistence = 't'"))
+    insert_note(cluster)
+
+    cluster.kill_node("a")
+
+    assert cluster.query_rows(find_primary(cluster, replicas[1:]), SELECT_WRITES) == [(0, 1)]
+
+
+@XFAIL
+def test_uninstall_removes_the_peer_from_its_last_server(promoted_servers, start_alliance):
+    former, current, url, fail_over = promoted_servers
+    fail_over(cluster := start_alliance(create_note_alliance("ab", database=url)))
+    former.start()
+
+    assert run_command("peer", "uninstall", cluster.directory, "a").returncode == 0
+
+    assert current.query_rows("SELECT to_regnamespace('dejima_internal')") == [(None,)]
+    assert former.query_rows(SELECT_WRITES) == [(0, 0)]
