@@ -1,15 +1,23 @@
-# A starting peer selects a writable former primary
+# A starting peer selected a writable former primary
 
 **Found by.** A developer (a model), PostgreSQL servers, from reading.
 
-**Symptom.** A former primary is writable again, and precedes the current one in the URL. The peer starts on it, replays the managed
-rows, and stops before a transaction that had both kinds of rows. Acknowledged transactions with only unmanaged rows are missing
-without an error. The other server still has them.
+**Symptom.** A former primary was writable again, and preceded the current one in the URL. The peer started or took over on it.
+Acknowledged transactions with only unmanaged rows were missing without an error. `peer uninstall` also ran there.
 
-**Cause.** A start takes the first writable host. The log has neither the last server nor those transactions, so the former primary
-looks like a restored backup.
+**Cause.** A start took the first writable host. The log had neither the last server nor those transactions, so the former primary
+looked like a restored backup.
 
-**Fix.** Open; none was tried. A start could compare the timeline histories of all writable hosts, or refuse two of them. Either
-changes the failover from a hung server, which also restarts the peer.
+**Fix.** Each start logs its server's address, PostgreSQL timeline, system identifier and the oid of the commits table. The next one
+tries that address first. If it is down, a peer with unmanaged tables skips a server with the same identifier and oid on an earlier
+timeline. A restored dump has another oid, and a restore at the last address is always accepted.
 
-**Test.** `test_start_with_a_writable_former_primary_keeps_writes_or_is_refused` (`unmanaged` is an expected failure)
+Refusing two writable hosts would have stopped peers that work today, and would have missed a former primary that boots first.
+
+**Cost.** Two optional fields in the log header. With several addresses, a start or takeover opens one more connection, waits 3 s
+for a last server that hangs, and a start reads the last segment again. The time is unmeasured. A physical backup from before a
+failover cannot be told from the former primary: at another listed host, it needs the lost server removed from the URL.
+
+**Limits.** The first start after an upgrade has no record. A replica whose URL lacks the recorded address takes the first writable host.
+
+**Tests.** `tests/postgresql/test_former_primary.py`, `test_start_with_a_writable_former_primary_keeps_writes`

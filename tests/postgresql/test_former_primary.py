@@ -11,8 +11,6 @@ from tests.support.alliances import create_note_alliance
 from tests.support.clusters import run_command, wait_until
 from tests.support.replicas import REPLICAS, create_replicated_alliance, find_primary, wait_until_in_sync
 
-XFAIL = pytest.mark.xfail(strict=True, reason="a start selects the first writable host")
-
 
 @pytest.fixture
 def promoted_servers(servers):  # noqa: F811
@@ -39,7 +37,6 @@ def insert_note(cluster):
         connection.execute(INSERT_NOTE)
 
 
-@XFAIL
 def test_start_waits_for_the_promoted_server(promoted_servers, start_alliance):
     former, current, url, fail_over = promoted_servers
     fail_over(cluster := start_alliance(create_note_alliance("ab", database=url, exempt_tables=["note"])))
@@ -91,7 +88,6 @@ def test_dump_can_be_restored_into_the_former_primary(promoted_servers, start_al
     assert cluster.query_rows("a", SELECT_WRITES) == [(1, 1)]
 
 
-@XFAIL
 def test_standby_takes_over_on_the_server_of_its_primary(servers, start_alliance):  # noqa: F811
     former, current, url = servers
     replicas = REPLICAS[:2]
@@ -112,7 +108,6 @@ def test_standby_takes_over_on_the_server_of_its_primary(servers, start_alliance
     assert cluster.query_rows(find_primary(cluster, replicas[1:]), SELECT_WRITES) == [(0, 1)]
 
 
-@XFAIL
 def test_uninstall_removes_the_peer_from_its_last_server(promoted_servers, start_alliance):
     former, current, url, fail_over = promoted_servers
     fail_over(cluster := start_alliance(create_note_alliance("ab", database=url)))

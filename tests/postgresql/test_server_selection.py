@@ -11,7 +11,7 @@ import psycopg
 import pytest
 
 from dejima.database.postgresql.connection import Connection
-from dejima.errors import DatabaseUnavailableError, DejimaError
+from dejima.errors import DatabaseUnavailableError
 from dejima.tools import postgresql
 from dejima.tools.ports import allocate_ports
 from tests.database.members import Member
@@ -145,16 +145,10 @@ def test_peer_reports_and_leaves_a_hung_server(servers, start_alliance):
     [
         pytest.param([UPDATE_ITEM], id="managed"),
         pytest.param([UPDATE_ITEM, INSERT_NOTE], id="mixed"),
-        pytest.param(
-            [INSERT_NOTE],
-            id="unmanaged",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a start selects the first writable host"
-            ),
-        ),
+        pytest.param([INSERT_NOTE], id="unmanaged"),
     ],
 )
-def test_start_with_a_writable_former_primary_keeps_writes_or_is_refused(servers, start_alliance, statements):
+def test_start_with_a_writable_former_primary_keeps_writes(servers, start_alliance, statements):
     former, current, url = servers
     cluster = start_alliance(create_note_alliance("ab", database=url, exempt_tables=["note"]))
     former.copy_from(current)
@@ -165,13 +159,9 @@ def test_start_with_a_writable_former_primary_keeps_writes_or_is_refused(servers
     cluster.stop_node("a")
     former.start()
 
-    try:
-        cluster.start_node("a")
-    except DejimaError as error:
-        if "lacks the unmanaged rows" not in str(error):
-            raise
-    else:
-        assert cluster.query_rows("a", SELECT_WRITES) == expected_rows
+    cluster.start_node("a")
+
+    assert cluster.query_rows("a", SELECT_WRITES) == expected_rows
 
 
 def test_restore_commits_a_prepared_transaction_from_a_standby_archive(servers, start_alliance):

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from dejima.database.interface import CommitStore
 from dejima.database.metadata import INSTALLATION_ID, TIMELINES
+from dejima.database.postgresql.pinned_url import ServerIdentity
 
 MAX_TIMELINE_COUNT = 1024
 
@@ -25,6 +26,10 @@ class TimelineHistory(Struct, frozen=True, array_like=True):
     """The constraints and triggers of SQLite tables at that time. See `storage.table_definitions`."""
     definitions_version: int = 0
     """Increases with each change of `definitions`."""
+    server: ServerIdentity | None = None
+    """The PostgreSQL server on which the last timeline began."""
+    server_lineage: str = ""
+    """Its physical copies have the same value, and a restored dump has another."""
 
     def find_timeline(self, position: int) -> int | None:
         """Return the id of the timeline that has `position`, or None if it is no longer known."""

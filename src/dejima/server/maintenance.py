@@ -185,7 +185,7 @@ def uninstall_peer(
             )
         with closing(storages[0].managed_database):
             cause = _apply_log(launch, storages[0], copies, discards_log)
-        _remove_objects(launch)
+        _remove_objects(launch.name, storages[0].database_url)
         path = get_sqlite_path(launch.database_url)
         definitions = read_definitions(path) if path else []
         origin_readers = [name for name, sql in definitions if ORIGIN_FUNCTION in (sql or "").lower()]
@@ -193,7 +193,7 @@ def uninstall_peer(
             return Uninstallation(cause, [], origin_readers)
         for standby in standbys if path else ():
             if read_definitions(_get_database_path(standby)):
-                _remove_objects(standby)
+                _remove_objects(standby.name, standby.database_url)
         kept_paths: list[Path] = []
         for replica, storage in zip(launches, storages, strict=True):
             replaced_paths = list_replaced_databases(_get_database_path(replica)) if path else []
@@ -280,14 +280,14 @@ def _create_unapplied_error(launch: PeerLaunch, cause: str) -> DejimaError:
     )
 
 
-def _remove_objects(launch: PeerLaunch) -> None:
-    if (path := get_sqlite_path(launch.database_url)) is None:
+def _remove_objects(name: str, database_url: str) -> None:
+    if (path := get_sqlite_path(database_url)) is None:
         from dejima.database.postgresql.installation import uninstall_objects
 
-        return uninstall_objects(launch.database_url)
+        return uninstall_objects(database_url)
     try:
         with closing(open_writer(str(path), durable=True)) as connection, connection:
-            install_guards(connection, [], launch.name)
+            install_guards(connection, [], name)
             for table in PROTOCOL_TABLES:
                 connection.execute(f"DROP TABLE IF EXISTS {table}")
     except apsw.Error as error:

@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar, cast
 
 from msgspec.structs import replace
 
@@ -17,10 +17,11 @@ from dejima.config.peer import NO_MIRROR
 from dejima.database.connect import get_sqlite_path, open_database
 from dejima.database.interface import Database, SupportsPreparedTransactions
 from dejima.database.managed import ManagedDatabase
+from dejima.database.postgresql.pinned_url import PinnedUrl
 from dejima.database.timelines import TimelineHistory, read_history, write_history
 from dejima.database.unlogged_tables import read_unlogged_tables, update_unlogged_tables
 from dejima.errors import ConfigurationError, DatabaseUnavailableError, LogGapError
-from dejima.protocol.records import LogHeader
+from dejima.protocol.records import LogHeader, Record
 from dejima.protocol.recovery import RecoveredState
 from dejima.protocol.upgrade import upgrade_peer_state
 from dejima.replication.mirror_link import MirrorReplicator
@@ -35,7 +36,7 @@ from dejima.storage.directory import LogDirectory
 from dejima.storage.files import lock_database_file
 from dejima.storage.follower import LogFollower
 from dejima.storage.interface import Expiry, Mirror, MirrorUnavailableError
-from dejima.storage.log import Log
+from dejima.storage.log import Log, decode_records
 from dejima.storage.merged_log import MergedLog, merge_copies
 from dejima.storage.mirror import RETAINED_SEGMENT_COUNT_WITHOUT_SNAPSHOT, DirectoryMirror, read_definitions
 from dejima.storage.recovery import Recovery, recover_database
@@ -45,10 +46,15 @@ from dejima.storage.replay import (
     list_altered_tables,
     list_live_transactions,
     list_replayed_tables,
+    read_current_records,
     read_logged_tables,
 )
 from dejima.storage.table_definitions import record_definitions
 from dejima.storage.unmanaged_tables import mark_outdated_tables
+
+if TYPE_CHECKING:
+    from dejima.database.postgresql.connection import Connection
+    from dejima.database.postgresql.database import PostgresqlDatabase
 
 RETRY_SECONDS = 0.2
 STANDBY_TIMEOUT_SECONDS = 5.0
@@ -79,6 +85,8 @@ class PeerStorage:
         self._log: Log | None = None
         self._table_versions: dict[str, bytes] = {}
         self.history = TimelineHistory()
+        self.database_url = launch.database_url
+        """A recovery restricts it to the PostgreSQL server that it selects."""
         self.open_listeners: list[Callable[[], None]] = []
         """Called before each change of the views. A migration begins by removing all views."""
         self.managed_database = ManagedDatabase(self._open_adapter, launch.alliance, launch.peer)
@@ -140,14 +148,21 @@ class PeerStorage:
             self.mirror.connect()
         follower, self._follower = self._follower, None
         self._ends_other_writers = primary is not None and self._database_path is None
+        self.database_url = self._launch.database_url
         if not self.managed_database.is_open:
             self.check_installation()
         standbys = primary.list_snapshot_sources() if primary else []
+
+        def open_selected_database() -> ManagedDatabase:
+            if self._database_path is None:
+                self._select_server(follower)
+            return self._open_database(standbys if self._manages_replayed_tables else [], accepts_gap)
+
         recovery = recover_database(
             self.local,
             self.mirror,
             self._database_path,
-            partial(self._open_database, standbys if self._manages_replayed_tables else [], accepts_gap),
+            open_selected_database,
             follower,
             standbys,
             lambda path: mark_outdated_tables(self._launch.peer, path, read_logged_tables(self.local)),
@@ -160,6 +175,31 @@ class PeerStorage:
         is_confirmed = recovery.was_mirror_current and isinstance(self.mirror, RemoteMirror)
         state.is_vouched_by_mirror = is_confirmed and state.identity.is_vouched
         return recovery
+
+    def _select_server(self, follower: LogFollower | None) -> None:
+        """The local log must have been reconciled with the mirror."""
+        from dejima.database.postgresql.server_selection import select_server
+
+        def read_last_history() -> TimelineHistory:
+            records = (
+                decode_records(follower.payloads, Record) if follower else read_current_records(self.local)
+            )
+            headers = (record for record in reversed(records) if isinstance(record, LogHeader))
+            header = next(headers, follower.state.header if follower else None)
+            return header.history if header else TimelineHistory()
+
+        url = self.database_url = select_server(
+            self._launch.database_url, read_last_history, self._launch.peer
+        )
+        database = self.managed_database
+        if isinstance(url, PinnedUrl) and not (
+            database.is_open and self._get_connection().server == url.server
+        ):
+            database.close()
+            self.check_installation()
+
+    def _get_connection(self) -> "Connection":
+        return cast("PostgresqlDatabase", self.managed_database.adapter).store.connection
 
     def _find_unlogged_tables(self, state: RecoveredState) -> None:
         """A standby or a restored backup may have guards on a table that was unmanaged at the log's end."""
@@ -237,6 +277,10 @@ class PeerStorage:
             if self._database_path is not None:
                 old_names = state.header.table_versions if state.header else ()
                 self.history = record_definitions(self.history, database, old_names, self._table_versions)
+            else:
+                from dejima.database.postgresql.server_selection import record_server
+
+                self.history = record_server(self.history, self._get_connection())
             create_header = partial(self.create_header, recovery.clock.read_time)
         if replicator is None:
             self._log = Log(self.local, self.mirror, create_header)
@@ -287,7 +331,7 @@ class PeerStorage:
     def _open_adapter(self, alliance: Alliance, config: PeerConfig) -> Database:
         for listener in self.open_listeners:
             listener()
-        url = self._launch.database_url
+        url = self.database_url
         if self._is_database_known:
             url = self.managed_database.pin_url(url)
         if self._ends_other_writers:
@@ -330,7 +374,7 @@ class PeerStorage:
             return bool(definitions) and "dejima_commits" not in dict(definitions)
         from dejima.database.postgresql.installation import is_installed
 
-        return not is_installed(self._launch.database_url)
+        return not is_installed(self.database_url)
 
 
 def _open_mirror(launch: PeerLaunch, identity: TlsIdentity) -> Mirror | None:

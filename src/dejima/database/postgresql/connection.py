@@ -10,7 +10,7 @@ from typing import Any
 import psycopg
 from msgspec import Struct
 from psycopg import pq
-from psycopg.conninfo import conninfo_to_dict
+from psycopg.conninfo import conninfo_attempts, conninfo_to_dict
 from psycopg.rows import namedtuple_row
 
 from dejima.changes import Row
@@ -43,6 +43,7 @@ _CONNECTION_DEFAULTS = {
     "keepalives_interval": 1,
     "tcp_user_timeout": 10_000,
 }
+_ADDRESS_KEYS = ("host", "hostaddr", "port")
 _SESSION_SETTINGS = {
     "array_nulls": "on",
     "bytea_output": "hex",
@@ -123,9 +124,23 @@ def _check_probe_timeout(elapsed_seconds: float) -> None:
         raise _NoReplyError(f"the server has not answered for {_PROBE_TIMEOUT_SECONDS:g} s")
 
 
+def list_addresses(url: str) -> list[ServerIdentity]:
+    """Return the resolved addresses of `url`, in the order in which a connection would try them."""
+    try:
+        attempts = waiting.run_in_thread(lambda: conninfo_attempts(conninfo_to_dict(url)))
+    except psycopg.OperationalError as error:
+        raise DatabaseUnavailableError(str(error)) from None
+    return [ServerIdentity(*(str(attempt.get(key, "")) for key in _ADDRESS_KEYS)) for attempt in attempts]
+
+
+def open_probe(url: str) -> "Connection":
+    """Return a connection whose round trips have a timeout."""
+    return Connection(url, on_wait=_check_probe_timeout)
+
+
 def probe_server(url: str) -> ServerIdentity:
     """Return the server that answers at `url`, or raise `StorageError`. It never waits indefinitely."""
-    with closing(Connection(url, on_wait=_check_probe_timeout)) as connection:
+    with closing(open_probe(url)) as connection:
         return connection.server
 
 
@@ -157,7 +172,8 @@ class Connection:
     ) -> None:
         parameters: dict[str, Any] = _CONNECTION_DEFAULTS | conninfo_to_dict(url, client_encoding="UTF8")
         if isinstance(url, PinnedUrl):
-            parameters.update(host=url.server.host, hostaddr=url.server.hostaddr, port=url.server.port)
+            address = zip(_ADDRESS_KEYS, url.server, strict=False)
+            parameters |= {key: value for key, value in address if value or key in parameters}
         options: dict[str, Any] = {
             "autocommit": True,
             "prepare_threshold": None,

@@ -12,6 +12,10 @@ class ServerIdentity(NamedTuple):
     timeline: str = ""
     """PostgreSQL's own, which tells a promoted replica from its source behind one proxy. Empty if unknown."""
 
+    def has_address(self, address: "ServerIdentity") -> bool:
+        """An empty field of `address` stands for a default, and matches any value."""
+        return all(value in ("", own_value) for value, own_value in zip(address, self, strict=True))
+
 
 class PinnedUrl(str):
     """`Connection` opens it only at `server`, and only if the peer's commits there reach `min_position`.
