@@ -1,0 +1,69 @@
+"""A restored PostgreSQL server holds a prepared transaction whose commit is in a gap of the log."""
+
+from contextlib import suppress
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from tests.postgresql.test_server_selection import INSERT_NOTE, UPDATE_ITEM, servers  # noqa: F401
+from tests.support.alliances import create_note_alliance
+from tests.support.clusters import run_command, wait_until
+
+XFAIL = pytest.mark.xfail(strict=True, reason="the commands accept a gap")
+PREPARED_QUERY = "SELECT gid FROM pg_prepared_xacts"
+
+
+@pytest.fixture
+def restore(servers, start_alliance):  # noqa: F811
+    """Returns the cluster, the restored server, and the contents of the removed segments by path."""
+    restored, source, url = servers
+    keys = {"database": url, "feed_retention_seconds": 1, "mirror": "none", "exempt_tables": ["note"]}
+    alliance = create_note_alliance("ab", **keys)
+    alliance.schemas["a"] += "CREATE TABLE label (name text PRIMARY KEY);"
+    cluster = start_alliance(alliance)
+    restored.copy_from(source)
+    with psycopg.connect(cluster.manifest.peers["a"].sql_url) as connection:
+        connection.execute("INSERT INTO label VALUES ('in the gap')")
+        connection.execute(INSERT_NOTE)
+        [(xid,)] = connection.execute("SELECT txid_current()").fetchall()
+    cluster.commit_when_available("a", UPDATE_ITEM)
+    directory = Path(cluster.manifest.nodes["a"].data_directory)
+
+    def is_archived():
+        with suppress(FileNotFoundError):
+            return not any(b"in the gap" in path.read_bytes() for path in directory.glob("log/*.log"))
+
+    wait_until(is_archived)
+    cluster.stop_node("a")
+    source.stop()
+    restored.recover_before_commit(source, xid)
+    segments = {path: path.read_bytes() for path in directory.glob("log/*.gz")}
+    for path in segments:
+        path.unlink()
+    return cluster, restored, segments
+
+
+@XFAIL
+def test_commands_keep_a_prepared_transaction_that_may_have_committed(restore):
+    cluster, server, segments = restore
+    [prepared_row] = server.query_rows(PREPARED_QUERY)
+
+    for verb in ("resynchronize", "uninstall"):
+        process = run_command("peer", verb, cluster.directory, "a")
+        assert server.query_rows(PREPARED_QUERY) == [prepared_row]
+        assert "--discard-log" in process.stderr
+
+    for path, content in segments.items():
+        path.write_bytes(content)
+    cluster.start_node("a")
+    assert server.query_rows("SELECT name, body FROM label, note") == [("in the gap", "unmanaged")]
+
+
+@pytest.mark.parametrize("verb", ["resynchronize", "uninstall"])
+def test_discarding_the_log_rolls_back_the_prepared_transaction(restore, verb):
+    cluster, server, _ = restore
+
+    assert run_command("peer", verb, cluster.directory, "a", "--discard-log").returncode == 0
+
+    assert server.query_rows(PREPARED_QUERY) == []
