@@ -13,5 +13,3 @@ reads the standbys' archives for the transactions and for the replayed tables.
 **Cost.** A start that finds an aborted prepared transaction reads the segments after the database's position once more.
 
 **Test.** `test_restore_commits_a_prepared_transaction_from_a_standby_archive`
-
-**Limit.** `peer resynchronize` and `peer uninstall` accept a gap, so they still roll such a transaction back.

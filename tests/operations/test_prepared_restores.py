@@ -10,7 +10,6 @@ from tests.postgresql.test_server_selection import INSERT_NOTE, UPDATE_ITEM, ser
 from tests.support.alliances import create_note_alliance
 from tests.support.clusters import run_command, wait_until
 
-XFAIL = pytest.mark.xfail(strict=True, reason="the commands accept a gap")
 PREPARED_QUERY = "SELECT gid FROM pg_prepared_xacts"
 
 
@@ -44,7 +43,6 @@ def restore(servers, start_alliance):  # noqa: F811
     return cluster, restored, segments
 
 
-@XFAIL
 def test_commands_keep_a_prepared_transaction_that_may_have_committed(restore):
     cluster, server, segments = restore
     [prepared_row] = server.query_rows(PREPARED_QUERY)

@@ -12,7 +12,7 @@ from msgspec import msgpack
 
 from dejima.config.launch import PeerLaunch
 from dejima.database.connect import get_sqlite_path
-from dejima.database.interface import Commit, CommitStore
+from dejima.database.interface import Commit, CommitStore, SupportsPreparedTransactions
 from dejima.database.metadata import MIGRATION_RECORDS
 from dejima.database.origin import ORIGIN_FUNCTION
 from dejima.database.sqlite.connection import open_writer
@@ -132,6 +132,7 @@ def _open_surviving_database(
     resources.callback(storage.managed_database.close)
     cause, is_complete, has_logged_commits = _OTHER_HISTORY_CAUSE, False, False
     kept_state = RecoveredState(key_digest_gaps=KeyDigestGaps(loss_time=time.time()))
+    storage.keeps_prepared = not discards_log
     try:
         state = storage.recover_database(accepts_gap=True).state
     except (LogGapError, CorruptLogError) as error:
@@ -153,6 +154,8 @@ def _open_surviving_database(
         raise _create_unapplied_error(launch, cause)
     database = storage.managed_database
     database = database if database.is_open else database.open_handle()
+    if isinstance(database.adapter, SupportsPreparedTransactions) and not discards_log:
+        storage.check_resolved(database.adapter.list_prepared())  # The next start would roll them back.
     position, applied_time = database.get_applied_position(), database.get_applied_time()
     return database, SurvivingState(position, applied_time, is_complete, has_logged_commits), kept_state
 
@@ -218,6 +221,7 @@ def _apply_log(launch: PeerLaunch, storage: PeerStorage, copies: list[LogCopy], 
         is_erased = intact_copies == copies and not any(map(read_current_records, copies))
         return "" if is_erased else "the database has none of the peer's tables"
     cause = ""
+    storage.keeps_prepared = not discards_log
     try:
         state = storage.recover_database(accepts_gap=True).state
         if not discards_log:

@@ -87,6 +87,8 @@ class PeerStorage:
         self.history = TimelineHistory()
         self.database_url = launch.database_url
         """A recovery restricts it to the PostgreSQL server that it selects."""
+        self.keeps_prepared = False
+        """If set, a recovery raises `DejimaError` instead of rolling back a prepared transaction."""
         self.open_listeners: list[Callable[[], None]] = []
         """Called before each change of the views. A migration begins by removing all views."""
         self.managed_database = ManagedDatabase(self._open_adapter, launch.alliance, launch.peer)
@@ -225,6 +227,8 @@ class PeerStorage:
                 transaction_ids := adapter.list_prepared()
             ):
                 transaction_ids.difference_update(list_live_transactions(copy, database.position))
+                if self.keeps_prepared:
+                    self.check_resolved(transaction_ids)
                 if transaction_ids and not accepts_gap:
                     check_continuity(copy, database.position)
                 if self._ends_other_writers and not transaction_ids <= self._unknown_prepared_ids:
@@ -235,6 +239,12 @@ class PeerStorage:
                 adapter.discard_prepared(transaction_ids)
             cleanup.pop_all()
         return database
+
+    def check_resolved(self, transaction_ids: set[str]) -> None:
+        """Raise `DejimaError` if the open PostgreSQL database holds one of `transaction_ids` as prepared."""
+        from dejima.database.postgresql.prepared import check_resolved
+
+        check_resolved(self._get_connection(), transaction_ids)
 
     def _manage_replayed_tables(self, database: ManagedDatabase, copy: MergedLog) -> None:
         """PostgreSQL applies commits only to managed tables, and the files may have released some since."""

@@ -6,7 +6,7 @@ position is known, so it inserts a marker, and the transaction that stores the p
 
 import logging
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from contextlib import contextmanager
 
 import psycopg
@@ -48,6 +48,18 @@ def check_nothing_is_prepared(connection: Connection) -> None:
     if identifiers := [identifier for _, identifier in connection.fetch_rows(_PREPARED_SQL)]:
         raise DejimaError(
             f"transactions {identifiers} are still prepared: run the peer until it has resolved them"
+        )
+
+
+def check_resolved(connection: Connection, transaction_ids: Container[str]) -> None:
+    """Raise `DejimaError` if a command would have to give up one of `transaction_ids`."""
+    identifiers = [
+        identifier for each, identifier in connection.fetch_rows(_PREPARED_SQL) if each in transaction_ids
+    ]
+    if identifiers:
+        raise DejimaError(
+            f"transactions {identifiers} are still prepared and may have committed: start the peer with its "
+            "complete log, or restore a later state of the server. To roll them back, pass --discard-log."
         )
 
 
