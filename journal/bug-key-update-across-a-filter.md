@@ -11,10 +11,8 @@ group saw an update.
 **Fix.** Such a key gets a reuse marker, which discloses no key outside the view. A member with private data rejects the write unless
 another of its views moves the rows, or `policy.key_update` is `replace`. A relay forwards the marker.
 
-**Open.** If no key is reused within a view, one group sees a deletion and the other an insertion. The default policy rejects the
-deletion. With `policy.delete = "remove"` the private columns are lost, as in a move between groups that keeps the key. Pairing the
-two needs a marker that spans groups without disclosing keys. That has not been attempted.
+A move in which no view reuses a key is [a separate bug](bug-key-update-between-views.md).
 
 **Cost.** Of 500 random key updates through filtered views, 6 that committed wrong private data are now rejected, and none that was correct.
 
-**Test.** `tests/database/test_key_shift_order.py`, with an expected failure for the open case.
+**Test.** `tests/database/test_key_shift_order.py`.

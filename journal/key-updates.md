@@ -17,6 +17,15 @@ A receiver checks markers as it checks changes: its own operations must yield th
 row, which is allowed only without private data, and it passes a marker on. That check uses the schema and not the rows,
 so it holds when a chunk boundary separates a marker from its changes.
 
+## A deletion and an insertion of one key
+
+A differential test against one SQLite database reported that the new row keeps the receiver's private values if one transaction
+deletes a key and inserts it again. It does so at 683fc72 too, and it breaks no promise. A putback translates the change of a view's
+rows, and the two states differ by an update. The manual says that no default destroys private data if another translation keeps
+it, and that a Datalog share runs such a pair as an `UPDATE`. Clients also write updates in this form: SQLite's `INSERT OR REPLACE`, or
+a reload of a table. Running a deletion at the receiver would destroy private columns and child rows there, and a rejection would
+refuse ordinary writes. The manual now states the rule, and `tests/database/test_key_shift_order.py` tests it.
+
 ## Cascading deletions
 
 Running all deletions last protects reparented rows, but breaks a putback whose deletion releases what its update

@@ -114,9 +114,13 @@ def test_relay_without_private_data_forwards_the_reuse_of_a_key(open_member):
     assert "private data" in trial.steps[0].refusal.message
 
 
-@pytest.mark.xfail(
-    strict=True, reason="no marker pairs the deletion in one group with the insertion in the other"
-)
+def test_deletion_and_insertion_of_one_key_are_an_update_that_keeps_private_data(open_member):
+    schema, share = SCHEMA + build_insertion([1]), define_projection("g.t", "id, y")
+    origin, receiver = open_member(schema, share, url=MEMORY_URL), open_member(schema, share)
+    assert submit_statements(origin, receiver, "DELETE FROM stop", INSERTION) is None
+    assert receiver.select_rows("SELECT id, x, y FROM stop") == [(1, 1001, 88)]
+
+
 def test_key_update_between_filtered_groups_keeps_private_data_or_is_rejected(open_member):
     shares = [
         define_projection(f"g{y}.t", "id, y", f"WHERE y = {y}", policy={"delete": "remove"}) for y in "01"

@@ -4,15 +4,16 @@ Such a change arrives as a deletion, an insertion and a marker. A derived putbac
 UPDATE. Any other putback deletes and inserts, which is permitted only if the rows have no private data.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from itertools import filterfalse
 from typing import TypeVar
 
 from dejima.changes import Row, RowChange, collect_marked_keys, create_key_update_marker, is_key_update_marker
 from dejima.database.amendments.cells import get_key_space
+from dejima.database.departures import find_arrivals, forward_departures
 from dejima.database.projections import ViewChanges
 from dejima.database.refusals import StepError
-from dejima.database.reuse_markers import is_reuse_marker
+from dejima.database.reuse_markers import get_old_key, is_reuse_marker, list_departures, map_marked_keys
 from dejima.database.shares import SharedView
 from dejima.rules.putbacks.form import PUTBACK_REJECTED
 from dejima.transactions import Status
@@ -31,7 +32,7 @@ def combine_key_updates(requests: list[Request], markers: Markers) -> list[Reque
     """Express each marked key update as one change, which has the old key and both rows."""
     combined = []
     for view, changes in requests:
-        new_keys = map_keys(view, markers.get(view, ()))
+        new_keys = map_marked_keys(markers.get(view, ()))
         if new_keys and view.putback.updates_keys and (_protects_rows(view) or not _has_cycle(view, markers)):
             changes = _combine_changes(view, changes, new_keys)
         combined.append((view, changes))
@@ -53,14 +54,15 @@ def plan_key_updates(
     it, unless the `applied` changes have. The others find it under its new key.
     """
     combined = combine_key_updates(requests, markers)
-    if not any(has_key_shift(changes, markers.get(view, ())) for view, changes in requests):
+    has_shift = any(has_key_shift(changes, markers.get(view, ())) for view, changes in requests)
+    if not (has_shift or _moves_departed_row(combined, markers)):
         return combined, []
     markers = {view: found for view, found in markers.items() if not all(map(is_reuse_marker, found))}
     first_requests: list[Request] = []
     planned = [
         (view, {_get_keys(view, each) for each in _combine_changes(view, changes, new_keys)})
         for view, changes in applied.items()
-        if (new_keys := map_keys(view, changes))
+        if (new_keys := map_marked_keys(changes))
     ]
     pairs = list(zip(requests, combined, strict=True))
     targets = set(map_moves(combined).values())
@@ -94,6 +96,16 @@ def plan_key_updates(
         request for (request, whole), first in zip(pairs, first_requests, strict=True) if first != whole
     ]
     return [request for request in first_requests if request[1]], later_requests
+
+
+def _moves_departed_row(requests: list[Request], markers: Markers) -> bool:
+    """Return whether the combined `requests` move a row that the key update takes out of another view."""
+    row_ids = {
+        (get_key_space(view), get_old_key(each))
+        for view in markers
+        for each in filter(is_reuse_marker, markers[view])
+    }
+    return bool(row_ids) and not row_ids.isdisjoint(map_moves(requests))
 
 
 def _has_other_key(view: SharedView, other: SharedView) -> bool:
@@ -150,16 +162,9 @@ def _get_keys(view: SharedView, change: RowChange) -> tuple[Row | None, Row | No
     return change[2] and change[1], change[3] and view.get_key(change[3])
 
 
-def map_keys(view: SharedView, changes: Iterable[RowChange]) -> dict[Row, Row]:
-    """Return the new key for each old key, according to the markers among `changes`."""
-    length = len(view.shared_table.key)
-    markers = filter(is_key_update_marker, changes)
-    return {each[1][:length]: each[1][length:] for each in markers if each[1] and not is_reuse_marker(each)}
-
-
 def list_rule_changes(view: SharedView, changes: list[RowChange], markers: Markers) -> list[RowChange]:
     """Return `changes` as `reject` rules see them: a key update is a deletion, an insertion and an update."""
-    if not (new_keys := map_keys(view, [*changes, *markers.get(view, ())])):
+    if not (new_keys := map_marked_keys([*changes, *markers.get(view, ())])):
         return changes
     # A putback that replaces rows changes nothing where the rows that leave and take a key are equal.
     omitted_keys = (new_keys.keys() & new_keys.values()) - {change[1] for change in changes}
@@ -180,7 +185,7 @@ def _has_cycle(view: SharedView, markers: Markers) -> bool:
     found = (
         each for other in markers if get_key_space(other) == get_key_space(view) for each in markers[other]
     )
-    new_keys = map_keys(view, found)
+    new_keys = map_marked_keys(found)
     return len(rank_moves(new_keys)) < len(new_keys)
 
 
@@ -197,8 +202,35 @@ def _combine_changes(view: SharedView, changes: list[RowChange], new_keys: dict[
     return moves + [change for change in others if change[2] != change[3]]
 
 
-def check_key_updates(requested: Markers, changes: ViewChanges, views: Iterable[SharedView]) -> None:
+def check_key_updates(
+    requests: list[Request], requested: Markers, changes: ViewChanges, views: Collection[SharedView]
+) -> None:
     """Refuse each key update that replaced a row with private data. Mark the other replacements."""
+    departures: Markers = {}
+    others: Markers = {}
+    for view, markers in requested.items():
+        found = dict.fromkeys(list_departures(markers, changes.get(view, ())))
+        others[view] = [each for each in markers if each not in found]
+        executed = set(filter(is_reuse_marker, changes.get(view, ())))
+        if missing := [each for each in found if each not in executed]:
+            departures[view] = missing
+    _check_replacements(others, changes, views)
+    input_views = dict(requests)
+    output_views = [view for view in changes if view not in input_views]
+    for view, markers in departures.items():
+        arrivals = find_arrivals(view, input_views, changes)
+        if arrivals and _protects_rows(view):
+            raise _build_private_data_error(view)
+        forward_departures(view, set(map(get_old_key, markers)), arrivals, output_views, changes)
+        changes.setdefault(view, []).extend(markers)
+
+
+def _build_private_data_error(view: SharedView) -> StepError:
+    message = f"{view.label}: this change of a key would separate rows from their private data"
+    return StepError(PUTBACK_REJECTED, message, 'policy.key_update = "replace" permits it')
+
+
+def _check_replacements(requested: Markers, changes: ViewChanges, views: Collection[SharedView]) -> None:
     executed = {view: set(filter(is_reuse_marker, changes.get(view, ()))) for view in requested}
     for view, markers in requested.items():
         own_markers = set(filter(is_key_update_marker, changes.get(view, ())))
@@ -208,8 +240,7 @@ def check_key_updates(requested: Markers, changes: ViewChanges, views: Iterable[
         if not missing:
             continue
         if _protects_rows(view):
-            message = f"{view.label}: this change of a key would separate rows from their private data"
-            raise StepError(PUTBACK_REJECTED, message, 'policy.key_update = "replace" permits it')
+            raise _build_private_data_error(view)
         # A row that takes the key of an equal row causes no change.
         length, changed_keys = len(view.shared_table.key), {each[1] for each in changes.get(view, ())}
         unchanged_keys = [each[1][:length] for each in missing if each[1][:length] not in changed_keys]
@@ -249,8 +280,9 @@ def has_split_key_update(changes: Sequence[RowChange]) -> bool:
     deleted = {(table, key) for table, key, before, after in changes if before and not after}
     inserted = {(table, key) for table, key, before, after in changes if after and not before}
     return not all(
-        (table, keys[: len(keys) // 2]) in deleted and (table, keys[len(keys) // 2 :]) in inserted
-        for table, keys, _, _ in markers
+        (each[0], get_old_key(each)) in deleted
+        and (is_reuse_marker(each) or (each[0], each[1][len(each[1]) // 2 :]) in inserted)
+        for each in markers
     )
 
 

@@ -194,7 +194,7 @@ class StepRunner:
                     sources, changes, operations
                 )
         if markers:
-            check_key_updates(markers, changes, self.views.values())
+            check_key_updates(requests, markers, changes, self.views.values())
         for view in self._constrained_views:
             self._check_rule_constraints(view, operations)
         effects: SideEffects = {}

@@ -27,10 +27,11 @@ from dejima.database.amendments.writes import Write, find_deferred_rows, find_di
 from dejima.database.deltas import ViewMaintainer
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import Step
-from dejima.database.key_updates import Markers, Request, combine_key_updates, has_key_shift, map_keys
+from dejima.database.key_updates import Markers, Request, combine_key_updates, has_key_shift
 from dejima.database.projections import ViewChanges
 from dejima.database.putbacks import build_before_image_error, build_mismatch_error, run_putbacks
 from dejima.database.refusals import StepError
+from dejima.database.reuse_markers import map_marked_keys
 from dejima.database.shares import SharedView
 from dejima.database.waiting import yield_if_due
 from dejima.rules.putbacks.triggers import Volatility
@@ -142,7 +143,7 @@ class RoundRunner:
 
     def _follow_key_updates(self) -> None:
         for view, markers in (*self.markers.items(), *self._sent_markers.items()):
-            for old_key, new_key in _interleave_events(map_keys(view, markers).items()):
+            for old_key, new_key in _interleave_events(map_marked_keys(markers).items()):
                 old_row, new_row = self.rows.get((view, old_key)), self.rows.get((view, new_key))
                 if old_row and new_row:
                     new_row.moved_from, old_row.is_replaced = old_row.before, True

@@ -10,6 +10,7 @@ from dejima.database.interface import Accepted, Refused, Step, Trial, TrialReque
 from dejima.database.jobs import CaptureStep, Job, ListFinalTables, RunLargeStep
 from dejima.database.key_updates import has_split_key_update
 from dejima.database.large_steps import BUCKET_COUNT, ConflictDetector, TrialMerger, unpack_step
+from dejima.database.reuse_markers import is_reuse_marker
 from dejima.protocol.apply.history import CommitHistory
 from dejima.protocol.attempts.lookahead import Lookahead
 from dejima.protocol.attempts.transfer import DeltaTransfer
@@ -42,6 +43,10 @@ class ChunkRun:
     refused: Refused | None = None
     is_divisible: bool = True
     """False once two chunks conflict or split a key update, or a refused one may need another's writes."""
+    tables: set[str] = field(default_factory=set)
+    """The shared tables of the incoming changes."""
+    has_departure: bool = False
+    """A key update takes a row out of one of `tables`, and possibly into another."""
     withheld_groups: set[str] = field(default_factory=set)
     """These groups get no further chunk before the whole step has run."""
     awaits_round: bool = False
@@ -86,6 +91,10 @@ class ChunkTrials:
             trial = yield from self.run_until_valid(owner, TrialRequest([step]), step)
         run.chunks.append(chunk := chunks[index])
         is_split = any(has_split_key_update(changes) for _, changes in step.incoming)
+        for _, changes in step.incoming:
+            run.tables.update(change[0] for change in changes)
+            run.has_departure |= any(map(is_reuse_marker, changes))
+        is_split |= run.has_departure and len(run.tables) > 1
         if is_split or not run.detector.add_locks(trial.locks):
             run.is_divisible = False
         elif isinstance(result := trial.steps[0], Refused):
