@@ -89,6 +89,7 @@ def test_read_only_block_sees_all_or_none_of_a_cascade(cluster, connect, is_read
         (False, ["BEGIN", "SAVEPOINT s", "RELEASE s", "SET TRANSACTION READ ONLY"]),
         (False, ["SELECT 1; BEGIN READ ONLY"]),
         (True, ["SELECT 1; BEGIN"]),
+        (True, ["BEGIN", "SELECT 1", "SET TRANSACTION READ ONLY"]),
         (True, [f"SET application_name = 'report'; {SECOND_QUERY}; BEGIN READ ONLY"]),
         (True, ["BEGIN; COMMIT; SELECT 1; BEGIN"]),
     ],

@@ -298,12 +298,17 @@ def test_uuid_has_one_spelling_in_parent_and_child(request, cluster, url, connec
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key's row is unknown before execution")
 @pytest.mark.parametrize("url", ["a"], indirect=True)
 @pytest.mark.parametrize("rows", ["(0 + 1, %s, 0), (2, '09:30', 0)", "(2, %s, 0), (2, '09:30'::time, 0)"])
-def test_upsert_finds_a_computed_or_repeated_time_key(connection, rows):
+def test_upsert_of_a_computed_or_repeated_time_key_is_refused(connection, rows):
     connection.execute("INSERT INTO slot VALUES (1, '09:30', 0)")
-    assert (
-        connection.execute(f"INSERT INTO slot VALUES {rows} ON CONFLICT DO NOTHING", [time(9, 30)]).rowcount
-        == 1
-    )
+    with pytest.raises(psycopg.NotSupportedError, match="'09:30' and '09:30:00'"):
+        connection.execute(f"INSERT INTO slot VALUES {rows} ON CONFLICT DO NOTHING", [time(9, 30)])
+    assert connection.execute("SELECT * FROM slot").rowcount == 1
+
+
+def test_upsert_finds_a_computed_key_with_one_spelling(connection):
+    connection.execute("INSERT INTO slot VALUES (1, '08:30', 0)")
+    sql = "INSERT INTO slot SELECT room, %s, 0 FROM slot WHERE true ON CONFLICT DO NOTHING"
+    assert [connection.execute(sql, [time(9, 30)]).rowcount for _ in range(2)] == [1, 0]
 
 
 @pytest.mark.parametrize("source", [f"('{KEY.hex}')", f"(CAST(upper('{KEY}') AS {{}})) RETURNING id"])

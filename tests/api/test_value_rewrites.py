@@ -1,5 +1,6 @@
 """Rewritten parameters and arithmetic keep their meaning. Peer a uses SQLite, and peer b PostgreSQL."""
 
+import asyncio
 import re
 from contextlib import closing, suppress
 from datetime import time
@@ -8,6 +9,7 @@ from urllib.parse import urlsplit
 from uuid import UUID, uuid4
 
 import apsw
+import asyncpg
 import psycopg
 import pytest
 
@@ -212,3 +214,63 @@ def test_computed_uuid_is_compared_by_value(connection):
     with connection.transaction(force_rollback=True):
         connection.execute(f"INSERT INTO badge VALUES (upper('{KEY}'))")
         assert connection.execute("DELETE FROM badge WHERE id = %s", [KEY]).rowcount == 1
+
+
+@pytest.mark.xfail(strict=True, reason="not fixed yet")
+@pytest.mark.parametrize(
+    "type_name", ["UUID", "date", '"Time"', "TIMESTAMP(3)", "TIMESTAMP WITH TIME ZONE", "JSONB"]
+)
+def test_cast_that_would_yield_a_number_is_refused(cluster, connection, type_name):
+    cast = f"CAST((SELECT at AS value) AS {type_name})"
+    for sql in (f"SELECT {cast} - 1 FROM ride", f"UPDATE ride SET at = {cast} WHERE id = 0"):
+        with pytest.raises(psycopg.NotSupportedError, match="yields a number"):
+            connection.execute(sql)
+        with create_client(cluster) as client, pytest.raises(InvalidError, match="yields a number"):
+            client.execute_statement(sql)
+
+
+def test_other_casts_and_aliases_are_accepted(connection):
+    sql = """SELECT CAST(NULL AS UUID), CAST(%s AS TEXT), CAST(id AS BOOLEAN), 'CAST(at AS DATE)',
+        CAST((SELECT date(at) AS date) AS TEXT) FROM ride WHERE id = 1"""
+    assert connection.execute(sql, ["a"]).fetchall() == [(None, "a", 1, "CAST(at AS DATE)", "2026-01-01")]
+
+
+@pytest.mark.xfail(strict=True, reason="not fixed yet")
+@pytest.mark.parametrize("divisor", ["'[8]' ->> 0", "(0 + 0) || 8", "8 COLLATE BINARY"])
+def test_numeric_cast_keeps_its_fraction_with_a_compound_divisor(connection, divisor):
+    sql = f"SELECT CAST(cents AS NUMERIC) / {divisor} FROM ride WHERE id = 1"
+    assert connection.execute(sql).fetchall() == [(12.5,)]
+
+
+@pytest.mark.xfail(strict=True, reason="not fixed yet")
+@pytest.mark.parametrize(
+    "expression", ["coalesce(car.id, device)", "CASE WHEN seats THEN car.id ELSE device END"]
+)
+def test_uuid_from_one_of_two_columns_is_compared_by_value(connection, expression):
+    sql = f"SELECT 1 FROM log LEFT JOIN car ON false WHERE {expression}"
+    assert connection.execute(f"{sql} = %s", [KEY]).rowcount == 1
+    assert connection.execute(f"{sql} <> %s", [KEY]).rowcount == 0
+
+
+@pytest.mark.xfail(strict=True, reason="not fixed yet")
+@pytest.mark.parametrize(
+    "template", ["SELECT {} FROM ride WHERE id = 1", "UPDATE ride SET cents = 100 WHERE id = 1 RETURNING {}"]
+)
+def test_columns_after_a_star_keep_their_types(cluster, connection, template):
+    sql = template.format("*, cents > 0, id + 0, id - 1, coalesce(id > 0, false)")
+
+    async def fetch_described_row():
+        other = await asyncpg.connect(cluster.manifest.peers["a"].sql_url)
+        try:
+            return await other.fetchrow(sql)
+        finally:
+            await other.close()
+
+    for row in (connection.execute(sql).fetchone(), asyncio.run(fetch_described_row())):
+        assert repr(tuple(row)[3:]) == "(True, 1, 0, True)"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a decimal quotient is a float")
+def test_decimal_quotient_keeps_more_than_53_bits(connection):
+    connection.execute("INSERT INTO car VALUES (%s, %s)", [KEY, 2**54 + 2])
+    assert connection.execute("SELECT sum(seats) / %s FROM car", [2]).fetchall() == [(2**53 + 1,)]
