@@ -295,7 +295,6 @@ def test_uuid_has_one_spelling_in_parent_and_child(request, cluster, url, connec
     assert connection.execute(sql).fetchall() == [(0,), (1,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key's row is unknown before execution")
 @pytest.mark.parametrize("url", ["a"], indirect=True)
 @pytest.mark.parametrize("rows", ["(0 + 1, %s, 0), (2, '09:30', 0)", "(2, %s, 0), (2, '09:30'::time, 0)"])
 def test_upsert_of_a_computed_or_repeated_time_key_is_refused(connection, rows):

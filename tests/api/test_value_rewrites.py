@@ -127,7 +127,6 @@ def test_cast_to_uuid_keeps_the_value(connection, expression):
     assert connection.execute(sql, [str(value)]).fetchall() == [(str(value),)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite's cast to UUID yields a number")
 def test_cast_of_a_column_to_uuid_keeps_the_value_or_is_refused(connection):
     with suppress(psycopg.NotSupportedError):
         connection.execute("INSERT INTO queue SELECT CAST(device AS UUID) FROM log")
@@ -207,16 +206,12 @@ def test_uuid_read_from_a_private_table_does_not_block_a_shared_key(connection):
     assert connection.execute("SELECT id FROM car").fetchall() == [(KEY,)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="uncommitted computed spellings are not tracked"
-)
 def test_computed_uuid_is_compared_by_value(connection):
     with connection.transaction(force_rollback=True):
         connection.execute(f"INSERT INTO badge VALUES (upper('{KEY}'))")
         assert connection.execute("DELETE FROM badge WHERE id = %s", [KEY]).rowcount == 1
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 @pytest.mark.parametrize(
     "type_name", ["UUID", "date", '"Time"', "TIMESTAMP(3)", "TIMESTAMP WITH TIME ZONE", "JSONB"]
 )
@@ -235,14 +230,12 @@ def test_other_casts_and_aliases_are_accepted(connection):
     assert connection.execute(sql, ["a"]).fetchall() == [(None, "a", 1, "CAST(at AS DATE)", "2026-01-01")]
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 @pytest.mark.parametrize("divisor", ["'[8]' ->> 0", "(0 + 0) || 8", "8 COLLATE BINARY"])
 def test_numeric_cast_keeps_its_fraction_with_a_compound_divisor(connection, divisor):
     sql = f"SELECT CAST(cents AS NUMERIC) / {divisor} FROM ride WHERE id = 1"
     assert connection.execute(sql).fetchall() == [(12.5,)]
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 @pytest.mark.parametrize(
     "expression", ["coalesce(car.id, device)", "CASE WHEN seats THEN car.id ELSE device END"]
 )
@@ -252,7 +245,6 @@ def test_uuid_from_one_of_two_columns_is_compared_by_value(connection, expressio
     assert connection.execute(f"{sql} <> %s", [KEY]).rowcount == 0
 
 
-@pytest.mark.xfail(strict=True, reason="not fixed yet")
 @pytest.mark.parametrize(
     "template", ["SELECT {} FROM ride WHERE id = 1", "UPDATE ride SET cents = 100 WHERE id = 1 RETURNING {}"]
 )

@@ -28,6 +28,7 @@ from dejima.database.refusals import (
 from dejima.database.sqlite import installation, triggers
 from dejima.database.sqlite.access import InspectedStatement, Inspector
 from dejima.database.sqlite.capture import Capture
+from dejima.database.sqlite.casts import check_casts
 from dejima.database.sqlite.client_state import ClientState
 from dejima.database.sqlite.connection import STATEMENT_ERRORS, translate_error
 from dejima.database.sqlite.foreign_keys import OrphanQueries, may_be_restricted
@@ -151,6 +152,7 @@ class SqliteBackend:
         return self._prepare_statement(sql, is_client_sql=False).read_tables
 
     def prepare_client_statement(self, sql: str) -> InspectedStatement:
+        check_casts(sql)
         return self._prepare_statement(sql, is_client_sql=True)
 
     def _prepare_statement(self, sql: str, *, is_client_sql: bool) -> InspectedStatement:

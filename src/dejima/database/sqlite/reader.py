@@ -16,6 +16,7 @@ from dejima.database.metadata import FEED_SCHEMAS
 from dejima.database.origin import ORIGIN_FUNCTION
 from dejima.database.refusals import MAX_RESULT_BYTES, StepError, collect_result_rows
 from dejima.database.sqlite.access import InspectedStatement, Inspector
+from dejima.database.sqlite.casts import check_casts
 from dejima.database.sqlite.client_state import ClientState
 from dejima.database.sqlite.connection import STATEMENT_ERRORS, open_connection, translate_error
 from dejima.database.sqlite.parameters import order_parameters
@@ -99,6 +100,7 @@ class SqliteReader:
         return True
 
     def _resolve_query(self, sql: str) -> tuple[InspectedStatement, dict[str, object]]:
+        check_casts(sql)
         text, literals = self._lift_literals(sql)
         try:
             statement = self._get_statement(text)

@@ -31,6 +31,7 @@ _NUMERIC_CAST_PATTERN = re.compile(r"\bas\s+(numeric|decimal)\b", re.IGNORECASE)
 _OPERATORS = (exp.Add, exp.Sub, exp.Mul, exp.Div, exp.Mod)
 _NUMBER_TYPES = ("smallint", "int", "integer", "bigint", "float", "decimal", "boolean")
 _OPERAND_SPANS = "operand_spans"
+_RIGHT_START = "right_operand_start"
 _FUNCTION_TYPES = FUNCTION_TYPES | {"unixepoch": "bigint"}
 """With `subsec`, its result is a float, whose division needs no rewrite either."""
 
@@ -60,6 +61,7 @@ def _rewrite_operators(sql: str, tables: tuple[Relation, ...], temporal_names: f
         for node in tree.find_all(*_OPERATORS):  # `translate_calls` copies nodes, with their `meta`.
             if not _is_in_conflict_target(node):  # That must equal the expression of its index.
                 node.meta[_OPERAND_SPANS] = spans.get(id(node.this)), spans.get(id(node.expression))
+                node.meta[_RIGHT_START] = _find_start(node.expression, spans)
         output_spans = _list_unnamed_outputs(tree, spans)
         translate_calls(tree, "sqlite")
         resolver, insertions = TypeResolver(tables, function_types=_FUNCTION_TYPES), list[tuple[int, str]]()
@@ -70,9 +72,10 @@ def _rewrite_operators(sql: str, tables: tuple[Relation, ...], temporal_names: f
                 if span and _may_be_temporal(operand, resolver, temporal_names):
                     insertions += (span[0], f" {OPERAND_FUNCTION}("), (span[1], ")")
             is_division = isinstance(node, exp.Div) and has_numeric_cast
-            if is_division and right_span and "decimal" in map(resolver.get_type, node.iter_expressions()):
+            right_start = node.meta.get(_RIGHT_START)
+            if is_division and right_start and "decimal" in map(resolver.get_type, node.iter_expressions()):
                 # SQLite's cast to NUMERIC keeps an integer, whose division truncates.
-                insertions.append((right_span[0], "1.0 / "))
+                insertions.append((right_start, "1.0 / "))
         text = spans.text
         insertions += [
             (end, f" AS {quote_name(text[start:end])}")
@@ -85,6 +88,13 @@ def _rewrite_operators(sql: str, tables: tuple[Relation, ...], temporal_names: f
             text = text[:offset] + inserted + text[offset:]
         return text if insertions else sql
     return sql
+
+
+def _find_start(operand: exp.Expr, spans: SourceSpans) -> int | None:
+    """The operators that SQLite evaluates before a division, such as `->>`, have no span of their own."""
+    while id(operand) not in spans and isinstance(operand, exp.Paren | exp.Binary):
+        operand = operand.this
+    return spans[id(operand)][0] if id(operand) in spans else None
 
 
 def _is_in_conflict_target(node: exp.Expr) -> bool:

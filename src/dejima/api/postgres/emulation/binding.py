@@ -39,6 +39,7 @@ _COLLATION = get_collation_name(ColumnType.TIMESTAMP)
 _MAX_EXPANDED_UUID_COUNT = 1000
 """Per statement. Each of them becomes eight parameters."""
 _FIRST_SPELLING_PATTERN = re.compile(rf":\w+{SPELLING_INFIX}0")
+_BRANCH_WORDS = {"case", "coalesce", "if", "ifnull", "iif", "union"}
 _MIDNIGHT_SUFFIX = "T00:00:00+00:00"
 
 
@@ -137,8 +138,8 @@ class ParameterBinder(Struct, frozen=True):
         # USING ignores the collation of a derived table, so the statement's own tables select its spelling.
         values = {value for _, use, value in items if use.is_derived_output}
         derived = resolver.find_derived_spellings(values, named_columns) if values else {}
-        # `use.columns` has only the first branch of a compound query.
-        branch_columns = named_columns if "union" in words else frozenset()
+        # `use.columns` has only the first branch of a compound query or a conditional expression.
+        branch_columns = named_columns if words & _BRANCH_WORDS else frozenset()
         bindings = {}
         for name, use, value in items:
             is_by_value = use.needs_collation and not (use.is_in_range and is_sorted)

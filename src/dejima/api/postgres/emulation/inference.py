@@ -146,7 +146,12 @@ def _infer_types(
         for term in statement.find_all(exp.Ordered):
             description.sort_types.add(None if term.this.is_int else resolver.get_type(term.this))
         outputs = _get_outputs(statement)
-        if len(outputs) == len(column_types):
+        has_star = any(output.is_star for output in outputs)
+        if has_star and len(types := resolver.list_result_types(statement)) == len(column_types):
+            column_types = [
+                declared or inferred for declared, inferred in zip(column_types, types, strict=True)
+            ]
+        elif len(outputs) == len(column_types):
             column_types = [
                 declared_type or resolver.get_type(output)
                 for declared_type, output in zip(column_types, outputs, strict=True)

@@ -8,7 +8,7 @@ import re
 from collections.abc import Collection, Iterator
 from contextlib import suppress
 from functools import cache, cached_property
-from itertools import chain
+from itertools import chain, pairwise
 from typing import TYPE_CHECKING, Any, cast
 
 from dejima.api.postgres.emulation.inference import describe_statement
@@ -25,6 +25,7 @@ from dejima.database.sqlite.spellings import (
     list_spellings,
     scan_column,
 )
+from dejima.sql.functions import split_names
 from dejima.sql.text import quote_name
 from dejima.sql.tokens import split_words
 from dejima.transactions import RefusalError, Statement, StatementResult, Status
@@ -38,6 +39,9 @@ SPELLING_INFIX = "_spelling_"
 """Is in the name of each parameter of a lookup's list of spellings."""
 _LITERAL_PATTERN = re.compile("'([-{}:.0-9a-fA-F]{5,38})'")
 _LITERAL_PARAMETER = "dejima_literal"
+_TEXT_WORDS = split_names("| concat concat_ws format hex lower printf replace substr substring trim upper")
+"""The operator and the functions that can give a UUID another spelling."""
+_UPSERT_PHRASES = {("on", "conflict"), ("ignore", "into"), ("replace", "into")}
 _COLLATIONS = {"time": TIME_COLLATION, "uuid": UUID_COLLATION} | dict.fromkeys(
     ("timestamp", "timestamptz"), get_collation_name(ColumnType.TIMESTAMP)
 )
@@ -81,12 +85,17 @@ class UncommittedSpellings:
                     self.returned_texts.setdefault(canonical_text, set()).add((text, sql))
 
 
+def _is_upsert(sql: str) -> bool:
+    return not _UPSERT_PHRASES.isdisjoint(pairwise(split_words(sql, "sqlite")))
+
+
 class SpellingResolver:
     """Serves one execution of one statement, on a reader's thread."""
 
     def __init__(self, reader: Reader, uncommitted: UncommittedSpellings) -> None:
         self._reader, self._uncommitted = cast("SqliteReader", reader), uncommitted
         self._describe_statement = cache(lambda sql: describe_statement(reader, sql))
+        self._is_upsert = cache(_is_upsert)
         self._get_noncanonical_columns = cache(self._find_noncanonical_columns)
 
     def list_columns(self, type_name: str, tables: Collection[str] | None = None) -> frozenset[ColumnName]:
@@ -109,13 +118,17 @@ class SpellingResolver:
         others = self._find_uncommitted_texts(value, self.list_columns("uuid"))
         others.update(text for text, _ in self._uncommitted.returned_texts.get(value, ()))
         others.update(*(each.get(value, ()) for each in noncanonical.values()))
-        if (
-            noncanonical
-            or others
-            or self._uncommitted.collect_words() & self._reader.catalog.unmanaged_tables
-        ):
+        if noncanonical or others or self._has_unknown_spellings:
             return list(dict.fromkeys([*list_spellings(value), *sorted(others)]))
         return []
+
+    @cached_property
+    def _has_unknown_spellings(self) -> bool:
+        """The uncommitted writes or their triggers may compute text, or copy it from an unmanaged table."""
+        words, catalog = self._uncommitted.collect_words(), self._reader.catalog
+        triggers = (each for name in words & catalog.tables.keys() for each in catalog.tables[name].triggers)
+        words = words.union(*(split_words(each.sql, "sqlite") for each in triggers))
+        return bool(words & _TEXT_WORDS or words & catalog.unmanaged_tables)
 
     @cached_property
     def _source_columns(self) -> frozenset[ColumnName]:
@@ -143,11 +156,35 @@ class SpellingResolver:
                 spellings = found[get_canonical_text(texts[name])]
                 if key.other_columns and spellings - {texts[name]}:
                     rows = list_inserted_rows(statement, name, catalog.tables[column[0]])
+                    if not key.is_referenced and any(key.other_columns.keys() - row.keys() for row in rows):
+                        self._check_upsert(statement, spellings | {texts[name]})
                     spellings = {each for each in spellings for row in rows if self._has_row(key, each, row)}
                     spellings = spellings & {texts[name]} or spellings
                 if spellings:
                     resolved[name] = self._get_only_spelling(spellings, type_name)
-        return texts | resolved
+        resolved = texts | resolved
+        if len(set(resolved.values())) > len(set(map(get_canonical_text, resolved.values()))):
+            self._check_repeated_keys(statement, resolved, column)
+        return resolved
+
+    def _check_repeated_keys(self, statement: Statement, texts: dict[str, str], column: ColumnName) -> None:
+        """Refuse an upsert whose parameters `texts` may give one key two spellings."""
+        catalog = self._reader.catalog
+        for key in (each for each in list_keys(catalog, *column) if not each.is_referenced):
+            first_texts: dict[tuple[str, ...], str] = {}
+            for name, text in texts.items():
+                for row in list_inserted_rows(statement, name, catalog.tables[column[0]]):
+                    values = (text, *(str(row.get(each)) for each in key.other_columns))
+                    first_text = first_texts.setdefault(tuple(map(get_canonical_text, values)), text)
+                    self._check_upsert(statement, {first_text, text})
+
+    def _check_upsert(self, statement: Statement, spellings: set[str]) -> None:
+        """Refuse `statement` if it is an upsert, and one of its keys may have several `spellings`."""
+        if len(spellings) > 1 and self._is_upsert(statement.sql):
+            raise self._build_error(
+                f"an upsert cannot match a key that is spelled {' and '.join(map(repr, sorted(spellings)))}: "
+                "use one spelling in the table and the statement, or send the parameter as text"
+            )
 
     def _has_row(self, key: Key, text: str, row: dict[str, Any]) -> bool:
         """Return whether `key` has a row with `text` and the other values of the inserted `row`.

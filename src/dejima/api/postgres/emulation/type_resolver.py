@@ -61,6 +61,7 @@ class StoredColumn(NamedTuple):
 DATETIME_RESULT = StoredColumn("", "")
 """Stands for the values of `datetime()` and CURRENT_TIMESTAMP."""
 
+_Output = exp.Expr | Reference | StoredColumn
 _Counterpart = exp.Expr | StoredColumn | str
 """A string is the name of a type."""
 
@@ -177,14 +178,30 @@ class TypeResolver:
         if isinstance(statement, exp.SetOperation):
             others = self.list_condition_indexes(statement.expression)
             return [index for index in self.list_condition_indexes(statement.this) if index in others]
-        values: list[exp.Expr | Reference] = []
-        if isinstance(statement, exp.Select):
-            values = [output.value for output in self._names.list_outputs(statement) or ()]
-        elif returning := statement.args.get("returning"):
-            values = returning.expressions
-        return [index for index, value in enumerate(values) if self._is_condition(value)]
+        return [
+            index for index, value in enumerate(self._list_results(statement)) if self._is_condition(value)
+        ]
 
-    def _is_condition(self, node: exp.Expr | Reference) -> bool:
+    def list_result_types(self, statement: exp.Expr) -> list[str | None]:
+        """Return the type of each result column. The list is empty if the columns are unknown."""
+        values = map(self._resolve_output, self._list_results(statement))
+        return [None if value is None else self._get_counterpart_type(value) for value in values]
+
+    def _list_results(self, statement: exp.Expr) -> list[_Output]:
+        """Return the result columns of a SELECT or of RETURNING, with each `*` expanded."""
+        if isinstance(statement, exp.Select):
+            return [output.value for output in self._names.list_outputs(statement) or ()]
+        values: list[_Output] = []
+        for output in returning.expressions if (returning := statement.args.get("returning")) else ():
+            if isinstance(output, exp.Star):
+                if not (table := self._tables.get(str(self._names.resolve_table(get_target(statement))))):
+                    return []
+                values += [StoredColumn(table.name, column.name) for column in table.columns]
+            else:
+                values.append(output)
+        return values
+
+    def _is_condition(self, node: _Output) -> bool:
         match value := self._resolve_output(node):
             case StoredColumn():
                 return self._get_counterpart_type(value) == "boolean"
@@ -325,7 +342,9 @@ class TypeResolver:
         outputs = (self._names.list_outputs(query) if isinstance(query, exp.Select) else None) or []
         return outputs[index].value if index < len(outputs) else None
 
-    def _resolve_output(self, value: exp.Expr | Reference) -> _Counterpart | None:
+    def _resolve_output(self, value: _Output) -> _Counterpart | None:
+        if isinstance(value, StoredColumn):
+            return value
         return self._resolve_reference(value) if isinstance(value, Reference) else self._resolve_value(value)
 
 
