@@ -11,7 +11,8 @@ $1` misses the row and `DELETE ... WHERE device <> $1` removes it.
 results, so the column counts as canonical.
 
 **Fix.** A comparison also allows for the spellings of the tables and views that the transaction's writes name, or of all
-tables if one of those has a trigger. Still open: a spelling that SQL computes, such as `upper(id)`, is unknown until it is
+tables if one of those has a trigger. After a write or a trigger with a text function or `||`, it allows for all
+usual spellings (`test_computed_uuid_is_compared_by_value`). Still open: `=` and IN miss a computed spelling in mixed case until it is
 returned or committed.
 
 **Cost.** Such a comparison locks eight keys per UUID, and only `=` and IN use an index.
