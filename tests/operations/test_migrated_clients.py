@@ -127,13 +127,17 @@ def test_migration_is_refused_with_files_that_manage_a_locked_table(start_allian
     assert cluster.query_rows("a", "SELECT name, body FROM login LEFT JOIN note ON true") == [("ann", None)]
 
 
-def run_migration_during_queries(start_alliance, run_query):
+IS_RECORDED_RUN = "to_regclass('pg_temp.dejima_internal') > 0"
+IS_SCAN = "current_setting('transaction_isolation') = 'repeatable read'"
+
+
+def run_migration_during_queries(start_alliance, run_query, sleep_condition=IS_RECORDED_RUN):
     alliance = create_note_alliance("ab")
     alliance.schemas["a"] += "CREATE TABLE zone (id INTEGER PRIMARY KEY);"
     cluster = start_alliance(alliance)
-    script = """ALTER TABLE note ADD title TEXT;
-    SELECT pg_sleep(1.2) WHERE to_regclass('pg_temp.dejima_internal') > 0;
-    ALTER TABLE zone ADD title TEXT"""  # Only the recorded run has that table, and is slow.
+    script = f"""ALTER TABLE note ADD title TEXT;
+    SELECT pg_sleep(1.2) WHERE {sleep_condition};
+    ALTER TABLE zone ADD title TEXT"""
     with ThreadPoolExecutor() as pool:
         migration = pool.submit(run_migration, cluster, script)
         while not migration.done():
@@ -223,6 +227,7 @@ def test_migration_copies_each_row_that_it_marks_despite_direct_writes(start_all
 
 @pytest.mark.xfail(raises=AssertionError, reason="the server aborts the migration, which waits last")
 @pytest.mark.parametrize("postgresql_peers", [("a",)], indirect=True)
-def test_migration_does_not_deadlock_with_direct_queries(start_alliance, postgresql_peers):
-    result = run_migration_during_queries(start_alliance, RunningCluster.query_database)
+@pytest.mark.parametrize("sleep_condition", [IS_RECORDED_RUN, IS_SCAN], ids=["recording", "scan"])
+def test_migration_does_not_deadlock_with_direct_queries(start_alliance, postgresql_peers, sleep_condition):
+    result = run_migration_during_queries(start_alliance, RunningCluster.query_database, sleep_condition)
     assert result.returncode == 0, result

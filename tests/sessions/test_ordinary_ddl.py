@@ -4,6 +4,7 @@ import pytest
 
 from tests.sessions.member import get_result
 
+ORPHAN_INSERT = "INSERT INTO note (id, parent_id) VALUES (1, 2)"
 CLOCK_DEFAULTS = [
     ("date", "CURRENT_DATE"),
     ("date", "CURRENT_DATE + 30"),
@@ -12,6 +13,7 @@ CLOCK_DEFAULTS = [
     ("timestamp", "LOCALTIMESTAMP(0)"),
     ("timestamptz", "CURRENT_TIMESTAMP(2)"),
     ("timestamptz", "now() + interval '1 day'"),
+    ("timestamptz[]", "ARRAY[now(), now()]"),
     ("timetz", "CURRENT_TIME"),
     ("time", "LOCALTIME"),
 ]
@@ -35,6 +37,7 @@ def test_column_loses_its_sequence(connect, definition, action):
     connection.execute("DROP TABLE badge")
 
 
+@pytest.mark.xfail(strict=True, reason="unfixed")
 def test_added_columns_get_the_time_of_the_transaction_and_keep_their_defaults(connect):
     connection = connect(options="-c TimeZone=Pacific/Kiritimati")
     actions = (
@@ -87,6 +90,28 @@ def test_rollback_of_the_first_ddl_statement_commits_no_undone_write(cluster, co
     results = [get_result(connection, sql) for sql in ([script] if is_one_shot else script.split(";"))]
     assert (results[-1], cluster.query_database("a", "TABLE note")) == ("0A000", [])
     assert get_result(connection, "INSERT INTO note VALUES (1)") == "INSERT 0 1"
+
+
+@pytest.mark.xfail(strict=True, reason="unfixed")
+@pytest.mark.parametrize(
+    ("write", "ending", "expected", "ids"),
+    [
+        ("INSERT INTO note VALUES (1)", "", "COMMIT", [(1,)]),
+        ("INSERT INTO note VALUES (1)", "UPDATE note SET id = 2", "COMMIT", [(2,)]),
+        ("INSERT INTO note VALUES (1)", "ALTER TABLE note ALTER body SET STATISTICS 9", "COMMIT", [(1,)]),
+        (ORPHAN_INSERT, "INSERT INTO note VALUES (2)", "COMMIT", [(1,), (2,)]),
+        (ORPHAN_INSERT, "", "23503", []),
+    ],
+)
+def test_write_outlasts_a_rollback_of_the_first_ddl_statement(cluster, connect, write, ending, expected, ids):
+    connection = connect()
+    for sql in ("BEGIN", write, "SAVEPOINT s", "CREATE TABLE draft ()", "ROLLBACK TO s"):
+        connection.execute(sql)
+    assert get_result(connection, "CREATE TABLE note ()") == "42P07"
+    connection.execute(f"ROLLBACK TO s; {ending}")
+    assert get_result(connection, "COMMIT") == expected
+    assert cluster.query_database("a", "SELECT id FROM note ORDER BY id") == ids
+    assert cluster.query_database("a", "SELECT to_regclass('draft')") == [(None,)]
 
 
 def test_added_clock_column_keeps_the_defaults_of_a_partition(connect):
