@@ -7,6 +7,8 @@
 **Cause.** The audit trusted the declared volatility.
 
 **Fix.** A statement that can reach such a function by its name is audited, except for the bundled modules that run no queries.
+An independent tester (a model) of the SQL port found that this list lacked `xml2`, so `xpath_string` locked whole tables. Only its
+`xpath_table` is audited now, at no cost (`test_update_with_a_pure_xml2_function_locks_only_its_row`).
 
 **Cost.** Such a statement, as with most PostGIS functions, takes the audit's round trips, and locks the tables that it scans as a whole.
 

@@ -225,9 +225,23 @@ def test_migration_copies_each_row_that_it_marks_despite_direct_writes(start_all
     cluster.assert_copies_equal()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the server aborts the migration, which waits last")
 @pytest.mark.parametrize("postgresql_peers", [("a",)], indirect=True)
 @pytest.mark.parametrize("sleep_condition", [IS_RECORDED_RUN, IS_SCAN], ids=["recording", "scan"])
-def test_migration_does_not_deadlock_with_direct_queries(start_alliance, postgresql_peers, sleep_condition):
-    result = run_migration_during_queries(start_alliance, RunningCluster.query_database, sleep_condition)
+def test_deadlock_with_direct_queries_refuses_no_migration(start_alliance, postgresql_peers, sleep_condition):
+    def repeat_aborted_query(*arguments):
+        try:
+            return RunningCluster.query_database(*arguments)
+        except (psycopg.errors.AdminShutdown, psycopg.errors.DeadlockDetected):
+            return repeat_aborted_query(*arguments)
+
+    result = run_migration_during_queries(start_alliance, repeat_aborted_query, sleep_condition)
+    assert result.returncode == 0, result
+
+
+@pytest.mark.xfail(
+    raises=psycopg.OperationalError, reason="the server may abort the query, as without a peer"
+)
+@pytest.mark.parametrize("postgresql_peers", [("a",)], indirect=True)
+def test_migration_does_not_deadlock_with_direct_queries(start_alliance, postgresql_peers):
+    result = run_migration_during_queries(start_alliance, RunningCluster.query_database)
     assert result.returncode == 0, result

@@ -301,9 +301,8 @@ def test_later_connections_define_the_shared_views_once_they_are_used(open_membe
     assert member.get_refusal("SELECT * FROM pool_cab") is None
 
 
-@pytest.mark.xfail(strict=True, reason="unfixed")
 def test_update_with_a_pure_xml2_function_locks_only_its_row(open_member):
-    member = open_member(f"""{CAB_SCHEMA} CREATE EXTENSION xml2;
+    member, _ = open_member(f"""{CAB_SCHEMA} CREATE EXTENSION xml2;
         CREATE TABLE page (id int PRIMARY KEY, title text); INSERT INTO page VALUES (1), (2)""")
     update = "UPDATE page SET title = xpath_string('<a>b</a>', '/a') WHERE id = {}"
     trials = [member.run_statements(update.format(key)) for key in (1, 2)]

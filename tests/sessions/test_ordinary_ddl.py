@@ -2,8 +2,9 @@
 
 import pytest
 
-from tests.sessions.member import get_result
+from tests.sessions.member import get_result, get_values
 
+ALTERATION = "SET CONSTRAINTS note_parent_id_fkey IMMEDIATE; ALTER TABLE note ALTER body SET STATISTICS 9"
 ORPHAN_INSERT = "INSERT INTO note (id, parent_id) VALUES (1, 2)"
 CLOCK_DEFAULTS = [
     ("date", "CURRENT_DATE"),
@@ -37,7 +38,6 @@ def test_column_loses_its_sequence(connect, definition, action):
     connection.execute("DROP TABLE badge")
 
 
-@pytest.mark.xfail(strict=True, reason="unfixed")
 def test_added_columns_get_the_time_of_the_transaction_and_keep_their_defaults(connect):
     connection = connect(options="-c TimeZone=Pacific/Kiritimati")
     actions = (
@@ -92,13 +92,12 @@ def test_rollback_of_the_first_ddl_statement_commits_no_undone_write(cluster, co
     assert get_result(connection, "INSERT INTO note VALUES (1)") == "INSERT 0 1"
 
 
-@pytest.mark.xfail(strict=True, reason="unfixed")
 @pytest.mark.parametrize(
     ("write", "ending", "expected", "ids"),
     [
         ("INSERT INTO note VALUES (1)", "", "COMMIT", [(1,)]),
         ("INSERT INTO note VALUES (1)", "UPDATE note SET id = 2", "COMMIT", [(2,)]),
-        ("INSERT INTO note VALUES (1)", "ALTER TABLE note ALTER body SET STATISTICS 9", "COMMIT", [(1,)]),
+        ("INSERT INTO note VALUES (1)", ALTERATION, "COMMIT", [(1,)]),
         (ORPHAN_INSERT, "INSERT INTO note VALUES (2)", "COMMIT", [(1,), (2,)]),
         (ORPHAN_INSERT, "", "23503", []),
     ],
@@ -112,6 +111,26 @@ def test_write_outlasts_a_rollback_of_the_first_ddl_statement(cluster, connect, 
     assert get_result(connection, "COMMIT") == expected
     assert cluster.query_database("a", "SELECT id FROM note ORDER BY id") == ids
     assert cluster.query_database("a", "SELECT to_regclass('draft')") == [(None,)]
+
+
+def test_rollback_of_all_ddl_commits_no_shared_row_at_one_member_only(cluster, connect):
+    script = "BEGIN; UPDATE item SET value = 5; SAVEPOINT s; CREATE TABLE draft (); ROLLBACK TO s; COMMIT"
+    assert (get_result(connect(), script), get_values(cluster)) == ("42000", (0, 0, 0))
+
+
+def test_deferred_trigger_fires_once_after_a_rollback_of_the_first_ddl_statement(connect):
+    connection = connect()
+    connection.execute("""CREATE TABLE booking (id int);
+        CREATE FUNCTION add_job() RETURNS trigger LANGUAGE plpgsql
+            AS 'BEGIN INSERT INTO job SELECT count(*), NEW.id FROM job; RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER add_job AFTER INSERT ON booking INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION add_job()""")
+    with connection.transaction():
+        connection.execute("INSERT INTO booking VALUES (7)")
+        with connection.transaction(force_rollback=True):
+            connection.execute("CREATE TABLE draft ()")
+    assert get_result(connection, "SELECT booking.id, job.id, worker FROM booking, job") == [(7, 0, 7)]
+    connection.execute("DROP TABLE booking")
 
 
 def test_added_clock_column_keeps_the_defaults_of_a_partition(connect):

@@ -52,9 +52,12 @@ CODE_VERSION_SQL = """SELECT count(*), sum(xmin::text::bigint) FROM (
     WHERE oid >= 16384 AND (SELECT relpersistence FROM pg_class WHERE oid = ev_class) <> 't') AS code"""
 _EXTENSIONS_WITHOUT_QUERIES = (
     "btree_gin,btree_gist,citext,cube,earthdistance,fuzzystrmatch,hstore,intarray,isn,ltree,moddatetime,"
-    "pg_trgm,pgcrypto,seg,unaccent,uuid-ossp"
+    "pg_trgm,pgcrypto,seg,unaccent,uuid-ossp,xml2"
 )
-"""Modules of PostgreSQL's own distribution whose compiled functions use only their arguments."""
+"""Modules of PostgreSQL's own distribution whose compiled functions use only their arguments.
+
+The exception is `xpath_table`.
+"""
 _CODE_SQL = f"""
 WITH function AS (
     SELECT p.*, lanname FROM pg_proc AS p JOIN pg_language AS l ON l.oid = prolang
@@ -67,7 +70,8 @@ WITH function AS (
                 OR (proargtypes::oid[] || prorettype) && '{{cstring,internal}}'::regtype[]::oid[]
                 OR lanname = 'internal' AND prosrc !~ '_to_xml|^ts_stat|^tsquery_rewrite_query'
                 OR p.oid IN (SELECT typsend FROM pg_type WHERE oid >= 16384)
-                OR lanname = 'c' AND extname = ANY ('{{{_EXTENSIONS_WITHOUT_QUERIES}}}'))))
+                OR lanname = 'c' AND prosrc <> 'xpath_table'
+                    AND extname = ANY ('{{{_EXTENSIONS_WITHOUT_QUERIES}}}'))))
 SELECT CASE WHEN lanname IN ('sql', 'plpgsql') THEN 'function' ELSE 'opaque' END, proname::text,
     concat_ws(';', coalesce(pg_get_function_sqlbody(oid), prosrc) || chr(10), array_to_string(proconfig, ';'),
         'DO ' || pg_get_expr(proargdefaults, 0))

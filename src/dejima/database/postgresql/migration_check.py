@@ -14,6 +14,7 @@ from dejima.database.migration_sources import build_source_marker
 from dejima.database.migration_steps import RecordedMigration, Recording
 from dejima.database.postgresql.connection import Connection, Session, build_call
 from dejima.database.postgresql.errors import ServerError, translate_error
+from dejima.database.postgresql.migration_locks import lock_altered_tables
 from dejima.database.postgresql.migration_recording import Recorder
 from dejima.database.postgresql.reservation import lock_tables, summarize_table
 from dejima.database.postgresql.scans import open_scan_transaction, prepare_trial_run
@@ -93,13 +94,18 @@ def check_current_rules(url: str, alliance: Alliance, config: PeerConfig) -> Non
         compile_shares(cast(Backend, _CompilingBackend(connection, schema)), alliance, config)
 
 
-def record_migration(
-    url: str, alliance: Alliance, config: PeerConfig, source_oids: Set[int] = frozenset()
-) -> RecordedMigration:
-    """Raise an error if the result violates a constraint or breaks a rule.
+def record_migration(url: str, alliance: Alliance, config: PeerConfig) -> RecordedMigration:
+    """Raise an error if the result violates a constraint or breaks a rule."""
+    try:
+        return _record_run(url, alliance, config, frozenset(), has_deadlocked=False)
+    except psycopg.errors.DeadlockDetected:
+        return _record_run(url, alliance, config, frozenset(), has_deadlocked=True)
 
-    `source_oids` are the `Recording.source_ids` of an earlier run. They are locked before this one.
-    """
+
+def _record_run(
+    url: str, alliance: Alliance, config: PeerConfig, source_oids: Set[int], *, has_deadlocked: bool
+) -> RecordedMigration:
+    """`source_oids` are the `Recording.source_ids` of an earlier run. They are locked before this one."""
     script = config.migration_sql or ""
     with closing(Connection(url)) as connection:
         with connection.open_session() as session:
@@ -110,6 +116,8 @@ def record_migration(
             )
             session.execute("SET LOCAL lock_timeout = 0")
             prepare_trial_run(session, script)
+            if has_deadlocked:
+                lock_altered_tables(session, script)
             old_layout = _RowLayout(session)
             recorder = Recorder(session, script)
             recorder.run_script()
@@ -121,7 +129,8 @@ def record_migration(
     roots = {relation.oid: relation.root for relation in schema.guarded_relations}
     logged_sql = recorder.build_script(roots.keys()) + source_marker
     if not recorder.recording.source_ids <= source_oids:
-        return record_migration(url, alliance, config, source_oids | recorder.recording.source_ids)
+        source_oids = source_oids | recorder.recording.source_ids
+        return _record_run(url, alliance, config, source_oids, has_deadlocked=has_deadlocked)
     changed_oids = set(map(roots.get, recorder.recording.list_changed_ids() | redefined_oids))
     adopted_oids = set(map(roots.get, recorder.recording.list_adopted_ids()))
     return RecordedMigration(

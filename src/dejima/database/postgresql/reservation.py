@@ -9,7 +9,7 @@ import psycopg
 from dejima.config.model import PeerConfig
 from dejima.database.migration_sources import check_sources
 from dejima.database.postgresql.connection import Connection, Session
-from dejima.database.postgresql.scans import build_execution, prepare_trial_run
+from dejima.database.postgresql.scans import execute_trial_run
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.errors import ConfigurationError, DejimaError
 
@@ -51,8 +51,7 @@ def reserve_tables(url: str, config: PeerConfig, table_oids: list[int], script: 
                 lock_tables(session, oids)
                 check_sources(script, partial(summarize_table, session))
                 session.execute("SAVEPOINT trial")
-                prepare_trial_run(session, script)
-                session.execute(build_execution(script))
+                execute_trial_run(session, script)
                 session.execute("ROLLBACK TO trial; RELEASE trial; SET LOCAL lock_timeout = 0")
         except psycopg.Error as error:
             raise DejimaError(f"the database refuses it\n  {error}") from None

@@ -5,8 +5,11 @@ from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from itertools import count
 
+import psycopg
+
 from dejima.changes import Row
 from dejima.database.postgresql.connection import Connection, Session, build_call
+from dejima.database.postgresql.migration_locks import lock_altered_tables
 from dejima.database.postgresql.queries import CREATE_VIEW_ANCHOR, OWN_SCHEMA, VIEW_ANCHOR
 from dejima.database.postgresql.triggers import REPLAY_SETTINGS
 from dejima.sql.text import quote_text
@@ -66,6 +69,17 @@ def prepare_trial_run(session: Session, script: str) -> None:
                 session.execute(sql)
 
 
+def execute_trial_run(session: Session, script: str) -> None:
+    """Run `script` after `prepare_trial_run`, and once more after a deadlock."""
+    prepare_trial_run(session, script)
+    try:
+        session.execute(f"SAVEPOINT script; {build_execution(script)}; RELEASE script")
+    except psycopg.errors.DeadlockDetected:
+        session.execute("ROLLBACK TO script; RELEASE script")
+        lock_altered_tables(session, script)
+        session.execute(build_execution(script))
+
+
 @contextmanager
 def open_scan_transaction(url: str, script: str = "") -> Iterator[Callable[[str], Iterator[Row]]]:
     """Yield a function that runs queries on a new connection. The first one fixes the snapshot.
@@ -85,6 +99,7 @@ def open_scan_transaction(url: str, script: str = "") -> Iterator[Callable[[str]
         with connection.open_session() as session:
             session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SET cursor_tuple_fraction = 1")
             if script:
-                prepare_trial_run(session, script)
-            session.execute(build_execution(script) if script else "SET TRANSACTION READ ONLY")
+                execute_trial_run(session, script)
+            else:
+                session.execute("SET TRANSACTION READ ONLY")
         yield stream_rows

@@ -219,8 +219,9 @@ class Migration:
                 "the peer cannot repeat the changes of an unmanaged table; commit them without managed tables"
             )
         await self._clear_capture_events()
+        triggers = self._backend.wrap_in_peer_role(recording.TRIGGERS_CALL) if self._first_statements else []
         write_counts = await self._channel.run_calls(
-            *recording.PREPARATION_CALLS, recording.UNRECORDED_WRITES_CALL, RUN_DEFERRED_WORK
+            *recording.PREPARATION_CALLS, *triggers, recording.UNRECORDED_WRITES_CALL, RUN_DEFERRED_WORK
         )
         await self._check_unrecorded_effects(write_counts, ())
         rows = await self._channel.run_calls(
@@ -241,7 +242,7 @@ class Migration:
 
     async def _clear_capture_events(self) -> None:
         """The server refuses to alter a table that has pending trigger events."""
-        if self._has_writes:
+        if self._has_writes or self._first_statements:  # ROLLBACK TO makes fired events pending again.
             backend = self._backend
             [[names]] = await self._channel.run_calls(backend.wrap_in_utf8(recording.CAPTURE_TRIGGERS_CALL))
             call = wire.build_call(CONFIRMATION_SQL.encode(), [backend.capture.confirmation_secret, names])

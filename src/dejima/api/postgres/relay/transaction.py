@@ -85,11 +85,9 @@ class Transaction:
         """The running command only releases something. Drivers discard the errors of such a command."""
         self._is_rolled_back = False
         """After `abort`, the backend has been left in an empty transaction."""
-        self._savepoints: list[tuple[str, int]] = []
-        """The name of each open savepoint, and the number of those that were created before it."""
+        self._savepoints: list[tuple[str, int, int]] = []
+        """The name of each open savepoint, and the numbers of savepoints and of operations before it."""
         self._savepoint_count = 0
-        self._first_usable_savepoint = 0
-        """A rollback to a lower number could not remove the first writes from the migration's script."""
         self._has_nested_modes = self._assumes_new_snapshots = False
         self._has_temporary_writes = self._drops_at_commit = False
         self._may_have_new_key = True
@@ -173,14 +171,14 @@ class Transaction:
         """Follow a successful SAVEPOINT, RELEASE or ROLLBACK TO. Drivers generate the names."""
         savepoints, name = self._savepoints, statement.savepoint_name[:MAX_NAME_BYTES]
         if statement.kind is Kind.SAVEPOINT:
-            savepoints.append((name, self._savepoint_count))
+            savepoints.append((name, self._savepoint_count, len(self._operations)))
             self._savepoint_count += 1
             return self.transcript.add_request(statement.keyword, b"")
         while savepoints and savepoints[-1][0] != name:
             savepoints.pop()
         if statement.kind is Kind.ROLLBACK_TO:
-            if savepoints and savepoints[-1][1] < self._first_usable_savepoint:
-                message = "after a write, ROLLBACK TO cannot undo the first DDL statement; use ROLLBACK"
+            if self.migration and savepoints and savepoints[-1][2] < len(self._operations):
+                message = "ROLLBACK TO cannot undo a write that precedes the first DDL; use ROLLBACK"
                 self.abort(
                     convert_refusal(build_unsupported_error(message).build_refusal(self._service.name))
                 )
@@ -357,8 +355,6 @@ class Transaction:
         return False
 
     async def _start_migration(self) -> Migration:
-        if self._operations:
-            self._first_usable_savepoint = self._savepoint_count
         self._needs_confirmation = self.may_write = True
         operations = await self.finish_capture(rolls_back=False)
         self.migration = Migration(self._channel, self._database, self._statements, self.locks, operations)

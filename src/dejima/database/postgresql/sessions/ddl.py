@@ -107,7 +107,7 @@ def replace_clock_defaults(sql: str, literal: str) -> str:
         index
         for start in range(1, len(tokens.items))
         if tokens[start] == "default" and tokens[start - 1] != "set"
-        for index in range(start + 1, tokens.find_token(start, ",", "check"))
+        for index in range(start + 1, _find_default_end(tokens, start))
         if tokens[index] in _CLOCK_TYPES
     }
     for index in sorted(indexes, reverse=True):
@@ -119,6 +119,15 @@ def replace_clock_defaults(sql: str, literal: str) -> str:
         value = f"({literal}::{_CLOCK_TYPES[tokens[index]]}{precision})"
         sql = sql[: tokens.items[start].start] + value + sql[tokens.items[end].end :]
     return sql
+
+
+def _find_default_end(tokens: Tokens, index: int) -> int:
+    bracket_depth = 0
+    while True:
+        index = tokens.find_token(index + 1, "[", "]", *(() if bracket_depth else (",", "check")))
+        if tokens[index] not in ("[", "]"):
+            return index
+        bracket_depth += 1 if tokens[index] == "[" else -1
 
 
 def _skip_modifiers(tokens: Tokens, index: int) -> int:
