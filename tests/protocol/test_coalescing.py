@@ -150,3 +150,23 @@ def test_participant_that_dies_after_the_proposal_causes_no_refusal():
 
     scenario.heal_and_check()
     assert [transaction.status for transaction in transactions] == [Status.COMMITTED] * 2
+
+
+@pytest.mark.xfail(strict=True, reason="the host is the center of the groups of all coalesced writes")
+def test_coalesced_write_does_not_move_the_queue_host_of_a_hot_row():
+    scenario = LayoutScenario("ab:0 bc:0 ad:1 de:1")
+    scenario.submit_transaction("a", UpdateItem(1))
+    scenario.wait_until_idle()
+    scenario.nodes["c"].pause()
+    for _ in range(6):
+        scenario.submit_transaction("a", UpdateItem(0))
+    scenario.run_for(2)
+    scenario.nodes["c"].resume()
+    scenario.run_for(3)
+
+    submit_updates(scenario)
+    scenario.wait_until_idle()
+    scenario.create_contention("ac")
+
+    assert {host for name in "abc" for _, host in scenario.nodes[name].get_status().hot_keys} == {"b"}
+    scenario.heal_and_check()
