@@ -152,7 +152,6 @@ def test_participant_that_dies_after_the_proposal_causes_no_refusal():
     assert [transaction.status for transaction in transactions] == [Status.COMMITTED] * 2
 
 
-@pytest.mark.xfail(strict=True, reason="the host is the center of the groups of all coalesced writes")
 def test_coalesced_write_does_not_move_the_queue_host_of_a_hot_row():
     scenario = LayoutScenario("ab:0 bc:0 ad:1 de:1")
     scenario.submit_transaction("a", UpdateItem(1))

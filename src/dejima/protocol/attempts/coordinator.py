@@ -40,6 +40,7 @@ from dejima.protocol.locks import LockTable
 from dejima.protocol.membership.labels import GroupsByLabel, get_group_name
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import (
+    COALESCED_BATCH,
     Batch,
     Blocking,
     Contended,
@@ -450,7 +451,8 @@ class Coordinator:
         self._consensus.decide_attempt(
             participation.attempt_id, header.incarnations, record, self._handle_decided
         )
-        if self._hot_keys.hosts:
+        # The groups of unrelated writes would move the center, for as long as the key stays hot.
+        if self._hot_keys.hosts and header.batch is not COALESCED_BATCH:
             groups = (self._groups[label] for vote in votes.values() for label in vote.checksums)
             if host := self._hot_keys.select_host(participation.held_locks, groups):
                 for peer in votes:
