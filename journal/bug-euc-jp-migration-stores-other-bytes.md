@@ -2,7 +2,7 @@
 
 **Found by.** An independent tester (a model), SQL values.
 
-**State.** Open (answers, narrow; C1, S2; fix c63b9dc is incomplete; no regression).
+**State.** Fixed (answers, narrow; C1, S2; fix c63b9dc is incomplete; no regression).
 
 **Symptom.** In an EUC_JP database, one transaction creates a table and inserts U+2116 as 0x8FA2F1. It commits, and the same
 parameter does not find the row.
@@ -10,4 +10,8 @@ parameter does not find the row.
 **Cause.** From reading: only `dejima_capture_row` checks the round trip through UTF-8. The recording of DDL and of its rows
 does not.
 
-**Test.** `tests/api/test_known_values.py::test_migration_keeps_or_refuses_euc_jp_text`
+**Fix.** Each recorded statement gets the same check, and the transaction fails with 22P05.
+
+**Cost.** One function call per recorded statement, with two conversions outside UTF8. Not measured.
+
+**Test.** `tests/postgresql/test_migration_encodings.py`

@@ -5,7 +5,6 @@ from contextlib import suppress
 import psycopg
 import pytest
 
-from dejima.tools import postgresql
 from tests.support.alliances import create_item_alliance
 
 POSTGRESQL_SCHEMA = """CREATE TABLE driver (id int PRIMARY KEY); INSERT INTO driver VALUES (1), (2);
@@ -59,17 +58,3 @@ def test_block_chained_to_a_failed_one_has_one_snapshot(cluster, connection):
             total += reader.execute("SELECT value FROM item WHERE id = 2").fetchone()[0]
             reader.execute("COMMIT")
             assert total == 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="recorded rows lack the encoding check")
-def test_migration_keeps_or_refuses_euc_jp_text(start_alliance, create_postgresql_database):
-    url, alliance = create_postgresql_database(), create_item_alliance("ab")
-    name = url.rpartition("/")[2]
-    postgresql.run_script(url, f"CREATE DATABASE {name}_euc TEMPLATE template0 ENCODING 'EUC_JP' LOCALE 'C'")
-    alliance.peers["b"].update(database=f"{url}_euc", managed_tables="all")
-    port_url = start_alliance(alliance).manifest.peers["b"].sql_url
-    with suppress(psycopg.errors.UntranslatableCharacter), psycopg.connect(port_url) as connection:
-        connection.execute("CREATE TABLE place (name text PRIMARY KEY)")
-        connection.execute("INSERT INTO place VALUES (%s)", ["\u2116"])
-        connection.commit()
-        assert connection.execute("SELECT 1 FROM place WHERE name = %s", ["\u2116"]).rowcount == 1

@@ -230,7 +230,7 @@ def _converts_text(session: Session) -> bool:
     return session.info.parameter_status("server_encoding") != "UTF8"
 
 
-def _build_lossy_text_test(text_sql: str) -> str:
+def build_lossy_text_test(text_sql: str) -> str:
     """Return a condition that holds, or raises, unless the server restores `text_sql` from UTF-8."""
     restored = f"pg_catalog.convert_from(pg_catalog.convert_to({text_sql}, 'UTF8'), 'UTF8')"
     return f'{restored} <> {text_sql} COLLATE "C"'
@@ -239,7 +239,7 @@ def _build_lossy_text_test(text_sql: str) -> str:
 def _check_encoding(session: Session, schema: MemberSchema) -> None:
     """Raise `DejimaError` for a row that could not be captured."""
     for table in schema.tables.values() if _converts_text(session) else ():
-        sql = f"SELECT 1 FROM {table.sql_name} AS t WHERE {_build_lossy_text_test('ROW(t.*)::text')} LIMIT 1"
+        sql = f"SELECT 1 FROM {table.sql_name} AS t WHERE {build_lossy_text_test('ROW(t.*)::text')} LIMIT 1"
         with suppress(psycopg.errors.CharacterNotInRepertoire, psycopg.errors.UntranslatableCharacter):
             if not session.execute(sql).fetchall():
                 continue
@@ -256,7 +256,7 @@ def _create_functions(session: Session, schema: MemberSchema, peer: str) -> None
     refuse = f"RAISE {message}, name USING ERRCODE = 'insufficient_privilege'"
     image_settings = " ".join(f"SET {name} FROM CURRENT" for name in _IMAGE_SETTINGS)
     utf8_settings = f"{image_settings} SET client_encoding = 'UTF8'"  # Other encodings lose characters.
-    encoding_check = f""" IF {_build_lossy_text_test("concat(first_image, second_image)")} THEN
+    encoding_check = f""" IF {build_lossy_text_test("concat(first_image, second_image)")} THEN
         RAISE 'a row of table % has text that changes in UTF-8', name USING ERRCODE = '22P05'; END IF;"""
     is_confirming = (
         "sha256(current_setting('dejima.secret', true)::bytea) "

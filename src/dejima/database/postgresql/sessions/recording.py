@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 from dejima.database.migration_steps import CONFLICT_CAUSE
 from dejima.database.postgresql.queries import OWN_SCHEMA
+from dejima.database.postgresql.triggers import build_lossy_text_test
 from dejima.sql import wire
 from dejima.sql.text import quote_text
 
@@ -51,6 +52,15 @@ BEGIN
     IF TG_OP <> 'DELETE' THEN INSERT INTO {NAME} VALUES (TG_RELID, NEW::text, 1); END IF;
     RETURN NULL;
 END $$"""
+_ENCODING_FUNCTION_SQL = f"""CREATE OR REPLACE FUNCTION {NAME}(text) RETURNS text LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF getdatabaseencoding() <> 'UTF8' AND {build_lossy_text_test("$1")} THEN
+        RAISE 'the migration has text that changes in UTF-8' USING ERRCODE = '22P05';
+    END IF;
+    RETURN $1;
+END $$"""
+"""It returns its argument, unless a replay of the script would store other bytes."""
 COPY_PREFIX = "DO $dejima_rows_"
 """It starts a statement that replaces all rows of a table. Their digest completes the quote's tag."""
 _DIGEST_QUERY = """SELECT pg_catalog.encode(pg_catalog.sha256(pg_catalog.convert_to(
@@ -213,6 +223,7 @@ WHERE adrelid IN (TABLE tree) AND expression ~* 'now|current_(date|time)|localti
 PREPARATION_STATEMENTS = (
     _TABLE_SQL,
     _TRIGGER_FUNCTION_SQL,
+    _ENCODING_FUNCTION_SQL,
     _COPY_PROCEDURE_SQL,
     _FILL_FUNCTION_SQL,
     _FLUSH_PROCEDURE_SQL,
@@ -232,12 +243,13 @@ AND (relkind <> 'r' OR relhassubclass OR relhasrules
 )
 """Returns a row if a write to a listed table can change another table."""
 REMOVAL_STATEMENTS = (
-    f"DROP ROUTINE {NAME}(), {NAME}(boolean), {NAME}(regclass, boolean), {NAME}(regclass, int) CASCADE",
+    f"DROP ROUTINE {NAME}(), {NAME}(boolean), {NAME}(text), "
+    f"{NAME}(regclass, boolean), {NAME}(regclass, int) CASCADE",
     f"DROP TABLE {NAME} CASCADE",
 )
 REMOVAL_CALLS = [wire.build_call(sql.encode()) for sql in REMOVAL_STATEMENTS]
 TAKE_SQL = f"""WITH statements AS (DELETE FROM {NAME} RETURNING *)
-SELECT {ENCODED_TEXT.format("text")}, target, sequence_state FROM statements ORDER BY id"""
+SELECT {ENCODED_TEXT.format(f"{NAME}(text)")}, target, sequence_state FROM statements ORDER BY id"""
 """After a flush, it returns the encoded statements of the script."""
 CATALOG_WRITES_SQL = """SELECT sum(n_tup_ins + n_tup_upd + n_tup_del) FROM pg_catalog.pg_stat_xact_sys_tables
 WHERE relname !~ '^pg_(statistic$|statistic_ext_data|toast_)'"""
