@@ -42,6 +42,28 @@ def test_local_write_does_not_time_out_behind_shared_writes():
     ]
 
 
+@pytest.mark.xfail(strict=True, reason="the timeouts of one group lower the limit of all")
+def test_timeouts_at_a_slow_member_do_not_refuse_the_writes_of_another_group():
+    other_share = Share("h", "entry", "SELECT id, value FROM entry WHERE id < 0")
+    scenario = create_rule_scenario(
+        a=(SCHEMA, SHARE, other_share), b=(SCHEMA, SHARE), c=(SCHEMA, other_share)
+    )
+    assert run_write(scenario, INSERT.format(-1)).status is Status.COMMITTED
+    scenario.hold_messages(Vote, sender="b")
+    slow_writes, other_writes = [], []
+    for row_id in range(1, 201):
+        slow_writes.append(
+            scenario.submit_transaction("a", SqlAction(INSERT.format(row_id)), timeout_seconds=1)
+        )
+        if row_id % 50 == 0 and row_id > 50:
+            other_writes.append(scenario.submit_transaction("a", SqlAction(INSERT.format(-row_id))))
+        scenario.run_for(0.04)
+    scenario.run_for(2)
+
+    assert {write.replies[-1].outcome.error.code for write in slow_writes} == {"timeout", "queue_full"}
+    assert [write.status for write in other_writes] == [Status.COMMITTED] * 3
+
+
 def run_write(scenario, sql):
     transaction = scenario.submit_transaction("a", SqlAction(sql))
     scenario.wait_for_status(transaction)
