@@ -42,7 +42,6 @@ def test_local_write_does_not_time_out_behind_shared_writes():
     ]
 
 
-@pytest.mark.xfail(strict=True, reason="the timeouts of one group lower the limit of all")
 def test_timeouts_at_a_slow_member_do_not_refuse_the_writes_of_another_group():
     other_share = Share("h", "entry", "SELECT id, value FROM entry WHERE id < 0")
     scenario = create_rule_scenario(

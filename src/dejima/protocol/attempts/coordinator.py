@@ -155,7 +155,10 @@ class Coordinator:
         attempt = self.collecting[participation.header.number]
         if (reason := attempt.policy.check_trial(attempt, trial)) is not None:
             self.abort_attempt(attempt, reason)
-        return reason is None
+            return False
+        for index, transaction in participation.transactions.items():
+            transaction.changed_groups = tuple(trial.steps[index].changes)
+        return True
 
     def publish_attempt(self, participation: ParticipantState) -> None:
         """Give the attempt its final number, so that the numbers that others see count no private write."""

@@ -100,9 +100,10 @@ class Scheduler(BatchPolicy):
         attempt.may_yield = not (transaction.session or transaction.has_yielded)
 
     def check_trial(self, attempt: CoordinatorState, trial: Trial) -> AbortReason | None:
-        """Refuse a shared write beyond the admission limit, and queue one that needs a hot key."""
+        """Refuse a write to a busy group beyond the admission limit, and queue one that needs a hot key."""
         transaction, result = attempt.participation.transactions[0], trial.steps[0]
-        if (refusal := self._transactions.excess_writes.pop(transaction, None)) and result.changes:
+        refusal = self._transactions.excess_writes.pop(transaction, None)
+        if refusal and result.changes and self._transactions.has_open_write(result.changes.keys()):
             return Failed(refusal)
         if not self._hot_keys.hosts:
             return None

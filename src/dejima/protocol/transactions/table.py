@@ -1,7 +1,7 @@
 """Open writes at their origin: waiting clients, idempotency keys and final outcomes."""
 
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, KeysView, Mapping
 from dataclasses import InitVar, dataclass
 from functools import partial
 
@@ -205,6 +205,9 @@ class TransactionTable:
         else:
             self._refuse_if_shared(transaction, refusal)
         return transaction.outcome is not None
+
+    def has_open_write(self, groups: KeysView[str]) -> bool:
+        return any(not groups.isdisjoint(other.changed_groups) for other in self.open_transactions)
 
     def _count_admitted(self) -> int:
         return len(self.open_transactions) - len(self.excess_writes)

@@ -37,6 +37,8 @@ class Transaction:
     """Set once the outcome is certain, which is before it may be reported."""
     template: int | None = None
     is_likely_local: bool = False
+    changed_groups: tuple[str, ...] = ()
+    """This peer's groups that its last accepted trial has changed."""
 
     # Interactive transactions.
     captured: Captured | None = None
