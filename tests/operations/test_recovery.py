@@ -1,7 +1,10 @@
 """Backup, restore and resynchronization of a peer that has lost data."""
 
 import json
+import re
 import shutil
+import time
+from datetime import datetime
 from pathlib import Path
 
 import pytest
@@ -216,6 +219,51 @@ def test_resynchronization_keeps_or_saves_all_private_data(start_alliance, tmp_p
         "item": {"id": 3, "value": 0, "label": "of 3"},
         "payment": {"item_id": 3},
     }
+
+
+@pytest.mark.xfail(strict=True, reason="the peer does not know that the key history is incomplete")
+@pytest.mark.parametrize("postgresql_peers", [(), ("a",)], indirect=True)
+def test_backup_that_is_older_than_the_key_history_needs_match_keys(start_alliance, tmp_path):
+    alliance = create_note_alliance("ab", mirror="none")
+    alliance.document["settings"]["idempotency_retention_seconds"] = retention_seconds = 1
+    writes = [("b", "UPDATE item SET id = 21 WHERE id = 1")]
+    cluster = restore_labeled_items(start_alliance, tmp_path, writes, alliance)
+    time.sleep(retention_seconds)
+
+    for _ in range(2):
+        invoke_command("peer", "resynchronize", cluster.directory, "a")
+        with pytest.raises(DejimaError, match=r"no member remembers.*--match-keys"):
+            cluster.start_node("a")
+        cluster.stop_node("a")
+    invoke_command("peer", "resynchronize", cluster.directory, "a", "--match-keys")
+    cluster.start_node("a")
+
+    cluster.assert_copies_equal()
+
+
+@pytest.mark.xfail(strict=True, reason="each start adds its downtime to the time of the last commit")
+def test_time_of_the_last_commit_does_not_advance_while_the_peer_is_fenced(start_alliance, tmp_path):
+    cluster = start_alliance(create_note_alliance("ab", mirror="none"))
+    start_time = time.time()
+    cluster.commit_when_available("a", INCREMENT)
+    cluster.stop_node("a")
+    end_time = time.time()
+    parts = list_storage_parts(cluster, "a")
+    backups = {name: parts[name].save_copy(tmp_path / name) for name in ("database", "log")}
+    cluster.start_node("a")
+    cluster.commit_when_available("a", INCREMENT)
+    cluster.kill_node("a")
+    time.sleep(2)
+    for name, backup in backups.items():
+        parts[name].restore_copy(backup)
+    with pytest.raises(DejimaError, match="a is fenced"):
+        cluster.start_node("a")
+    cluster.stop_node("a")
+
+    output = invoke_command("peer", "resynchronize", cluster.directory, "a")
+
+    reported_time = datetime.fromisoformat(re.search(r"position \d+ \((.*?)\)", output)[1]).timestamp()
+    assert start_time - 1 <= reported_time <= end_time
 
 
 @pytest.mark.parametrize("postgresql_peers", [(), ("a",)], indirect=True)

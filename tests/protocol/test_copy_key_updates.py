@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from dejima.config.model import Retention
+from dejima.protocol.membership.plan import Files
 from dejima.transactions import Status
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 from tests.protocol.test_copy_cascades import COLUMN_NAMES, create_share
@@ -34,7 +35,7 @@ def run_after_backup(
             transaction = scenario.submit_transaction(origin, *map(SqlAction, text.split(";")))
             assert scenario.wait_for_status(transaction) is Status.COMMITTED
 
-    commit_statements(earlier)
+    commit_statements(["UPDATE ride SET parent_id = 1 WHERE id = 1", *earlier])
     backup = scenario.nodes["b"].create_backup()
     commit_statements(statements)
     return scenario, backup
@@ -143,15 +144,34 @@ def test_no_row_changes_if_the_source_cannot_send_all_key_updates(monkeypatch, l
     assert scenario.select_rows("b", "SELECT count(note), max(id) FROM ride") == [(2100, 2100)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no member remembers the key update")
-def test_row_keeps_its_private_data_after_an_expired_key_update():
-    scenario, backup = run_after_backup([change_key(1, 7)])
+def expire_key_history(scenario):
     storage = scenario.nodes["a"].database.storage
-    storage.adapter.expire_rows(
-        1e12, Retention.from_files(storage.files.alliance.settings, storage.files.config)
-    )
+    retention = Retention.from_files(storage.files.alliance.settings, storage.files.config)
+    for node in scenario.nodes.values():
+        node.clock_offset += retention.result_seconds + 60
+    storage.adapter.expire_rows(scenario.nodes["a"].now, retention)
 
-    assert resynchronize_peer(scenario, backup) == [SECOND, (7, "of 1", 1)]
+
+@pytest.mark.xfail(strict=True, reason="the peer does not know that the key history is incomplete")
+@pytest.mark.parametrize("statements", [[change_key(1, 7)], [change_key(1, 7), insert_ride(1)]])
+def test_no_row_changes_after_an_expired_key_update_until_the_operator_accepts(statements):
+    scenario, backup = run_after_backup(statements)
+    expire_key_history(scenario)
+
+    assert "--match-keys" in resynchronize_peer(scenario, backup)
+    assert scenario.select_rows("b", RIDES_SQL) == [(1, "of 1", 1), SECOND]
+    assert resynchronize_peer(scenario, backup, matches_keys=True)[-2:] == [SECOND, (7, None, None)]
+
+
+@pytest.mark.parametrize(
+    ("earlier", "statements", "expected_rides"),
+    [([], [], [(1, "of 1", 1), SECOND]), (["DELETE FROM ride"], [insert_ride(7)], [(7, None, None)])],
+)
+def test_old_backup_with_an_equal_or_empty_table_needs_no_operator(earlier, statements, expected_rides):
+    scenario, backup = run_after_backup(statements, earlier=earlier)
+    expire_key_history(scenario)
+
+    assert resynchronize_peer(scenario, backup) == expected_rides
 
 
 def test_row_stays_if_its_key_update_is_refused():
@@ -237,3 +257,61 @@ def test_second_resynchronization_repeats_no_deletion_of_the_first():
     rides = resynchronize_twice(["DELETE FROM ride WHERE id = 1"], [change_key(1, 7)])
 
     assert rides == [SECOND, (7, "new", None)]
+
+
+def create_join_scenario():
+    """All peers share zones, and b and c also share rides."""
+    schema = (
+        SCHEMA.format(row_count=2)
+        + "CREATE TABLE zone (id INTEGER PRIMARY KEY, parent_id INT, driver_id INT);"
+    )
+    zones = create_share("zones", "entry", "zone")
+    peers = {"a": (schema, zones), "b": (schema, zones, RIDES), "c": (schema, zones, RIDES)}
+    return create_rule_scenario(columns=COLUMN_NAMES, **peers)
+
+
+def commit_writes(scenario, *statements):
+    for sql in statements:
+        assert scenario.wait_for_status(scenario.submit_transaction("b", SqlAction(sql))) is Status.COMMITTED
+
+
+def set_ride_members(scenario, members):
+    for name in "abc":
+        alliance, config = scenario.nodes[name].database.storage.files
+        groups = alliance.groups | {"rides": replace(alliance.groups["rides"], members=tuple(members))}
+        shares = (config.shares[0], replace(RIDES, replace_rows=True))[: 1 + (name in members)]
+        files = Files(replace(alliance, groups=groups), replace(config, shares=shares))
+        scenario.nodes[name].install_files(files)
+    scenario.run_for(10.0)
+    assert scenario.nodes["a"].node.reconfiguration.records["rides"].definition.members == tuple(members)
+
+
+@pytest.mark.xfail(strict=True, reason="the peer does not know that the key history is incomplete")
+@pytest.mark.parametrize("members", ["abc", "ab"])
+def test_key_history_does_not_come_from_a_member_that_joined_after_the_backup(members):
+    scenario = create_join_scenario()
+    commit_writes(scenario, "UPDATE ride SET driver_id = 3")
+    backup = scenario.nodes["b"].create_backup()
+    commit_writes(scenario, change_key(1, 7))
+    set_ride_members(scenario, "abc")
+    set_ride_members(scenario, members)
+
+    result = resynchronize_peer(scenario, backup)
+
+    assert result == [SECOND, (7, "of 1", 1)] if "c" in members else "--match-keys" in result
+
+
+@pytest.mark.xfail(strict=True, reason="the peer has no entries from before its join")
+def test_resynchronization_repeats_no_deletion_that_preceded_the_peers_join():
+    scenario = create_join_scenario()
+    peer = scenario.nodes["a"]
+    commit_writes(scenario, "DELETE FROM ride WHERE id = 1", insert_ride(1))
+    set_ride_members(scenario, "abc")
+    backup = peer.create_backup()
+    commit_writes(scenario, change_key(1, 7))
+
+    peer.restore_database_and_log(backup)
+    peer.resynchronize()
+    scenario.wait_until(lambda: peer.has_state("ready"), timeout=60.0)
+
+    assert scenario.select_rows("a", RIDES_SQL) == [SECOND, (7, "of 1", 1)]
