@@ -23,6 +23,6 @@ database also lacks the entries from before its own join.
 its source scans its results once for each group. It can need the operator where it formerly converged. Throughput was not measured.
 
 **Limit.** The entries expire with idempotency results, because a key must meet the deadline of an erasure, and a neighbor has none from
-before its join. No member then knows the update, so the row's private data is only in the file, or stays with a reused key.
+before its join. No member then knows the update, so the peer [asks its operator](bug-incomplete-key-history.md).
 
 **Tests.** `tests/protocol/test_copy_key_updates.py`, `tests/operations/test_recovery.py`

@@ -7,9 +7,9 @@ from a newer backup, the row with key 7 had the private data of the row with key
 
 **Cause.** A copy stored no entry of the key history, so the newer backup seemed to lack that update.
 
-**Fix.** A resynchronization ends by committing an empty entry for each transaction that it lacked. Still open: the first
-history omits a deletion whose key is unused, so a second resynchronization can repeat it and lose a new row's private data.
+**Fix.** A resynchronization ends by committing an empty entry for each transaction that it lacked.
+An omitted deletion needed [a further fix](bug-second-resynchronization-repeats-deletion.md).
 
 **Cost.** One stored entry for each such transaction.
 
-**Test.** The last two tests of `tests/protocol/test_copy_key_updates.py`; the deletion is an expected failure.
+**Test.** `tests/protocol/test_copy_key_updates.py::test_second_resynchronization_repeats_no_key_update_of_the_first`

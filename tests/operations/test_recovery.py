@@ -221,7 +221,6 @@ def test_resynchronization_keeps_or_saves_all_private_data(start_alliance, tmp_p
     }
 
 
-@pytest.mark.xfail(strict=True, reason="the peer does not know that the key history is incomplete")
 @pytest.mark.parametrize("postgresql_peers", [(), ("a",)], indirect=True)
 def test_backup_that_is_older_than_the_key_history_needs_match_keys(start_alliance, tmp_path):
     alliance = create_note_alliance("ab", mirror="none")
@@ -241,7 +240,6 @@ def test_backup_that_is_older_than_the_key_history_needs_match_keys(start_allian
     cluster.assert_copies_equal()
 
 
-@pytest.mark.xfail(strict=True, reason="each start adds its downtime to the time of the last commit")
 def test_time_of_the_last_commit_does_not_advance_while_the_peer_is_fenced(start_alliance, tmp_path):
     cluster = start_alliance(create_note_alliance("ab", mirror="none"))
     start_time = time.time()

@@ -152,7 +152,6 @@ def expire_key_history(scenario):
     storage.adapter.expire_rows(scenario.nodes["a"].now, retention)
 
 
-@pytest.mark.xfail(strict=True, reason="the peer does not know that the key history is incomplete")
 @pytest.mark.parametrize("statements", [[change_key(1, 7)], [change_key(1, 7), insert_ride(1)]])
 def test_no_row_changes_after_an_expired_key_update_until_the_operator_accepts(statements):
     scenario, backup = run_after_backup(statements)
@@ -252,7 +251,6 @@ def test_second_resynchronization_repeats_no_key_update_of_the_first():
     assert rides == [(1, "new", None), SECOND, (7, None, None)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first key history omits the deletion")
 def test_second_resynchronization_repeats_no_deletion_of_the_first():
     rides = resynchronize_twice(["DELETE FROM ride WHERE id = 1"], [change_key(1, 7)])
 
@@ -286,7 +284,6 @@ def set_ride_members(scenario, members):
     assert scenario.nodes["a"].node.reconfiguration.records["rides"].definition.members == tuple(members)
 
 
-@pytest.mark.xfail(strict=True, reason="the peer does not know that the key history is incomplete")
 @pytest.mark.parametrize("members", ["abc", "ab"])
 def test_key_history_does_not_come_from_a_member_that_joined_after_the_backup(members):
     scenario = create_join_scenario()
@@ -301,7 +298,6 @@ def test_key_history_does_not_come_from_a_member_that_joined_after_the_backup(me
     assert result == [SECOND, (7, "of 1", 1)] if "c" in members else "--match-keys" in result
 
 
-@pytest.mark.xfail(strict=True, reason="the peer has no entries from before its join")
 def test_resynchronization_repeats_no_deletion_that_preceded_the_peers_join():
     scenario = create_join_scenario()
     peer = scenario.nodes["a"]

@@ -59,7 +59,8 @@ def resynchronize_peer(
     match_keys: Annotated[
         bool,
         typer.Option(
-            "--match-keys", help="Leave private data with its key, even if another row took that key."
+            "--match-keys",
+            help="Leave private data with its key, even if another row may have taken that key.",
         ),
     ] = False,
     discard_log: DiscardLog = False,

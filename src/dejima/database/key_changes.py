@@ -17,6 +17,8 @@ ENTRY_PREFIX = b"\xc1"
 MAX_KEY_COUNT = 50_000
 """Of the updates, and of the deletions, that a large transaction stores for one shared table."""
 MAX_HISTORY_BYTES = 8 << 20
+_RECENT_ITEM_COUNT = 256
+"""A history names this many last commits of a table, since another member's timestamps for them differ."""
 
 
 class KeyChanges(Struct, array_like=True):
@@ -45,6 +47,12 @@ class KeyHistory(Struct, array_like=True):
     """Each has the transaction id of its commit. Those that concern one key are in commit order."""
     reused_keys: dict[str, list[Row]] = {}
     """For each table, the keys that a row has left in `items`, and that a row has now."""
+    timestamps: dict[str, int] = {}
+    """Of the entries of `items`, by transaction id."""
+    start_time: float = 0.0
+    """When the source joined the group or lost its log. It has no earlier entries."""
+    read_time: float = 0.0
+    """The source's system time after its scan."""
 
 
 _decode_entry = msgpack.Decoder(tuple[int, str, list[KeyChanges]]).decode
@@ -88,6 +96,15 @@ def create_entry(timestamp: int, transaction_id: str, key_changes: list[KeyChang
     )
 
 
+def read_entry_timestamp(entry: bytes) -> int:
+    return _decode_entry(entry[len(ENTRY_PREFIX) :])[0]
+
+
+def format_baseline_id(group: str) -> str:
+    """Return the id of an entry. A copy included all commits of `group` up to its timestamp."""
+    return f"copy of {group}"
+
+
 def list_client_results(results: Iterable[tuple[str, bytes]]) -> list[tuple[str, bytes]]:
     return [each for each in results if not each[1].startswith(ENTRY_PREFIX)]
 
@@ -108,6 +125,8 @@ def read_key_history(group: str, key_indexes: dict[str, list[int]], snapshot: ob
         table_items = _reduce_history(table_items, keys.copy(), MAX_HISTORY_BYTES // len(key_indexes))
         history.items += table_items
         history.reused_keys[table] = sorted(keys & _collect_old_keys(table_items))
+    transaction_ids = dict(history.items)
+    history.timestamps = {each: timestamp for timestamp, each, _ in items if each in transaction_ids}
     yield history
 
 
@@ -127,5 +146,7 @@ def _reduce_history(history: _Items, reused_keys: set[Row], max_bytes: int) -> _
             if max_bytes < 0:
                 reduced.append((transaction_id, KeyChanges(changes.group, changes.table, is_complete=False)))
                 break
-            reduced.append((transaction_id, changes))
+        elif len(reduced) >= _RECENT_ITEM_COUNT:
+            continue
+        reduced.append((transaction_id, changes))
     return reduced[::-1]

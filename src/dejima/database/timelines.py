@@ -1,6 +1,7 @@
 """Which start of a peer made each of its commits. After a rollback, a position alone names other commits."""
 
 import secrets
+import time
 
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
@@ -26,6 +27,17 @@ class TimelineHistory(Struct, frozen=True, array_like=True):
     """The constraints and triggers of SQLite tables at that time. See `storage.table_definitions`."""
     definitions_version: int = 0
     """Increases with each change of `definitions`."""
+    earlier_clock_offset: float | None = None
+    """The `clock_offset` of the last commit before the last timeline."""
+    first_start_time: float = 0.0
+    """The system time of the first start. It dates a database that has no commit."""
+
+    def get_clock_offset(self, applied_position: int) -> float:
+        """Return what converts the time of the last commit, which has `applied_position`, to system time."""
+        if applied_position >= self.timelines[-1][0] or self.earlier_clock_offset is None:
+            return self.clock_offset
+        return self.earlier_clock_offset
+
     server: ServerIdentity | None = None
     """The PostgreSQL server on which the last timeline began."""
     server_lineage: str = ""
@@ -45,7 +57,12 @@ class TimelineHistory(Struct, frozen=True, array_like=True):
         """Return the history in which the commits after `position` have a new, random timeline."""
         timelines = [entry for entry in self.timelines if entry[0] <= position]
         timelines.append((position + 1, secrets.randbits(64)))
-        return replace(self, timelines=tuple(timelines[-MAX_TIMELINE_COUNT:]))
+        return replace(
+            self,
+            timelines=tuple(timelines[-MAX_TIMELINE_COUNT:]),
+            earlier_clock_offset=self.get_clock_offset(position),
+            first_start_time=self.first_start_time or time.time(),
+        )
 
 
 def read_history(database: CommitStore) -> TimelineHistory:

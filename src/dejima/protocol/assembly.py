@@ -257,6 +257,7 @@ class PeerAssembly:
             participant,
             coordinator,
             self._key_recovery,
+            self._digest_store.get_start_time,
         )
         self.reconfiguration.listeners.append(self._router.clear_routes)
         links.has_database_problem = lambda: (

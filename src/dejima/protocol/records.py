@@ -53,6 +53,8 @@ class Identity(_Record, tag=1):
     """The resynchronization may skip the idempotency keys that were digested with another secret."""
     matches_keys: bool = False
     """The resynchronization may leave a row's private data with a key that another row has taken."""
+    last_commit_time: float = 0.0
+    """The system time of the resynchronizing database's last commit or first start, or 0.0 if it is new."""
 
 
 class Prepared(_Record, tag=2):

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import apsw
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from dejima.config.launch import PeerLaunch
 from dejima.database.connect import get_sqlite_path
@@ -94,7 +95,10 @@ def prepare_resynchronization(
         if installed is None and Path(get_migration_file(launch.peer)).exists():
             check_no_new_migration(Files(launch.alliance, launch.peer), migration_digests)
         position, applied_time, is_complete, _ = surviving
-        storage.history = read_history(database).begin_timeline(position)
+        history = read_history(database)
+        clock_offset = history.get_clock_offset(position)
+        last_commit_time = applied_time and applied_time + clock_offset
+        storage.history = replace(history.begin_timeline(position), clock_offset=clock_offset)
         write_history(database, storage.history)
         next_position = max(position + MIN_POSITION_GAP, int(time.time() * MAX_COMMITS_PER_SECOND))
         database.apply_commits([], next_position, applied_time)
@@ -109,6 +113,7 @@ def prepare_resynchronization(
                 next_position,
                 may_lose_keys=may_lose_keys or is_complete,
                 matches_keys=matches_keys or is_complete,
+                last_commit_time=last_commit_time or history.first_start_time,
                 position_key=state.identity.position_key,
             ),
             *state.key_digests.values(),
@@ -119,7 +124,7 @@ def prepare_resynchronization(
             copy.erase_archive()
             copy.retain_segments([])
             copy.install_segment(first_sequence, [msgpack.encode([records])])
-        return surviving._replace(applied_time=applied_time and applied_time + storage.history.clock_offset)
+        return surviving._replace(applied_time=last_commit_time)
 
 
 def _open_surviving_database(

@@ -388,7 +388,11 @@ class PeerProcess(NodeProcess[Peer]):
         self._replay_records(self.log.read_records(self.log.checkpoint_index))
         self.log = SimulatedLog()
         self.log.append_checkpoint(
-            create_resynchronization_log(self.database.position, matches_keys=matches_keys)
+            create_resynchronization_log(
+                self.database.position,
+                matches_keys=matches_keys,
+                last_commit_time=self.database.get_applied_time(),
+            )
         )
         self.log.sync_writes(1)
         state = AppliedCommit(RESYNCHRONIZATION_ID, b"", 0, self.database.select_state())

@@ -66,6 +66,8 @@ class Execution(Struct, gc=False):
     """What a switch commits in place of operations."""
     completing_peers: tuple[str, ...] | None = None
     pending_receivers: tuple[str, ...] = ()
+    stored_results: tuple[tuple[str, bytes], ...] = ()
+    """What a switch adds to `Commit.results`."""
 
 
 class Failure(NamedTuple):

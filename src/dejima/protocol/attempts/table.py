@@ -362,7 +362,9 @@ def _build_commit(
     participation: ParticipantState, execution: Execution, shared_attempt_id: AttemptId | None
 ) -> tuple[Commit, dict[Transaction, Outcome]]:
     results, batch = execution.results, participation.header.batch
-    commit = Commit(format_attempt_id(participation.attempt_id), execution.operations, [])
+    commit = Commit(
+        format_attempt_id(participation.attempt_id), execution.operations, [*execution.stored_results]
+    )
     commit.chunks, commit.configuration = execution.chunks, execution.configuration
     commit.clock_offset_seconds = participation.header.clock_offset_seconds
     if batch is not None:

@@ -61,6 +61,7 @@ class Fencing:
         self.recent_commits = recovered.recent_commits
         self.may_lose_keys = recovered.identity.may_lose_keys
         self.matches_keys = recovered.identity.matches_keys
+        self.last_commit_time = recovered.identity.last_commit_time
         self.is_approved = False
         self.is_registered = False
         """The witnesses have approved this boot, and no resynchronization is in progress."""
@@ -113,6 +114,7 @@ class Fencing:
             position_key=self.position_key,
             revision_gaps=self._list_revision_gaps() if self.is_registered else self._earlier_gaps,
             matches_keys=self.matches_keys and self.is_resynchronizing,
+            last_commit_time=self.last_commit_time if self.is_resynchronizing else 0.0,
             may_lose_keys=self.may_lose_keys and self.is_resynchronizing,
         )
 

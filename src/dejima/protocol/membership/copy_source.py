@@ -51,6 +51,7 @@ class CopySource:
         order: TimestampOrder,
         attempts: AttemptTable,
         find_copy: Callable[[str, CopyRequest], TrackedCopy | None],
+        get_history_start_time: Callable[[str], float],
     ) -> None:
         """`find_copy` returns None unless the sender of the request may have those rows."""
         self._clock = clock
@@ -61,6 +62,7 @@ class CopySource:
         self._order = order
         self._attempts = attempts
         self._find_copy = find_copy
+        self._get_history_start_time = get_history_start_time
         self.sessions: dict[tuple[str, int], _Session] = {}
 
     def list_copies(self) -> list[TrackedCopy]:
@@ -122,7 +124,11 @@ class CopySource:
                     chunk.ranges[table] = KeyRanges(SUBRANGE_COUNT, frozenset(residues))
             if request.needs_key_history:
                 chunk.key_history = self._read_key_history(session, queue)
-                return None if chunk.key_history is None else chunk
+                if chunk.key_history is None:
+                    return None
+                chunk.key_history.start_time = self._get_history_start_time(request.group)
+                chunk.key_history.read_time = self._clock.wall_time
+                return chunk
             queue.add_ranges(self._scans, chunk.ranges)
             return chunk
         if session.rows is None and (keys := queue.take_keys()):

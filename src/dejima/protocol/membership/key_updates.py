@@ -1,12 +1,19 @@
 """Finds the rows of a restored database whose keys have changed, to keep their private data."""
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from dataclasses import dataclass, field
 
 from dejima.changes import Row, RowChange, create_key_update_marker, is_key_update_marker
 from dejima.database.interface import Step, TrialRequest
 from dejima.database.jobs import UNREADABLE_RESULT, LookUpResults, Procedure, ReadSharedRows, RunTrials
-from dejima.database.key_changes import KeyChanges, KeyHistory, format_entry_key
+from dejima.database.key_changes import (
+    KeyChanges,
+    KeyHistory,
+    create_entry,
+    format_baseline_id,
+    format_entry_key,
+    read_entry_timestamp,
+)
 from dejima.database.scans import TableKey
 from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT
 
@@ -45,30 +52,55 @@ class KeyUpdates:
         """By current key."""
         self.reserved_keys: set[TableKey] = set()
         """The old keys. No other change may touch their rows, even if the update is refused."""
-        self.ambiguity = ""
+        self.ambiguities: list[str] = []
         """Why a row could get the private data of another."""
-        self.missing_ids: list[str] = []
-        """The transactions of the key history for which the database has no entry."""
+        self.new_entries: list[tuple[str, bytes]] = []
+        """Once the database has these, no later resynchronization repeats a commit of the key history."""
         self.is_planned = False
         self.has_failed = False
 
-    def plan_updates(self, history: KeyHistory) -> Procedure[None]:
-        """Set `is_planned`, and also `has_failed` if the database cannot be read."""
-        entry_keys = [format_entry_key(transaction_id) for transaction_id, _ in history.items]
-        entries = (yield LookUpResults(entry_keys)) if entry_keys else []
-        self.has_failed = UNREADABLE_RESULT in entries
-        missing = [item for item, entry in zip(history.items, entries, strict=True) if entry is None]
-        self.missing_ids = list(dict(missing))
+    def plan_updates(self, history: KeyHistory, uncovered_tables: Container[str]) -> Procedure[None]:
+        """Set `is_planned`, and also `has_failed` if the database cannot be read.
+
+        `history` may lack changes of the database's rows in `uncovered_tables`.
+        """
+        missing = yield from self._list_missing_items(history)
         for table, reused_keys in history.reused_keys.items():
-            if table_changes := [each for _, each in missing if each.table == table]:
+            table_changes = [each for _, each in missing if each.table == table]
+            if table_changes or table in uncovered_tables:
                 # A marker without keys is refused only where a replacement would drop private data.
                 marker = create_key_update_marker(table, (), ())
                 [trial] = yield RunTrials(
                     [TrialRequest([Step([], incoming=[(self._view, [marker])], is_probe=True)])]
                 )
-                if trial.steps[0].refusal is not None:
-                    yield from self._plan_table(table, table_changes, set(reused_keys))
+                if trial.steps[0].refusal is None:
+                    continue
+                yield from self._plan_table(table, table_changes, set(reused_keys))
+                if table in uncovered_tables:
+                    self.ambiguities.append(
+                        f"{self._view}_{table} has changed, and no member remembers which keys were updated "
+                        "or deleted in all of that time"
+                    )
         self.is_planned = True
+
+    def _list_missing_items(self, history: KeyHistory) -> Procedure[list[tuple[str, KeyChanges]]]:
+        """Return the items of `history` whose commits the database lacks, and set `new_entries`."""
+        baseline_id = format_baseline_id(self._view)
+        entry_ids = [baseline_id, *(transaction_id for transaction_id, _ in history.items)]
+        baseline, *entries = yield LookUpResults(list(map(format_entry_key, entry_ids)))
+        self.has_failed = UNREADABLE_RESULT in (baseline, *entries)
+        if self.has_failed:
+            return []
+        baseline_timestamp = read_entry_timestamp(baseline) if baseline else 0
+        missing = [
+            item
+            for item, entry in zip(history.items, entries, strict=True)
+            if entry is None and history.timestamps[item[0]] > baseline_timestamp
+        ]
+        self.new_entries = [create_entry(0, transaction_id, []) for transaction_id in dict(missing)]
+        if missing:
+            self.new_entries.append(create_entry(max(history.timestamps.values()), baseline_id, []))
+        return missing
 
     def _plan_table(self, table: str, history: list[KeyChanges], reused_keys: set[Row]) -> Procedure[None]:
         lineages = _Lineages()
@@ -94,12 +126,12 @@ class KeyUpdates:
                 ambiguous_keys.append(key)
         if ambiguous_keys:
             listed_keys = ", ".join(str(list(key)) for key in ambiguous_keys[:_MAX_LISTED_KEY_COUNT])
-            self.ambiguity = (
+            self.ambiguities.append(
                 f"{len(ambiguous_keys)} rows of {self._view}_{table} now conflict with the keys of others, "
                 f"among them those that have key {listed_keys} here"
             )
         elif not all(changes.is_complete for changes in history):
-            self.ambiguity = (
+            self.ambiguities.append(
                 f"too many keys of {self._view}_{table} were updated or deleted to follow each row"
             )
         if not all(changes.is_complete for changes in history):

@@ -72,6 +72,7 @@ class Reconfiguration:
         participant: Participant,
         coordinator: Coordinator,
         key_recovery: KeyRecovery,
+        get_history_start_time: Callable[[str], float],
     ) -> None:
         self._roster = roster
         self._clock = clock
@@ -97,7 +98,9 @@ class Reconfiguration:
         )
         create_writer = partial(RowWriter, roster, jobs, history, locks, apply_queue, tracker)
         self._receivers = receivers = Receivers(clock, outbox, random, scans, create_writer)
-        self._source = CopySource(clock, outbox, jobs, scans, groups, order, attempts, self._find_copy)
+        self._source = CopySource(
+            clock, outbox, jobs, scans, groups, order, attempts, self._find_copy, get_history_start_time
+        )
         self._switches = switches = Switches(
             roster, clock, outbox, fencing, groups, locks, attempts, participant, coordinator, receivers
         )

@@ -7,11 +7,12 @@ cannot change, except by attempts that its neighbours already know, so a copy re
 from collections.abc import Callable
 from dataclasses import dataclass
 from enum import Enum, auto
+from functools import partial
 
 from msgspec.structs import replace
 
 from dejima.database.interface import Commit, Operations
-from dejima.database.key_changes import KeyHistory, create_entry
+from dejima.database.key_changes import KeyHistory
 from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
 from dejima.protocol.decision.consensus import Consensus
@@ -26,7 +27,7 @@ from dejima.protocol.membership.key_recovery import KeyRecovery
 from dejima.protocol.membership.key_updates import KeyUpdates
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.tracking import COPY_ID, TrackedCopy, Tracker
-from dejima.protocol.messages import CopyState, Stage
+from dejima.protocol.messages import CopyChunk, CopyState, Stage
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import Identity, PeerCheckpoint, Record
 
@@ -34,7 +35,12 @@ RESYNCHRONIZATION_ID = COPY_ID
 
 
 def create_resynchronization_log(
-    position: int, *, may_lose_keys: bool = False, matches_keys: bool = False, position_key: bytes = b""
+    position: int,
+    *,
+    may_lose_keys: bool = False,
+    matches_keys: bool = False,
+    position_key: bytes = b"",
+    last_commit_time: float = 0.0,
 ) -> list[Record]:
     """Return the records of a new log with which a peer resynchronizes a database at `position`.
 
@@ -47,6 +53,7 @@ def create_resynchronization_log(
             position_key=position_key,
             may_lose_keys=may_lose_keys,
             matches_keys=matches_keys,
+            last_commit_time=last_commit_time,
         ),
     ]
 
@@ -83,6 +90,8 @@ class Resynchronizer:
         self._remaining_groups: list[str] | None = None
         self._declining_members: set[str] = set()
         """Of the group that is being copied."""
+        self._late_members: set[tuple[str, str]] = set()
+        """Each (group, member) whose key history begins after the database's last commit."""
         self._difference_counts = [0]
         """Of each round."""
         self._refusal = ""
@@ -105,7 +114,7 @@ class Resynchronizer:
         if self._remaining_groups:
             self._copy_group(self._remaining_groups)
             return False
-        ambiguities = "; ".join(each.ambiguity for each in self._key_updates.values() if each.ambiguity)
+        ambiguities = "; ".join(each for plan in self._key_updates.values() for each in plan.ambiguities)
         if ambiguities and not fencing.matches_keys:
             fencing.fence_peer(
                 f"resynchronization refused: since the backup, {ambiguities}. Private data could go "
@@ -130,10 +139,8 @@ class Resynchronizer:
         return False
 
     def _store_missing_entries(self) -> None:
-        """Commit an empty entry for each of `missing_ids`, so that no later resynchronization repeats it."""
         for plan in self._key_updates.values():
-            entries = [create_entry(0, transaction_id, []) for transaction_id in plan.missing_ids]
-            plan.missing_ids = []
+            entries, plan.new_entries = plan.new_entries, []
             for start in range(0, len(entries), CHUNK_ROW_COUNT):
                 commit = Commit(COPY_ID, [], entries[start : start + CHUNK_ROW_COUNT])
                 self._apply_queue.enqueue_local(QueuedCommit(commit, {}, view_changes={}))
@@ -191,7 +198,7 @@ class Resynchronizer:
             self._groups.set_stage(remaining_groups.pop(), Stage.JOINING)
             self._declining_members.clear()
             return
-        source = min(sources, key=self._detector.is_unreachable)
+        source = min(sources, key=partial(self._rank_source, name))
         if receiver is None:
             if (copy := self._get_copy(name)).digests is not None:
                 self._start_pass(copy, source)
@@ -199,7 +206,7 @@ class Resynchronizer:
             self._phase is _Phase.PLANNING
             and receiver.chunk is not None
             and not receiver.has_ended()
-            and not self._plan_key_updates(name, receiver.chunk.key_history)
+            and not self._plan_key_updates(name, receiver, receiver.chunk)
         ):
             return
         elif receiver.were_digests_equal or receiver.is_caught_up:
@@ -207,7 +214,7 @@ class Resynchronizer:
             self._difference_counts[-1] += not receiver.were_digests_equal
             self._sources.add(receiver.source)
             self._declining_members.clear()
-        elif receiver.has_ended() or self._is_better_source(source, receiver.source):
+        elif receiver.has_ended() or self._is_better_source(name, source, receiver.source):
             self._end_pass(name, receiver)
             if receiver.chunk is not None and receiver.chunk.state is CopyState.DECLINED:
                 self._declining_members.add(receiver.source)
@@ -228,18 +235,34 @@ class Resynchronizer:
             receiver.writer.key_updates, receiver.writer.save_rows = self._key_updates[name], self.save_rows
             receiver.writer.defers_deletions = self._phase is not _Phase.COMPLETING
 
-    def _plan_key_updates(self, name: str, history: KeyHistory | None) -> bool:
-        """Return whether the plan of group `name` is complete."""
+    def _plan_key_updates(self, name: str, receiver: CopyReceiver, chunk: CopyChunk) -> bool:
+        """Return whether the plan of group `name` is complete. A late member's first pass only ends."""
         plan = self._key_updates.get(name)
         if plan is None or (plan.is_planned and plan.has_failed):
+            history, commit_time = chunk.key_history or KeyHistory(), self._fencing.last_commit_time
+            retention_seconds = self._roster.alliance.settings.idempotency_retention_seconds
+            digests = receiver.queue.copy.digests or {}
+            changed_tables = [table for table in chunk.ranges if digests.get(table)]
+            is_late = commit_time < history.start_time
+            if changed_tables and is_late and (name, receiver.source) not in self._late_members:
+                self._late_members.add((name, receiver.source))
+                self._end_pass(name, receiver)
+                return False
+            has_gap = is_late or 0 < commit_time < history.read_time - retention_seconds
             plan = self._key_updates[name] = KeyUpdates(name)
-            self._jobs.run_procedure(plan.plan_updates(history or KeyHistory()))
+            self._jobs.run_procedure(plan.plan_updates(history, changed_tables if has_gap else ()))
         return plan.is_planned
 
-    def _is_better_source(self, candidate: str, current: str) -> bool:
+    def _rank_source(self, name: str, member: str) -> tuple[bool, bool]:
+        """Without `matches_keys`, the plan waits for a member that may have the whole key history."""
+        is_unreachable = self._detector.is_unreachable(member)
+        is_late = self._phase is _Phase.PLANNING and (name, member) in self._late_members
+        return (is_unreachable, is_late) if self._fencing.matches_keys else (is_late, is_unreachable)
+
+    def _is_better_source(self, name: str, candidate: str, current: str) -> bool:
         if current not in self._roster.listed_peers:
             return True
-        return self._detector.is_unreachable(current) and not self._detector.is_unreachable(candidate)
+        return self._rank_source(name, candidate) < self._rank_source(name, current)
 
     def _handle_mismatch(self, name: str, source: str, members: tuple[str, ...]) -> None:
         """Adopt `members` if the files lack only evicted ones. Their eviction needs this peer's vote."""

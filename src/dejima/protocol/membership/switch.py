@@ -8,6 +8,7 @@ from dataclasses import dataclass
 
 from msgspec import msgpack
 
+from dejima.database.key_changes import create_entry, format_baseline_id
 from dejima.protocol.attempts.coordinator import Coordinator
 from dejima.protocol.attempts.coordinator_state import AbortReason, BatchPolicy, CoordinatorState, Interrupted
 from dejima.protocol.attempts.participant import Participant
@@ -22,7 +23,7 @@ from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.labels import format_label
 from dejima.protocol.membership.proposal import Proposal
 from dejima.protocol.membership.roster import Roster
-from dejima.protocol.messages import SwitchRequest
+from dejima.protocol.messages import Stage, SwitchRequest
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import GroupRecord, decode_configuration
 
@@ -143,9 +144,11 @@ class Switches(BatchPolicy):
         ):
             if copy is not None:
                 self._add_checksum(participation, switch.copy_label, copy.compute_checksum() or 0)
-            self._attempts.record_execution(
-                participation, Execution({}, [], configuration=msgpack.encode([switch.target]))
-            )
+            execution = Execution({}, [], configuration=msgpack.encode([switch.target]))
+            if proposal.offer.stage in (Stage.JOINING, Stage.COPYING):
+                baseline_id = format_baseline_id(switch.target.group)
+                execution.stored_results = (create_entry(participation.header.timestamp, baseline_id, []),)
+            self._attempts.record_execution(participation, execution)
             self._groups.expected[switch.target.group] = switch.target
 
     def _add_checksum(self, participation: ParticipantState, label: str, checksum: int) -> None:

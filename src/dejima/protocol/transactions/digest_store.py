@@ -54,6 +54,11 @@ class KeyDigestStore:
     def create_checkpoint(self) -> list[KeyDigestsSaved | KeyDigestGaps]:
         return [self._gaps, *(replace(saved) for saved in self._by_origin.values())]
 
+    def get_start_time(self, group: str) -> float:
+        """Return when this peer last joined `group` or lost its log, or 0.0 if it has done neither."""
+        self._record_joins()
+        return max(self._gaps.join_times.get(group, 0.0), self._gaps.loss_time)
+
     def _record_joins(self) -> None:
         join_times = dict(self._gaps.join_times)
         for name, record in self._groups.records.items():
