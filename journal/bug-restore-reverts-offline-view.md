@@ -7,8 +7,8 @@ an earlier backup, the peer starts with the old view and shares new rows that th
 
 **Cause.** `storage/table_definitions.py` records no views, so the replay neither stops nor takes the mirror's snapshot.
 
-**Fix.** Each start records the SQL of every view and of its triggers. A replay stops at a view that lacks a recorded
-change, or the peer takes the mirror's snapshot. A view that was only created or only dropped does not stop it.
+**Fix.** Each start records the SQL of every view and of its triggers. A replay first stopped at a view that lacked a
+recorded change, and now [repeats that change](bug-restore-omits-direct-views.md).
 
 **Cost.** Each log header has the compressed SQL of the views.
 

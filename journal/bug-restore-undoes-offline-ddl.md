@@ -15,5 +15,3 @@ or exits and prints the change.
 table.
 
 **Test.** `tests/operations/test_restored_definitions.py`
-
-**Limit.** A direct change that a reconfiguration has accepted is recorded only at the next start.

@@ -9,7 +9,7 @@ from dejima.storage.mirror import read_definitions
 from tests.support.alliances import create_note_alliance
 from tests.support.clusters import run_command, wait_until
 from tests.support.deployments import allocate_address
-from tests.support.storage import SQLITE_PREFIX, list_storage_parts
+from tests.support.storage import SQLITE_PREFIX, DirectoryPart, list_storage_parts
 
 SCHEMA = """ALTER TABLE note ADD title TEXT; CREATE VIEW summary AS SELECT title FROM note;
 CREATE VIEW inbox AS SELECT body FROM note;
@@ -93,7 +93,6 @@ def test_replay_stops_until_an_offline_change_is_repeated(start_alliance, tmp_pa
     assert cluster.query_rows("a", "SELECT id FROM note ORDER BY id") == [(0,), (1,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a start records the definitions")
 @pytest.mark.parametrize("sql", OFFLINE_STATEMENTS[1:3], ids=["index", "trigger"])
 def test_restore_keeps_a_direct_change_that_a_reconfiguration_accepted(start_alliance, tmp_path, sql):
     alliance = create_note_alliance("ab", mirror="directory")
@@ -116,3 +115,26 @@ def test_restore_keeps_a_direct_change_that_a_reconfiguration_accepted(start_all
     cluster.start_node("a")
 
     assert cluster.query_database("a", DEFINITIONS_SQL) == expected_definitions
+
+
+def test_snapshot_without_accepted_ddl_replaces_only_a_lost_database(start_alliance, tmp_path):
+    cluster = start_alliance(create_note_alliance("ab", mirror="directory"))
+    cluster.stop_node("a")
+    database = list_storage_parts(cluster, "a")["database"]
+    snapshot = DirectoryPart(cluster.manifest.peers["a"].mirror, "snapshot.db*")
+    backup, old_snapshot = database.save_copy(tmp_path / "backup"), snapshot.save_copy(tmp_path / "snapshot")
+    cluster.start_node("a")
+    cluster.query_database("a", "CREATE UNIQUE INDEX by_body ON note (body)")
+    (cluster.directory / "peers/a/migration.sql").write_text("ALTER TABLE note ADD title TEXT")
+    run_command("reconfigure", cluster.directory).check_returncode()
+    cluster.commit_when_available("a", "INSERT INTO note (id) VALUES (1)")
+    cluster.kill_node("a")
+    snapshot.restore_copy(old_snapshot)  # As if the copy that follows the DDL had not ended.
+
+    database.restore_copy(backup)
+    with pytest.raises(DejimaError, match="add to table note: UNIQUE"):
+        cluster.start_node("a")
+    database.restore_copy(None)
+    cluster.start_node("a")
+
+    assert cluster.query_rows("a", "SELECT id FROM note") == [(1,)]

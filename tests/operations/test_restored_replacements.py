@@ -2,7 +2,6 @@
 
 import pytest
 
-from dejima.errors import DejimaError
 from tests.support.alliances import create_note_alliance
 from tests.support.storage import list_storage_parts
 
@@ -31,10 +30,6 @@ def restore_older_backup(start_alliance, tmp_path, mirror, offline_sql):
 @pytest.mark.parametrize("mirror", ["directory", "none"])
 def test_restore_keeps_the_new_filter_of_a_view(start_alliance, tmp_path, mirror):
     cluster = restore_older_backup(start_alliance, tmp_path, mirror, FILTER_SQL)
-    if mirror == "none":
-        with pytest.raises(DejimaError, match="drop view visible"):
-            cluster.start_node("a")
-        cluster.query_database("a", FILTER_SQL.lower())
 
     cluster.start_node("a")
     cluster.commit_when_available("a", "INSERT INTO item VALUES (98, 0), (100, 0)")

@@ -1,8 +1,9 @@
 """A member's database whose shares and schema can change while the peer runs."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import partial
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, Protocol, Self, cast
 
 from msgspec.structs import replace
@@ -80,6 +81,8 @@ class ManagedDatabase:
         self.url = ""
         """If set, the rows of the tables that become managed are logged."""
         self.on_tables_logged: Callable[[], None] = lambda: None
+        self.on_schema_checked: Callable[[], None] = lambda: None
+        """Called within each job that may have accepted direct DDL."""
         self.create_migration_context: Callable[[], AbstractContextManager[None]] = nullcontext
         """Its result encloses the apply of each migration script."""
         self.is_migrating = False
@@ -157,6 +160,7 @@ class ManagedDatabase:
                 self.adapter.check_server()
                 if self.read_time is not None:
                     self.expire_rows(self.read_time(), self._retention)
+                self.on_schema_checked()
                 if job.logs_partitions:
                     return self._create_partition_commit()
             case jobs.LogPartitions():
@@ -183,6 +187,7 @@ class ManagedDatabase:
             case jobs.InstallShares():
                 try:
                     self.install_shares(job.alliance, job.config)
+                    self.on_schema_checked()
                     return self._create_image_commit()
                 except ConfigurationError as error:
                     return error
@@ -344,6 +349,17 @@ class ManagedDatabase:
 
     def list_view_definitions(self) -> dict[str, list[str]]:
         return self.adapter.list_view_definitions()
+
+    def replace_views(self, views: Mapping[str, list[str]]) -> None:
+        """Repeat direct changes of SQLite views during a replay."""
+        from dejima.database.sqlite.direct_changes import replace_views
+
+        path = Path(cast("SqliteDatabase", self.adapter).connection.filename)
+        schema_position = self.schema_position
+        self.close()
+        replace_views(path, views)
+        self.open_handle()
+        self.schema_position = schema_position
 
     def reserve_keys(self, operations: Operations) -> None:
         self.adapter.reserve_keys(operations)

@@ -57,6 +57,10 @@ class Peer(PeerAssembly):
             self._is_checking_server = True
             self._jobs.submit_job(CheckServer(self._can_log_partitions()), self._finish_server_check)
 
+    def has_queued_migration(self) -> bool:
+        """Return whether the log has a migration or a table image that the database may lack."""
+        return any(entry.commit.migration or entry.commit.table_image for entry in self._apply_queue.queue)
+
     def _can_log_partitions(self) -> bool:
         """An image of partitions must directly follow the last commit that was applied before it was read."""
         fencing = self._fencing

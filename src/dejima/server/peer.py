@@ -23,6 +23,7 @@ from dejima.replication.primary import Primary
 from dejima.replication.transport import PrimaryTransport
 from dejima.runtime.jobs import JobRunner
 from dejima.runtime.transport import Transport
+from dejima.server.definition_recorder import DefinitionRecorder
 from dejima.server.node import start_driver
 from dejima.server.peer_storage import PeerStorage
 from dejima.server.primary_service import PrimaryService
@@ -116,6 +117,10 @@ async def start_peer(
     if mirror_replicator := storage.start_mirror_link(process.report_failure):
         resources.push_async_callback(mirror_replicator.close)
     writer = await storage.start_writer(recovery, primary or mirror_replicator)
+    if get_sqlite_path(launch.database_url) and not recovery.state.is_log_stale:
+        recorder = DefinitionRecorder(storage, writer.log, peer.has_queued_migration)
+        managed_database.on_schema_checked = recorder.record_changes
+        resources.callback(setattr, managed_database, "on_schema_checked", lambda: None)
     launch = get_current_launch(process)
     if files != (files := Files(launch.alliance, launch.peer)):  # A reload came during the wait.
         install_files(files)

@@ -49,7 +49,7 @@ from dejima.storage.replay import (
     read_current_records,
     read_logged_tables,
 )
-from dejima.storage.table_definitions import record_definitions
+from dejima.storage.table_definitions import read_history_with_definitions, record_definitions
 from dejima.storage.unmanaged_tables import mark_outdated_tables
 
 if TYPE_CHECKING:
@@ -278,7 +278,7 @@ class PeerStorage:
         state, database = recovery.state, recovery.database
         create_header = None
         if not state.is_log_stale:
-            self.history = read_history(database).begin_timeline(state.position)
+            self.history = read_history_with_definitions(database).begin_timeline(state.position)
             self.history = replace(self.history, clock_offset=time.time() - recovery.clock.read_time())
             if state.header is not None:
                 tables = list_altered_tables(state.header.table_versions, self._table_versions)
@@ -311,6 +311,9 @@ class PeerStorage:
             self._written_history = self.history
             database.sync_commits()
         return writer
+
+    def list_logged_tables(self) -> set[str]:
+        return set(self._table_versions)
 
     def create_header(self, read_time: Callable[[], float]) -> LogHeader:
         return LogHeader(self.history, self._table_versions, read_time())

@@ -28,6 +28,7 @@ from dejima.storage.replay import (
 )
 from dejima.storage.retention_clock import RetentionClock
 from dejima.storage.segments import CorruptLogError
+from dejima.storage.table_definitions import write_definitions
 from dejima.storage.unmanaged_tables import refuse_outdated_tables
 
 logger = logging.getLogger(__name__)
@@ -80,9 +81,10 @@ def recover_database(
         if mirror is None:  # A standby has the unmanaged tables too.
             _restore_database(standbys, database_path, lambda path: None, str(error))
         else:
+            is_lost = is_missing or isinstance(error, CorruptDatabaseError)
 
             def replay_snapshot(path: Path) -> None:
-                _open_and_replay(partial(open_snapshot, path), mirror, replace(state)).database.close()
+                _replay_snapshot(path, mirror, state, may_lack_definitions=is_lost)
                 prepare_snapshot(path)
 
             _restore_database([mirror], database_path, replay_snapshot, str(error))
@@ -138,6 +140,21 @@ def _open_and_replay(
         state.set_database_position(database.get_applied_position())
         cleanup.pop_all()
     return Recovery(database, state, clock)
+
+
+def _replay_snapshot(
+    path: Path, mirror: Mirror, state: RecoveredState, *, may_lack_definitions: bool
+) -> None:
+    """Direct DDL reaches the log before the snapshot. Without a database, no operator can repeat it."""
+    try:
+        _open_and_replay(partial(open_snapshot, path), mirror, replace(state)).database.close()
+    except LogGapError as error:
+        if not (may_lack_definitions and state.header):
+            raise
+        with closing(open_snapshot(path)) as snapshot:
+            write_definitions(snapshot, state.header.history)
+        _replay_snapshot(path, mirror, state, may_lack_definitions=False)
+        logger.warning("schema_warning", extra={"cause": str(error)})
 
 
 def _replay_archives(

@@ -14,7 +14,13 @@ from dejima.protocol.recovery import RecoveredState
 from dejima.storage.interface import ReadableLog
 from dejima.storage.log import decode_records, list_segments
 from dejima.storage.merged_log import MergedLog, find_start_position
-from dejima.storage.table_definitions import list_missing_changes
+from dejima.storage.table_definitions import (
+    is_same_timeline,
+    list_missing_changes,
+    read_history_with_definitions,
+    repeat_view_changes,
+    write_definitions,
+)
 
 
 class ColumnChangeError(LogGapError):
@@ -107,8 +113,8 @@ def adopt_header(database: CommitStore, header: LogHeader, commits: Sequence[Com
     Any other difference raises `LogGapError`.
     """
     versions = compute_table_versions(database)
-    history = read_history(database)
-    is_new_timeline = history != header.history
+    history = read_history_with_definitions(database)
+    is_new_timeline = not is_same_timeline(history, header.history)
     conflicts = {
         name
         for name in list_altered_tables(header.table_versions, versions)
@@ -133,10 +139,13 @@ def adopt_header(database: CommitStore, header: LogHeader, commits: Sequence[Com
     if changes := list_missing_changes(database, history, header.history):
         raise (LogGapError if commits else ColumnChangeError)(
             f"the database is at position={database.get_applied_position()}, and lacks schema changes that "
-            f"were made there while the peer was stopped; {'; '.join(changes)}"
+            f"were made there by another connection; {'; '.join(changes)}"
         )
+    repeat_view_changes(database, history, header.history)
     if is_new_timeline:
         write_history(database, header.history)
+    elif history.definitions_version < header.history.definitions_version:
+        write_definitions(database, header.history)
 
 
 def replay_segments(copy: MergedLog, database: CommitStore, now: float) -> None:

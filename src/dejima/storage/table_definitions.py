@@ -1,33 +1,46 @@
-"""Finds the offline changes of SQLite tables and views, which no replay repeats."""
+"""Records the definitions of tables and views, so that a replay finds direct changes of them."""
 
 import zlib
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
+from typing import Protocol, cast
 
 from msgspec import msgpack
 from msgspec.structs import replace
 
 from dejima.database.interface import CommitStore
-from dejima.database.timelines import TimelineHistory
+from dejima.database.timelines import TimelineHistory, read_history
 from dejima.sql.catalog import Table
 from dejima.sql.text import quote_name, quote_names
 from dejima.sql.tokens import split_words
 
+MAX_DROPPED_VIEW_COUNT = 1024
+"""Later histories keep their names, because a replay skips each header that no commit follows."""
+
 _Definitions = dict[str, list[str] | None]
 """The SQL of the constraints and triggers by table. None for a table that was dropped or renamed."""
+_LATEST_DEFINITIONS = "definitions"
+"""The name of the metadata that holds a `TimelineHistory` whose definitions changed after its start."""
 _VIEW_PREFIX = "dejima_view "
 """Precedes the name of a view in `_Definitions`, because a view may take the name of a dropped table."""
+
+
+class _SupportsViewChanges(Protocol):
+    def replace_views(self, views: Mapping[str, list[str]]) -> None: ...
 
 
 def record_definitions(
     history: TimelineHistory, database: CommitStore, old_names: Collection[str], new_names: Collection[str]
 ) -> TimelineHistory:
-    """Add the definitions of `database`. The names are the logged tables of the last run and this one."""
+    """Add the definitions of `database`. The names are the logged tables before and after the change."""
     old = _decode_definitions(history)
     removed_names = {*old_names, *(name for name, each in old.items() if each is None)}
     tables = database.list_tables()
     new: _Definitions = dict.fromkeys(sorted(removed_names.difference(table.name for table in tables)))
     new |= {table.name: _list_definitions(table) for table in tables if table.name in new_names}
-    new |= {_VIEW_PREFIX + name: statements for name, statements in database.list_view_definitions().items()}
+    views = {_VIEW_PREFIX + name: statements for name, statements in database.list_view_definitions().items()}
+    dropped_keys = [key for key in old if key.startswith(_VIEW_PREFIX) and key not in views]
+    new |= {key: [] for key in dropped_keys[-MAX_DROPPED_VIEW_COUNT:]}
+    new |= views
     if new == old:
         return history
     encoded = zlib.compress(msgpack.encode(new))
@@ -51,19 +64,46 @@ def list_missing_changes(
         expected, actual = _index_by_words(definitions), _index_by_words(_list_definitions(table))
         changes += [f"remove from table {name}: {sql}" for key, sql in actual.items() if key not in expected]
         changes += [f"add to table {name}: {sql}" for key, sql in expected.items() if key not in actual]
-    return changes + _list_view_changes(database, old, new)
-
-
-def _list_view_changes(database: CommitStore, old: _Definitions, new: _Definitions) -> list[str]:
-    """A missing view needs no instruction, because each share or query that names it fails."""
-    changes = []
-    for name, actual in database.list_view_definitions().items():
-        expected = new.get(key := _VIEW_PREFIX + name)
-        if expected is None or expected == old.get(key):
-            continue
-        if _index_by_words(expected).keys() != _index_by_words(actual).keys():
-            changes.append(f"drop view {name} and run: {'; '.join(expected)}")
     return changes
+
+
+def repeat_view_changes(
+    database: CommitStore, old_history: TimelineHistory, new_history: TimelineHistory
+) -> None:
+    """Create, replace and drop views as `new_history` requires, if it is newer than `old_history`."""
+    if new_history.definitions_version <= old_history.definitions_version:
+        return
+    actual, views = database.list_view_definitions(), {}
+    for key, statements in _decode_definitions(new_history).items():
+        name = key.removeprefix(_VIEW_PREFIX)
+        if name != key and statements != actual.get(name, []):
+            views[name] = statements or []
+    if views:
+        cast(_SupportsViewChanges, database).replace_views(views)
+
+
+def is_same_timeline(history: TimelineHistory, other: TimelineHistory) -> bool:
+    """Ignore the definitions, which also change within a timeline."""
+    return _copy_definitions(other, history) == other
+
+
+def read_history_with_definitions(database: CommitStore) -> TimelineHistory:
+    """Like `read_history`, with the definitions of a later call of `write_definitions`."""
+    history = read_history(database)
+    if encoded := database.get_metadata(_LATEST_DEFINITIONS):
+        latest = msgpack.decode(encoded, type=TimelineHistory)
+        if latest.definitions_version > history.definitions_version:
+            return _copy_definitions(latest, history)
+    return history
+
+
+def write_definitions(database: CommitStore, history: TimelineHistory) -> None:
+    """Leave the timelines unchanged, because connections use them to identify the database."""
+    database.set_metadata(_LATEST_DEFINITIONS, msgpack.encode(_copy_definitions(history, TimelineHistory())))
+
+
+def _copy_definitions(source: TimelineHistory, target: TimelineHistory) -> TimelineHistory:
+    return replace(target, definitions=source.definitions, definitions_version=source.definitions_version)
 
 
 def _decode_definitions(history: TimelineHistory) -> _Definitions:

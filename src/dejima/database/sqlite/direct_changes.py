@@ -1,8 +1,9 @@
 """Reads and copies what other connections change in a file: its schema and its unmanaged tables."""
 
 import hashlib
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 from contextlib import closing, contextmanager
+from itertools import chain
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -12,8 +13,14 @@ from msgspec import Struct
 from dejima.database.metadata import FEED_SCHEMAS
 from dejima.database.sqlite.connection import open_connection
 from dejima.database.sqlite.guards import list_guarded_tables
-from dejima.database.sqlite.schema import DEFINITIONS_SQL, GUARD_PREFIX, ROWID_NAMES, list_table_names
-from dejima.errors import StorageError
+from dejima.database.sqlite.schema import (
+    DEFINITIONS_SQL,
+    GUARD_PREFIX,
+    ROWID_NAMES,
+    list_table_names,
+    read_view_definitions,
+)
+from dejima.errors import LogGapError, StorageError
 from dejima.sql.text import quote_name, quote_names, quote_text
 from dejima.sql.tokens import fold_name, split_words
 
@@ -155,6 +162,21 @@ def import_tables(path: Path, source: Path, *, replaces_definitions: bool = Fals
                 continue
             connection.execute(f"DELETE FROM {table} WHERE {condition}")
             connection.execute(f"INSERT INTO {table} ({columns}) SELECT * FROM {copy}")
+
+
+def replace_views(path: Path, views: Mapping[str, list[str]]) -> None:
+    """Atomically drop each of `views` and run its statements. Raise `LogGapError` if one is refused."""
+    with _open_file(path) as connection:
+        existing_names = read_view_definitions(connection)
+        statements = [f"DROP VIEW main.{quote_name(name)}" for name in views if name in existing_names]
+        for sql in chain(statements, *views.values()):
+            try:
+                connection.execute(sql)
+            except apsw.SQLError as error:
+                raise LogGapError(
+                    f"the log continues with a direct change of a view, and `{sql}` failed: {error}; "
+                    "remove that cause from the database"
+                ) from None
 
 
 def _recreate_table(connection: apsw.Connection, table: str, objects: list[Any]) -> None:

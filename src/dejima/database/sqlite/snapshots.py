@@ -1,5 +1,6 @@
 """Base snapshots of a SQLite database, for its mirror and for backups."""
 
+from collections.abc import Mapping
 from contextlib import closing
 from pathlib import Path
 
@@ -9,6 +10,7 @@ from dejima.database.interface import Commit, CommitStore
 from dejima.database.sqlite import triggers
 from dejima.database.sqlite.connection import open_connection, open_writer
 from dejima.database.sqlite.damage import check_structure
+from dejima.database.sqlite.direct_changes import replace_views
 from dejima.database.sqlite.store import SqliteStore
 from dejima.database.table_images import install_image
 from dejima.errors import StorageError
@@ -24,6 +26,9 @@ class _SnapshotStore(SqliteStore):
         install_image(f"sqlite:///{self._connection.filename}", commit.table_image)
         self._load_tables(self._connection)
         self.apply_commits([commit], position, now)
+
+    def replace_views(self, views: Mapping[str, list[str]]) -> None:
+        replace_views(Path(self._connection.filename), views)
 
 
 def copy_database(source: Path, destination: Path) -> None:
