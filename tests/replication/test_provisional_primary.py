@@ -61,6 +61,23 @@ def test_replica_with_an_old_disk_is_not_the_provisional_primary():
     run_schedule(inject_faults)
 
 
+@pytest.mark.xfail(strict=True, reason="the witnesses must be unanimous")
+@pytest.mark.parametrize("replica_name", ["primary", "other"])
+def test_replicas_agree_although_a_witness_missed_the_last_change(replica_name):
+    def inject_faults(scenario):
+        list_witnesses(scenario.cluster, scenario.replica_set.name)[0].crash()
+        (replica := getattr(scenario, replica_name)).crash()
+        scenario.run_for(2.0)
+        replica.start()
+        scenario.run_for(3.0)
+        assert scenario.submit_write().status is Status.COMMITTED
+        restart_without_witness(scenario)
+        assert list_primaries(scenario)
+        assert scenario.submit_write().status is Status.COMMITTED
+
+    run_schedule(inject_faults)
+
+
 def test_provisional_primary_needs_every_replica():
     def inject_faults(scenario):
         restart_without_witness(scenario, scenario.other)
