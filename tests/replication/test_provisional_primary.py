@@ -61,9 +61,8 @@ def test_replica_with_an_old_disk_is_not_the_provisional_primary():
     run_schedule(inject_faults)
 
 
-@pytest.mark.xfail(strict=True, reason="the witnesses must be unanimous")
 @pytest.mark.parametrize("replica_name", ["primary", "other"])
-def test_replicas_agree_although_a_witness_missed_the_last_change(replica_name):
+def test_replicas_agree_although_a_restarted_witness_missed_the_last_change(replica_name):
     def inject_faults(scenario):
         list_witnesses(scenario.cluster, scenario.replica_set.name)[0].crash()
         (replica := getattr(scenario, replica_name)).crash()
@@ -73,6 +72,25 @@ def test_replicas_agree_although_a_witness_missed_the_last_change(replica_name):
         assert scenario.submit_write().status is Status.COMMITTED
         restart_without_witness(scenario)
         assert list_primaries(scenario)
+        assert scenario.submit_write().status is Status.COMMITTED
+
+    run_schedule(inject_faults)
+
+
+@pytest.mark.xfail(strict=True, reason="the witnesses must be unanimous")
+@pytest.mark.parametrize("replica_name", ["primary", "other"])
+def test_replicas_agree_although_a_running_witness_missed_the_last_change(replica_name):
+    def inject_faults(scenario):
+        running_witness = list_witnesses(scenario.cluster, scenario.replica_set.name)[1]
+        for replica in scenario.replica_set.replicas:
+            scenario.isolate_replica(replica, 5.0, [running_witness.name])
+        (replica := getattr(scenario, replica_name)).crash()
+        scenario.run_for(2.0)
+        replica.start()
+        scenario.run_for(4.0)
+        assert scenario.submit_write().status is Status.COMMITTED
+        restart_standby_and_witness(scenario)
+        scenario.run_for(2 * ELECTION_SECONDS)
         assert scenario.submit_write().status is Status.COMMITTED
 
     run_schedule(inject_faults)
