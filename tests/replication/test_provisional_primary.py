@@ -77,7 +77,6 @@ def test_replicas_agree_although_a_restarted_witness_missed_the_last_change(repl
     run_schedule(inject_faults)
 
 
-@pytest.mark.xfail(strict=True, reason="the witnesses must be unanimous")
 @pytest.mark.parametrize("replica_name", ["primary", "other"])
 def test_replicas_agree_although_a_running_witness_missed_the_last_change(replica_name):
     def inject_faults(scenario):
@@ -90,6 +89,7 @@ def test_replicas_agree_although_a_running_witness_missed_the_last_change(replic
         scenario.run_for(4.0)
         assert scenario.submit_write().status is Status.COMMITTED
         restart_standby_and_witness(scenario)
+        scenario.submit_write()  # An idle primary does not notice that it lacks a standby.
         scenario.run_for(2 * ELECTION_SECONDS)
         assert scenario.submit_write().status is Status.COMMITTED
 

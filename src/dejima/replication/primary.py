@@ -263,6 +263,7 @@ class Primary(Replicator[StandbyLink]):
     async def _watch_witness_recovery(self) -> None:
         """Give way to a provisional election, which can admit a restarted standby without the witnesses."""
         while not self.is_provisional:
+            self._register.resend_missed_requests()
             was_needed = self._needs_provisional_election()
             await asyncio.sleep(WITNESS_RECOVERY_SECONDS)
             if was_needed and self._needs_provisional_election():

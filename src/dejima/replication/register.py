@@ -30,6 +30,8 @@ class ConfigurationRegister:
         self._nonce = 0
         self._replies: dict[str, ReplicaReply] = {}
         self._reply_event = asyncio.Event()
+        self._missed_requests: dict[str, ReplicaRequest] = {}
+        """By witness, the request that chose the last value, until the witness answers it."""
 
     async def peek_configuration(self) -> ReplicaConfiguration:
         """Return the latest value of a majority, without disturbing a change. It may not be chosen."""
@@ -50,8 +52,16 @@ class ConfigurationRegister:
                     configuration = change(_select_latest(replies))
                     replies = await self._ask_majority(ballot, configuration)
                     if all(reply.register.promised == ballot for reply in replies):
+                        names = (name for name in self._witnesses if name not in self._replies)
+                        request = ReplicaRequest(self._nonce, ballot, configuration)
+                        self._missed_requests = dict.fromkeys(names, request)
                         return configuration
                 await asyncio.sleep(self.random.random() * MAX_BACKOFF_SECONDS)
+
+    def resend_missed_requests(self) -> None:
+        """`get_unconfirmed_configuration` needs equal values, and a witness copies one only at its start."""
+        for witness, request in list(self._missed_requests.items()):
+            self._send_messages(witness, [request])
 
     def get_unconfirmed_configuration(self) -> ReplicaConfiguration | None:
         """Return the value on which a majority agreed in the last request, if too few were recovered.
@@ -65,6 +75,9 @@ class ConfigurationRegister:
 
     def handle_messages(self, sender: str, messages: list[Any]) -> None:
         for reply in messages:
+            missed_request = self._missed_requests.get(sender)
+            if isinstance(reply, ReplicaReply) and missed_request and reply.nonce == missed_request.nonce:
+                del self._missed_requests[sender]
             if isinstance(reply, ReplicaReply) and reply.nonce == self._nonce and sender in self._witnesses:
                 self._incarnations = tuple(map(max, self._incarnations, reply.stamp.incarnations))
                 self._ballot = max(self._ballot, reply.register.promised)
@@ -81,6 +94,7 @@ class ConfigurationRegister:
         self._nonce, self._replies = self.random.getrandbits(63), {}
         request = ReplicaRequest(self._nonce, ballot, value)
         while True:
+            self.resend_missed_requests()  # First, because a promise of `ballot` would exclude them.
             for witness in self._witnesses:
                 self._send_messages(witness, [request])
             with suppress(TimeoutError):
