@@ -1,12 +1,15 @@
-# Queries fail while the first of two poolers drains
+# Queries failed while the first of two poolers drained
 
 **Found by.** An independent tester (a model), failover and archives.
 
-**Symptom.** The URL lists two proxies of one PostgreSQL server. The first stops listening and keeps its connections.
-Queries that need a new connection get `storage_failure`, while the status is healthy. Release 683fc72 passes.
+**Symptom.** The URL listed two proxies of one PostgreSQL server. The first stopped listening and kept its connections.
+Queries that needed a new connection got `storage_failure`, while the status was healthy. Release 683fc72 passes.
 
-**Cause.** `PinnedUrl` pins the host and the port for as long as the writer's connection works.
+**Cause.** `PinnedUrl` pinned the host and the port for as long as the writer's connection worked.
 
-**Fix.** None yet.
+**Fix.** If that address refuses a connection, another one of the URL serves if its server has the same start time. After a
+restart of the server, the writer holds an advisory lock on the earlier value, because other processes keep their copy of the URL.
 
-**Test.** `test_query_uses_the_second_pooler_while_the_first_drains` in `tests/operations/test_known_restores.py`
+**Cost.** Such a connection takes one refused attempt and one probe more. The time is unmeasured.
+
+**Test.** `tests/postgresql/test_second_host.py`

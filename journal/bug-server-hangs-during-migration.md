@@ -1,13 +1,14 @@
-# A peer does not leave a server that hangs during a migration's check
+# A peer did not leave a server that hung during a migration's check
 
 **Found by.** An independent tester (a model), failover and archives.
 
-**Symptom.** The first PostgreSQL host gets SIGSTOP during the check of `migration.sql`, and the second is promoted. No
-write commits in 75 s, even with a standby. Without the migration, one commits after about 30 s.
+**Symptom.** The first PostgreSQL host got SIGSTOP during the check of `migration.sql`, and the second was promoted. No
+write committed in 75 s, even with a standby.
 
-**Cause.** The check waits in `Connection.open_session`, which detects no failover. `submit_server_check` emits no job
-while the runner is paused.
+**Cause.** The check waited in `Connection.open_session`, which detected no failover. So did starts, takeovers and table images.
 
-**Fix.** None yet.
+**Fix.** `WatchedSession` runs the same detection whenever psycopg waits.
 
-**Test.** `test_peer_leaves_a_server_that_hangs_during_a_migration` in `tests/operations/test_known_restores.py`
+**Cost.** One probe connection per 5 s in such a session, and a generator step per wait. The time is unmeasured.
+
+**Test.** `test_peer_leaves_a_server_that_hangs_during_a_migration` in `tests/postgresql/test_second_host.py`

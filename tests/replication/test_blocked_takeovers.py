@@ -31,7 +31,6 @@ def cluster(start_alliance):
     return start_alliance(create_replicated_alliance(1, database="postgresql", min_log_copies=1))
 
 
-@pytest.mark.xfail(strict=True, reason="a standby's check has no timeout")
 def test_standby_takes_over_although_its_backend_hangs(cluster):
     primary = wait_until_in_sync(cluster, REPLICAS[:2])
     [standby] = set(REPLICAS[:2]) - {primary}
@@ -46,7 +45,6 @@ def test_standby_takes_over_although_its_backend_hangs(cluster):
         cluster.commit_when_available(find_primary(cluster, [standby]), INCREMENT.format(1))
 
 
-@pytest.mark.xfail(strict=True, reason="a primary ends other writers only when it takes over")
 def test_primary_takes_the_writer_lock_back(cluster):
     """The test acts as a replaced replica that resumes its takeover, and cannot learn of its successor."""
     primary = wait_until_in_sync(cluster, REPLICAS[:2])
@@ -64,7 +62,6 @@ def test_primary_takes_the_writer_lock_back(cluster):
         cluster.commit_when_available(primary, INCREMENT.format(1))
 
 
-@pytest.mark.xfail(strict=True, reason="the file is not synced")
 def test_primary_epoch_is_durable(tmp_path, monkeypatch):
     synced_inodes = []
     monkeypatch.setattr(os, "fsync", lambda descriptor: synced_inodes.append(os.fstat(descriptor).st_ino))

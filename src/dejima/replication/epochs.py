@@ -2,11 +2,15 @@
 
 from pathlib import Path
 
+from dejima.storage.files import replace_file
+
 _FILE_NAME = "primary_epoch"
 
 
 def store_primary_epoch(data_directory: Path, epoch: int) -> None:
-    (data_directory / _FILE_NAME).write_text(str(epoch))
+    temporary_file = data_directory / f"{_FILE_NAME}.tmp"
+    temporary_file.write_text(str(epoch))
+    replace_file(temporary_file, data_directory / _FILE_NAME)
 
 
 def read_primary_epoch(data_directory: Path) -> int:

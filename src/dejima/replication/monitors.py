@@ -47,10 +47,26 @@ async def watch_server_replies(database: ManagedDatabase) -> None:
             logger.warning("database_problem", extra={"cause": store.problem})
 
 
+async def _reclaim_writer_lock(primary: Primary, database: ManagedDatabase) -> None:
+    """A replaced replica that resumes its takeover gets that lock, and may never learn of its successor."""
+    from dejima.database.postgresql.takeover import end_lock_holder
+
+    store = cast("PostgresqlDatabase", database.adapter).store
+    if store.is_locked_out:
+        is_primary: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        primary.confirm_epoch(is_primary.set_result)
+        if await asyncio.shield(is_primary) and store.is_locked_out:
+            store.is_locked_out = False
+            with suppress(StorageError):
+                await asyncio.to_thread(end_lock_holder, store.url)
+
+
 async def watch_database_server(primary: Primary, url: str, database: ManagedDatabase) -> None:
     """Step down if a standby connects to PostgreSQL between two failed attempts of the primary."""
     while True:
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+        if primary.has_database.is_set():
+            await _reclaim_writer_lock(primary, database)
         if (primary.has_database.is_set() and not database.adapter.get_problem()) or await probe_database(
             url
         ):

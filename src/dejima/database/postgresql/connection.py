@@ -27,6 +27,7 @@ from dejima.database.postgresql.values import (
     encode_parameters,
     get_decoder,
 )
+from dejima.database.postgresql.watched_session import FAILOVER_MESSAGE, WatchedSession
 from dejima.database.refusals import MAX_RESULT_BYTES, StepError, build_result_limit_error
 from dejima.errors import DatabaseUnavailableError, StorageError
 from dejima.sql.text import quote_text
@@ -66,6 +67,8 @@ _SESSION_SETTINGS = {
     "tcp_keepalives_count": "5",
 }
 _TIMELINE_SQL = "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)"
+START_TIME_SQL = "SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint"
+_HAS_START_TIME_SQL = f"{START_TIME_SQL} = $1::bigint OR NOT pg_try_advisory_xact_lock_shared($1::bigint)"
 _POSITION_SQL = f"SELECT coalesce(max(position), 0) FROM {COMMITS_TABLE}"
 _PROBE_INTERVAL_SECONDS = 5.0
 """A round trip looks for a failover after each such interval."""
@@ -158,6 +161,39 @@ def _is_server_replaced(url: str, server: ServerIdentity) -> bool:
     return False
 
 
+def _find_other_address(url: PinnedUrl) -> PinnedUrl | None:
+    """Return another address of the running server of `url`, such as a second pooler."""
+    for address in list_addresses(url):
+        if not url.server.has_address(address):
+            with (
+                suppress(StorageError),
+                closing(open_probe(PinnedUrl.from_server(url, address))) as connection,
+            ):
+                if connection.fetch_rows(_HAS_START_TIME_SQL, url.start_time)[0][0]:
+                    return PinnedUrl.from_server(url, connection.server)
+    return None
+
+
+def _connect_session(url: str) -> WatchedSession:
+    parameters: dict[str, Any] = _CONNECTION_DEFAULTS | conninfo_to_dict(url, client_encoding="UTF8")
+    if isinstance(url, PinnedUrl):
+        address = zip(_ADDRESS_KEYS, url.server, strict=False)
+        parameters |= {key: value for key, value in address if value or key in parameters}
+    options: dict[str, Any] = {
+        "autocommit": True,
+        "prepare_threshold": None,
+        "row_factory": namedtuple_row,
+    }
+    try:
+        return waiting.run_in_thread(lambda: WatchedSession.connect(**options, **parameters))
+    except psycopg.errors.ConnectionTimeout as error:
+        raise _NoReplyError(str(error)) from None
+    except psycopg.OperationalError as error:
+        if isinstance(url, PinnedUrl) and url.start_time and (other_url := _find_other_address(url)):
+            return _connect_session(other_url)
+        raise DatabaseUnavailableError(str(error)) from None
+
+
 class Connection:
     """A failed command raises `ServerError`, and a lost connection `DatabaseUnavailableError`.
 
@@ -170,21 +206,7 @@ class Connection:
         settings: Mapping[str, str] | None = None,
         on_wait: Callable[[float], None] = lambda elapsed_seconds: None,
     ) -> None:
-        parameters: dict[str, Any] = _CONNECTION_DEFAULTS | conninfo_to_dict(url, client_encoding="UTF8")
-        if isinstance(url, PinnedUrl):
-            address = zip(_ADDRESS_KEYS, url.server, strict=False)
-            parameters |= {key: value for key, value in address if value or key in parameters}
-        options: dict[str, Any] = {
-            "autocommit": True,
-            "prepare_threshold": None,
-            "row_factory": namedtuple_row,
-        }
-        try:
-            self._session: Session = waiting.run_in_thread(lambda: psycopg.connect(**options, **parameters))
-        except psycopg.errors.ConnectionTimeout as error:
-            raise _NoReplyError(str(error)) from None
-        except psycopg.OperationalError as error:
-            raise DatabaseUnavailableError(str(error)) from None
+        self._session = _connect_session(url)
         self.libpq = self._session.pgconn
         self.libpq.notice_handler = None
         self.libpq.enter_pipeline_mode()
@@ -237,15 +259,29 @@ class Connection:
         try:
             self._discard_results()
             self.libpq.exit_pipeline_mode()
+            self._session.detect_failover, self._probe_time = self._detect_failover, time.monotonic()
             try:
                 yield self._session
             finally:
+                self._session.detect_failover = None
                 if not self._session.closed:
                     self.libpq.enter_pipeline_mode()
         except psycopg.Error as error:
             if self._session.closed:
                 raise DatabaseUnavailableError(str(error)) from None
             raise
+
+    @contextmanager
+    def limit_round_trips(self) -> Iterator[None]:
+        """Close the connection if an enclosed round trip outlasts the timeout of a probe."""
+        on_wait, self.on_wait = self.on_wait, _check_probe_timeout
+        try:
+            yield
+        except _NoReplyError:
+            self.close()
+            raise
+        finally:
+            self.on_wait = on_wait
 
     def is_closed(self) -> bool:
         return self._session.closed
@@ -444,7 +480,7 @@ class Connection:
         if waiting.wait_for_socket(self.libpq.socket, _WAIT_INTERVAL_SECONDS, needs_write=needs_write):
             self.libpq.consume_input()
         elif self._detect_failover():
-            raise psycopg.OperationalError("the server does not answer, and another one accepts writes")
+            raise psycopg.OperationalError(FAILOVER_MESSAGE)
         elif self._cancel_time > self.send_time:
             self.cancel_command()
         self.on_wait(time.monotonic() - self.send_time)

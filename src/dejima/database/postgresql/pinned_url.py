@@ -25,6 +25,11 @@ class PinnedUrl(str):
 
     server: ServerIdentity
     min_position: int
+    start_time: int = 0
+    """That of the server, in microseconds. If it is set, other addresses of that server are admitted too.
+
+    After a restart of the server, the writer's advisory lock on this value identifies it.
+    """
 
     @classmethod
     def from_server(cls, url: str, server: ServerIdentity, min_position: int = 0) -> Self:

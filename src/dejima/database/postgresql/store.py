@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, closing, nullcontext, suppress
 from functools import partial
 from hashlib import blake2b
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 from msgspec import json
 
@@ -18,7 +18,7 @@ from dejima.database.interface import Commit, Operations
 from dejima.database.metadata import FEED_SCHEMAS, MIGRATION_RECORDS, TIMELINES
 from dejima.database.migration_steps import NewMigration
 from dejima.database.postgresql.attachment import Attachment
-from dejima.database.postgresql.connection import Connection
+from dejima.database.postgresql.connection import START_TIME_SQL, Connection
 from dejima.database.postgresql.errors import DEADLOCK_DETECTED, QUERY_CANCELED, ServerError, describe_cause
 from dejima.database.postgresql.expiry import RowExpiry
 from dejima.database.postgresql.indexes import INDEX_TABLE
@@ -129,6 +129,9 @@ class PostgresqlStore:
         """Has the open transaction in which the next migration is applied. See `reserve_tables`."""
         self.url = PinnedUrl.from_server(url, connection.server)
         """All other connections must open this URL. The peer restarts if the writer has to leave it."""
+        self.url.start_time = connection.fetch_rows(START_TIME_SQL)[0][0]
+        self.is_locked_out = False
+        """The last reconnection found the writer's lock taken."""
         self._tables = tables
         self._expiry = RowExpiry()
         self._statistics = StatisticsRefresher(self.url)
@@ -347,12 +350,18 @@ class PostgresqlStore:
             connection = Connection(str(self.url), self.connection.settings)
         with ExitStack() as cleanup:
             cleanup.callback(connection.close)
-            lock_database(connection)
+            try:
+                lock_database(connection)
+            except DatabaseUnavailableError:
+                self.is_locked_out = not connection.is_closed()
+                raise
+            self.is_locked_out = False
             if _read_metadata(connection, TIMELINES) != self._timelines:
                 return None
             if (state := self._read_state(connection)) in (self._state, next_state):
                 self.sequences.advance_sequences(connection)
                 connection.fetch_rows("SELECT pg_advisory_lock($1::bigint)", self.session_key)
+                connection.fetch_rows("SELECT pg_advisory_lock($1::bigint)", self.url.start_time)
                 connection.on_wait, self.connection = self.connection.on_wait, connection
                 cleanup.pop_all()
                 logger.info("database_reconnected")
@@ -425,6 +434,7 @@ class AttachedStore(PostgresqlStore):
     def __init__(self, attachment: Attachment, connection: Connection) -> None:
         self.session_key = attachment.session_key
         super().__init__(attachment.url, connection, attachment.schema.tables)
+        self.url = cast(PinnedUrl, attachment.url)
 
     def _begin_session(self) -> None:
         check_writer_session(self.connection, self.session_key)

@@ -1,21 +1,25 @@
 """Takes a database from the former primary of a peer, which may be paused or cut off."""
 
 from collections.abc import Iterable
+from contextlib import closing
 
-from dejima.database.postgresql.connection import Connection
+from dejima.database.postgresql.connection import Connection, open_probe
 from dejima.database.postgresql.installation import WRITER_LOCK_KEY
 
+_IS_WRITER_LOCK = f"locktype = 'advisory' AND (classid, objid) = (0, {WRITER_LOCK_KEY})"
 _TERMINATE_SQL = f"""SELECT pg_terminate_backend(pid) FROM pg_stat_activity
 WHERE datname = current_database() AND usename = session_user AND pid <> pg_backend_pid()
     AND pid <> ALL ($1::int[])
     AND (application_name = current_setting('application_name') OR pid IN (SELECT pid FROM pg_locks
-        WHERE locktype = 'advisory' AND (classid, objid) = (0, {WRITER_LOCK_KEY})
+        WHERE {_IS_WRITER_LOCK}
             OR mode NOT IN ('AccessShareLock', 'ShareUpdateExclusiveLock')
                 AND relation IN (SELECT tgrelid FROM pg_trigger WHERE tgname ~ '^dejima_')))"""
 """A SQL session's backend has its client's application_name, so only its locks identify it."""
 _TERMINATE_BLOCKERS_SQL = f"""{_TERMINATE_SQL} AND pid IN (
     SELECT unnest(pg_blocking_pids(pid)) FROM pg_stat_activity
     WHERE wait_event_type = 'Lock' AND application_name = current_setting('application_name'))"""
+_TERMINATE_LOCK_HOLDER_SQL = f"""{_TERMINATE_SQL}
+    AND pid IN (SELECT pid FROM pg_locks WHERE granted AND {_IS_WRITER_LOCK})"""
 _CATALOG_VERSION_SQL = """
 WITH namespaces AS (SELECT oid, xmin FROM pg_namespace WHERE nspname !~ '^(pg|dejima)_'),
     relations AS (SELECT oid, xmin FROM pg_class
@@ -40,7 +44,8 @@ SELECT count(*), sum(hashtext(xmin::text)) FROM (
 
 def end_other_writers(connection: Connection, own_pids: Iterable[int] = ()) -> None:
     """End the backends of other replicas. One that reconnects finds the writer's lock taken."""
-    connection.fetch_rows(_TERMINATE_SQL, "{" + ",".join(map(str, own_pids)) + "}")
+    with connection.limit_round_trips():
+        connection.fetch_rows(_TERMINATE_SQL, "{" + ",".join(map(str, own_pids)) + "}")
 
 
 def end_blocking_writers(connection: Connection) -> None:
@@ -48,6 +53,13 @@ def end_blocking_writers(connection: Connection) -> None:
     connection.fetch_rows(_TERMINATE_BLOCKERS_SQL, "{}")
 
 
+def end_lock_holder(url: str) -> None:
+    """End the backend that has the writer's lock."""
+    with closing(open_probe(url)) as connection:
+        connection.fetch_rows(_TERMINATE_LOCK_HOLDER_SQL, "{}")
+
+
 def read_catalog_version(connection: Connection) -> object:
     """Return a value that changes with every definition of the member. Temporary objects do not count."""
-    return connection.fetch_rows(_CATALOG_VERSION_SQL)
+    with connection.limit_round_trips():
+        return connection.fetch_rows(_CATALOG_VERSION_SQL)

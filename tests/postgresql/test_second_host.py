@@ -1,4 +1,4 @@
-"""Known bugs of the selection of a PostgreSQL server."""
+"""A peer uses the second host of its URL once the first one drains or hangs."""
 
 import socket
 import threading
@@ -6,7 +6,6 @@ from contextlib import ExitStack, suppress
 
 import httpx
 import psutil
-import pytest
 
 from tests.postgresql.test_server_selection import servers  # noqa: F401
 from tests.support.alliances import create_note_alliance
@@ -35,7 +34,6 @@ def accept_connections(listener, port):
             threading.Thread(target=relay_connection, args=(listener.accept()[0], port), daemon=True).start()
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="connections stay pinned to the first address")
 def test_query_uses_the_second_pooler_while_the_first_drains(servers, start_alliance):  # noqa: F811
     _, server, _ = servers
     with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
@@ -54,7 +52,6 @@ def test_query_uses_the_second_pooler_while_the_first_drains(servers, start_alli
             second.shutdown(socket.SHUT_RDWR)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a migration's check detects no failover")
 def test_peer_leaves_a_server_that_hangs_during_a_migration(servers, start_alliance):  # noqa: F811
     replica, source, url = servers
     cluster = start_alliance(create_note_alliance("ab", database=url))
