@@ -6,10 +6,7 @@ from dejima.config.model import Retention
 from tests.database.members import have_conflict
 from tests.database.test_postgresql import CAB_SCHEMA, CAB_SHARE, INCREMENT
 
-pytestmark = [
-    pytest.mark.parametrize("database_url", ["postgresql"], indirect=True),
-    pytest.mark.xfail(strict=True, reason="the queries wait for table locks"),
-]
+pytestmark = pytest.mark.parametrize("database_url", ["postgresql"], indirect=True)
 
 FUNCTIONS = """CREATE FUNCTION get_fare() RETURNS int STABLE LANGUAGE sql AS 'SELECT max(fare) FROM cab';
 CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';"""
@@ -112,3 +109,17 @@ def test_idle_peer_permits_maintenance_of_its_own_tables(member, connect_directl
 
     assert connection.execute("COMMIT").statusmessage == "COMMIT"
     member.commit_statements(INCREMENT)
+
+
+def test_peer_checks_a_new_partition_after_direct_ddl_on_its_sibling(open_member, connect_directly):
+    schema = """CREATE TABLE cab (id int PRIMARY KEY, fare int) PARTITION BY HASH (id);
+    CREATE TABLE cab_0 PARTITION OF cab FOR VALUES WITH (MODULUS 2, REMAINDER 0)"""
+    member, connection = open_member(schema, CAB_SHARE), connect_directly()
+    connection.execute("""CREATE TABLE cab_1 (LIKE cab); INSERT INTO cab_1 VALUES (3); DELETE FROM cab_1;
+        ALTER TABLE cab ATTACH PARTITION cab_1 FOR VALUES WITH (MODULUS 2, REMAINDER 1)""")
+    connection.execute("BEGIN; REINDEX TABLE cab_0")
+
+    member.database.check_server()
+
+    assert connection.execute("COMMIT").statusmessage == "COMMIT"
+    member.commit_statements("INSERT INTO cab VALUES (3, 0)")

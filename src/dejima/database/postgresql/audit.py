@@ -15,6 +15,7 @@ from dejima.database.backend import Operation
 from dejima.database.postgresql.capture import build_effect_error
 from dejima.database.postgresql.claim_locks import ClaimLock
 from dejima.database.postgresql.connection import Connection
+from dejima.database.postgresql.deparsing import FUNCTION_BODY_SQL, DefinitionReader, build_expression_sql
 from dejima.database.postgresql.notifications import TRACE_SETTINGS
 from dejima.database.postgresql.queries import NOTIFY_SCHEMA, OWN_SCHEMA
 from dejima.database.postgresql.schema import MemberSchema
@@ -66,16 +67,16 @@ WITH function AS (
             SELECT FROM pg_depend JOIN pg_extension AS extension ON extension.oid = refobjid
             WHERE classid = p.tableoid AND objid = p.oid AND deptype = 'e' AND (
                 provolatile = 'i' AND lanname NOT IN ('c', 'internal')
-                    AND concat(pg_get_function_sqlbody(p.oid), prosrc) !~* '\\m(from|table)\\M'
+                    AND {FUNCTION_BODY_SQL} !~* '\\m(from|table)\\M'
                 OR (proargtypes::oid[] || prorettype) && '{{cstring,internal}}'::regtype[]::oid[]
                 OR lanname = 'internal' AND prosrc !~ '_to_xml|^ts_stat|^tsquery_rewrite_query'
                 OR p.oid IN (SELECT typsend FROM pg_type WHERE oid >= 16384)
                 OR lanname = 'c' AND prosrc <> 'xpath_table'
                     AND extname = ANY ('{{{_EXTENSIONS_WITHOUT_QUERIES}}}'))))
 SELECT CASE WHEN lanname IN ('sql', 'plpgsql') THEN 'function' ELSE 'opaque' END, proname::text,
-    concat_ws(';', coalesce(pg_get_function_sqlbody(oid), prosrc) || chr(10), array_to_string(proconfig, ';'),
-        'DO ' || pg_get_expr(proargdefaults, 0))
-FROM function
+    concat_ws(';', {FUNCTION_BODY_SQL} || chr(10), array_to_string(proconfig, ';'),
+        'DO ' || {build_expression_sql("proargdefaults", "0")})
+FROM function AS p
 UNION ALL SELECT 'implicit', proname, '' FROM function
 JOIN pg_depend ON refclassid = 'pg_proc'::regclass AND refobjid = function.oid
     AND NOT (lanname = 'c' AND provolatile = 'i' AND function.oid IN (
@@ -172,6 +173,7 @@ class Auditor:
         self._guarded_names = {*self._tables_by_word, *shared_views, *schema.tables}
         self._guarded_names.update(f"public.{name}" for name in schema.tables)
         self.version: object = None
+        self._reader: DefinitionReader | None = None
         self._code = _MemberCode((), self._system_functions)
         self.claimed_tables: frozenset[str] = frozenset()
         """Those that a function with SKIP LOCKED or NOWAIT names."""
@@ -179,13 +181,15 @@ class Auditor:
         """By function that leads to `nextval`, the words of all code that it reaches."""
         self.initial_views: dict[str, set[str]] | None = None
 
-    def refresh_code(self, connection: Connection) -> None:
-        """Read the member's functions and views again if they have changed."""
-        if (version := connection.fetch_rows(CODE_VERSION_SQL)) != self.version:
-            self._code = _MemberCode(connection.fetch_rows(_CODE_SQL), self._system_functions)
+    def refresh_code(self, connection: Connection, *, may_wait: bool = True) -> None:
+        """Read the member's functions and views again if they have changed. See `DefinitionReader`."""
+        version = connection.fetch_rows(CODE_VERSION_SQL)
+        if version != self.version or self._reader is None or self._reader.is_outdated(connection):
+            reader = DefinitionReader(connection, may_wait=may_wait)
+            self._code = _MemberCode(reader.fetch_rows(_CODE_SQL), self._system_functions)
             self.claimed_tables = self._find_tables(self._find_names(self._code.claiming_functions, {}))
             self.drawing_functions = self._find_drawing_functions()
-            self.version = version
+            self.version, self._reader = version, reader
             if self.initial_views is None:
                 self.initial_views = self._code.views
 

@@ -22,11 +22,13 @@ from dejima.database.postgresql.backend import PostgresqlBackend
 from dejima.database.postgresql.bases import BaseDetacher
 from dejima.database.postgresql.blockers import BlockerRemover, LockClassifier
 from dejima.database.postgresql.capture import Capture
-from dejima.database.postgresql.connection import Connection
+from dejima.database.postgresql.connection import Connection, build_call
 from dejima.database.postgresql.errors import ServerError, translate_error
+from dejima.database.postgresql.lock_timeouts import execute_with_lock_timeout, is_lock_timeout
 from dejima.database.postgresql.pinned_url import PinnedUrl
 from dejima.database.postgresql.pool import MAX_CONNECTION_COUNT, RunnerPool
 from dejima.database.postgresql.prerequisites import list_server_errors
+from dejima.database.postgresql.queries import COMMITS_TABLE, RESULTS_TABLE
 from dejima.database.postgresql.requests import RequestRunner
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.sessions.database import SessionDatabase, build_ended_session_error
@@ -42,6 +44,7 @@ from dejima.transactions import Refusal, Statement
 
 _MAX_PLANNING_SECONDS = 0.01
 _GUARD_LOCK_TIMEOUT_MS = 1000
+_OWN_TABLES_CALL = build_call(f"SELECT FROM {COMMITS_TABLE}, {RESULTS_TABLE} LIMIT 0")
 
 
 class PostgresqlDatabase(Engine):
@@ -321,11 +324,19 @@ class PostgresqlDatabase(Engine):
 
     def check_server(self) -> None:
         self.row_cache.images = {}  # Bounds how long a change that bypasses the guards goes unnoticed.
-        if not self.store.check_server():
+        if self._are_own_tables_locked() or not self.store.check_server():
             return
         with suppress(StorageError):  # The next call reconnects, or finds a locked table free.
             for _ in self._run_periodic_queries():
                 waiting.run_queued_calls()
+
+    def _are_own_tables_locked(self) -> bool:
+        """Return whether the store's queries would wait, as during VACUUM FULL or REINDEX."""
+        try:
+            execute_with_lock_timeout(self.store.connection, _OWN_TABLES_CALL)
+        except StorageError as error:
+            return is_lock_timeout(error)
+        return False
 
     def _run_periodic_queries(self) -> Iterator[None]:
         """Yield wherever an apply may use the connection, so that none waits for all these round trips."""
@@ -335,7 +346,7 @@ class PostgresqlDatabase(Engine):
             yield
             self.store.prepared.roll_back_discarded(self.store.connection, has_writer_lock=True)
             yield
-        self.pool.auditor.refresh_code(self.store.connection)
+        self.pool.auditor.refresh_code(self.store.connection, may_wait=False)
         yield
         self.sessions.refresh_definitions()
         yield

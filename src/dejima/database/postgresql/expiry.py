@@ -5,6 +5,7 @@ import math
 from dejima.config.model import Retention
 from dejima.database.feed import EXPIRED_ENTRY, MIN_EXPIRY_ROW_COUNT
 from dejima.database.postgresql.connection import Connection
+from dejima.database.postgresql.lock_timeouts import execute_with_lock_timeout
 from dejima.database.postgresql.queries import COMMITS_TABLE, RESULTS_TABLE
 
 _EXPIRY_SQL = f"""
@@ -50,7 +51,6 @@ class RowExpiry:
         max_count, self._new_result_count = MIN_EXPIRY_ROW_COUNT + 2 * self._new_result_count, 0
         feed_range = self._min_position, now - retention.feed_seconds
         result_range = self._min_stored_time, now - retention.result_seconds
-        [(self._min_position, self._min_stored_time, _)] = connection.fetch_rows(
-            _EXPIRY_SQL, *feed_range, *result_range, max_count
-        )
+        call = connection.bind_values(_EXPIRY_SQL, *feed_range, *result_range, max_count)
+        [(self._min_position, self._min_stored_time, _)] = execute_with_lock_timeout(connection, call)[0]
         return bool(self._min_position > feed_range[0] or self._min_stored_time < result_range[1])

@@ -13,6 +13,7 @@ from psycopg import pq
 
 from dejima.changes import Row
 from dejima.database.postgresql.connection import Connection, build_call, build_settings_call
+from dejima.database.postgresql.lock_timeouts import execute_with_lock_timeout
 from dejima.database.postgresql.partition_layouts import has_unlogged_changes
 from dejima.database.postgresql.queries import OWN_SCHEMA
 from dejima.database.postgresql.schema import MemberSchema
@@ -98,7 +99,6 @@ WHERE tgrelid = ANY ($1::oid[]) AND NOT tgisinternal AND has_schema_privilege(pr
 _ENUM_VERSION_SQL = "SELECT sum(xmin::text::bigint) FROM pg_enum"
 _UNGUARDED_INTERVAL_SECONDS = 60
 _END_REPLAY_CALL = build_settings_call({REPLAY_FLAG: "off"}, is_local=True)
-_LOCK_TIMEOUT_CALL = build_call("SELECT set_config('lock_timeout', '20ms', true)")
 
 
 def _format_array(oids: Iterable[object]) -> str:
@@ -201,18 +201,16 @@ class SchemaMonitor:
             if table.name not in self.shared_tables:
                 self._definitions.discard(definition)
             return table.name not in self.shared_tables
-        connection.queue.append(_LOCK_TIMEOUT_CALL)
-        for sql_name, is_owned, may_create_trigger, is_empty, condition in connection.fetch_rows(
-            _PARTITION_SQL, oid
-        ):
+        rows, _ = execute_with_lock_timeout(connection, connection.bind_values(_PARTITION_SQL, oid))
+        for sql_name, is_owned, may_create_trigger, is_empty, condition in rows:
             row_sql = (
                 f"SELECT 1 FROM {table.sql_name} WHERE tableoid = {oid} AND {condition or 'true'} LIMIT 1"
             )
-            if table.name in self.shared_tables and not is_empty and connection.fetch_rows(row_sql):
+            may_have_shared_rows = table.name in self.shared_tables and not is_empty
+            if may_have_shared_rows and execute_with_lock_timeout(connection, build_call(row_sql))[1]:
                 return False
             if may_create_trigger:
                 statements = define_truncate_trigger(oid, sql_name, is_owned=is_owned).list_statements()
-                connection.queue += [_LOCK_TIMEOUT_CALL, *map(build_call, statements)]
-                connection.execute_queue()
+                execute_with_lock_timeout(connection, *map(build_call, statements))
         self._definitions.add(definition)
         return True

@@ -15,6 +15,7 @@ from dejima.database.engine import Engine
 from dejima.database.interface import Commit, OpenCommit, Trial, TrialRequest
 from dejima.database.postgresql.backend import PostgresqlBackend
 from dejima.database.postgresql.connection import build_settings_call
+from dejima.database.postgresql.deparsing import DefinitionReader
 from dejima.database.postgresql.errors import translate_error
 from dejima.database.postgresql.notifications import build_notify_settings
 from dejima.database.postgresql.pool import RunnerPool
@@ -136,6 +137,7 @@ class SessionDatabase:
         """By the role of each open session, the result of `describe_unsafe_code`."""
         self._code_version: object = None
         self._tables_version: object = None
+        self._reader: DefinitionReader | None = None
         self.classifier_version = object()
         """Is replaced whenever `classify_statement` may give other results."""
         self.refresh_definitions()
@@ -146,9 +148,11 @@ class SessionDatabase:
             self._endpoint, self._endpoint_connection = Endpoint(connection.libpq), connection
         tables_version = connection.fetch_rows(TABLES_VERSION_SQL)
         version = self._pool.auditor.version
-        if self._code_version is not version or self._tables_version != tables_version:
-            self._names = MemberNames(connection)
-            unmanaged_names = UnmanagedNames(connection, self._names, self.shared_tables.names)
+        is_changed = self._code_version is not version or self._tables_version != tables_version
+        if is_changed or self._reader is None or self._reader.is_outdated(connection):
+            names = MemberNames(reader := DefinitionReader(connection))
+            unmanaged_names = UnmanagedNames(reader, names, self.shared_tables.names)
+            self._names, self._reader = names, reader
             self._classifier = StatementClassifier(
                 self._names, unmanaged_names, self._schema.system_functions, self.shared_tables.names
             )

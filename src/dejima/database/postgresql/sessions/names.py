@@ -4,7 +4,12 @@ import re
 from collections.abc import Iterable, Mapping
 from itertools import accumulate, pairwise, takewhile
 
-from dejima.database.postgresql.connection import Connection
+from dejima.database.postgresql.deparsing import (
+    FUNCTION_BODY_SQL,
+    DefinitionReader,
+    build_expression_sql,
+    build_text_sql,
+)
 from dejima.database.postgresql.queries import OWN_SCHEMA
 from dejima.database.postgresql.sessions.guard import IDEMPOTENCY_KEY
 from dejima.database.postgresql.sessions.role_code import DYNAMIC_PATTERN
@@ -34,8 +39,12 @@ _NAME_PATTERN = re.compile(r'"([^"]+)"|(\w+)')
 _QUOTING_FUNCTIONS = split_names("quote_ident quote_literal quote_nullable")
 _COMMAND_STRING_ENDS = split_names("; into loop using")
 _STATEMENT_PREFIXES = split_names("; begin else loop then")
+_VIEW_SQL = build_text_sql("pg_get_viewdef(ev_class)", "ev_action", "ev_class")
+_TRIGGER_CONDITION_SQL = build_text_sql(
+    "substring(pg_get_triggerdef(oid) FROM ' WHEN (.*) EXECUTE ')", "tgqual", "tgrelid"
+)
 _DEFINITIONS_SQL = f"""
-SELECT 'function', proname, coalesce(pg_get_function_sqlbody(p.oid), prosrc), provolatile = 'v',
+SELECT 'function', proname, {FUNCTION_BODY_SQL}, provolatile = 'v',
     lanname IN ('sql', 'plpgsql')
 FROM pg_proc p JOIN pg_language l ON l.oid = prolang
 WHERE p.oid >= 16384 AND pronamespace::regnamespace::text <> '{OWN_SCHEMA}'
@@ -47,22 +56,24 @@ WHERE oid >= 16384 AND provolatile = 'v' AND proname !~ 'uuid|random|^gen_salt$|
 UNION ALL SELECT 'table', ';', refobjid::regproc::text, false, true FROM pg_depend
 WHERE refclassid = 'pg_proc'::regclass AND refobjid >= 16384
     AND classid IN ('pg_operator'::regclass, 'pg_cast'::regclass, 'pg_type'::regclass)
-UNION ALL SELECT 'view', relname, pg_get_viewdef(oid), false, true
-FROM pg_class WHERE oid >= 16384 AND relkind = 'v' AND relpersistence <> 't'
+UNION ALL SELECT 'view', relname, {_VIEW_SQL}, false, true
+FROM pg_class JOIN pg_rewrite ON ev_class = pg_class.oid AND ev_type = '1'
+WHERE ev_class >= 16384 AND relkind = 'v' AND relpersistence <> 't'
 UNION ALL SELECT 'table', relname, text, false, true FROM pg_class JOIN (
-    SELECT tgrelid, concat(tgfoid::regproc, ' ', substring(pg_get_triggerdef(oid) FROM ' WHEN (.*) EXECUTE '))
+    SELECT tgrelid, concat(tgfoid::regproc, ' ', {_TRIGGER_CONDITION_SQL})
     FROM pg_trigger WHERE NOT tgisinternal AND tgname !~ '^dejima_'
     UNION ALL (WITH RECURSIVE fired (table_oid, function_oid) AS (
             SELECT tgrelid, tgfoid FROM pg_trigger WHERE tgtype & 1 = 0 AND tgname !~ '^dejima_'
             UNION SELECT confrelid, function_oid FROM fired JOIN pg_constraint ON conrelid = table_oid
             WHERE concat(confupdtype, confdeltype) ~ '[cnd]')
         SELECT table_oid, function_oid::regproc::text FROM fired)
-    UNION ALL SELECT adrelid, pg_get_expr(adbin, adrelid) FROM pg_attrdef
-    UNION ALL SELECT conrelid, pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE conbin IS NOT NULL
+    UNION ALL SELECT adrelid, {build_expression_sql("adbin", "adrelid")} FROM pg_attrdef
+    UNION ALL SELECT conrelid, {build_expression_sql("conbin", "conrelid")} FROM pg_constraint
+        WHERE conbin IS NOT NULL
     UNION ALL SELECT attrelid, typdefault FROM pg_attribute JOIN pg_type AS t ON t.oid = atttypid
         WHERE t.oid >= 16384 AND typdefault IS NOT NULL
-    UNION ALL SELECT polrelid, pg_get_expr(polqual, polrelid) FROM pg_policy
-    UNION ALL SELECT polrelid, pg_get_expr(polwithcheck, polrelid) FROM pg_policy
+    UNION ALL SELECT polrelid, {build_expression_sql("polqual", "polrelid")} FROM pg_policy
+    UNION ALL SELECT polrelid, {build_expression_sql("polwithcheck", "polrelid")} FROM pg_policy
 ) AS expression (relation, text) ON oid = coalesce(pg_partition_root(relation), relation)
 WHERE relpersistence <> 't'"""
 """The kind, name and text of each definition, whether it is volatile, and whether the text is its code.
@@ -71,7 +82,7 @@ A volatile function of an extension counts as a write. Functions that run withou
 which is a word of every statement. A statement trigger also belongs to each table whose foreign-key actions
 fire it, because it runs even if they change no row.
 """
-_QUERY_CONDITIONS_SQL = """SELECT relname, pg_get_expr(polqual, polrelid)
+_QUERY_CONDITIONS_SQL = f"""SELECT relname, {build_expression_sql("polqual", "polrelid")}
 FROM pg_policy JOIN pg_class ON pg_class.oid = polrelid WHERE polcmd IN ('r', '*') AND polqual IS NOT NULL
 UNION ALL SELECT ';', pg_get_constraintdef(oid) FROM pg_constraint WHERE contypid >= 16384"""
 """The conditions that a query can evaluate. It converts values to a domain without naming that."""
@@ -80,7 +91,7 @@ UNION ALL SELECT ';', pg_get_constraintdef(oid) FROM pg_constraint WHERE contypi
 class MemberNames:
     """Supersets, by unqualified name, from the words of the member's definitions."""
 
-    def __init__(self, connection: Connection) -> None:
+    def __init__(self, reader: DefinitionReader) -> None:
         references: dict[str, set[str]] = {}
         table_references: dict[str, set[str]] = {}
         command_references: dict[str, set[str]] = {}
@@ -92,7 +103,7 @@ class MemberNames:
         """By name, the words of the definitions of functions and views, and of tables."""
         self.opaque_names: set[str] = set()
         """The functions whose text does not show which tables they use."""
-        for kind, name, text, is_volatile, is_readable in connection.fetch_rows(_DEFINITIONS_SQL):
+        for kind, name, text, is_volatile, is_readable in reader.fetch_rows(_DEFINITIONS_SQL):
             words = split_words(text or "")
             (table_references if kind == "table" else references).setdefault(name, set()).update(words)
             if kind == "view":
@@ -138,7 +149,7 @@ class MemberNames:
         self.write_token_names = add_referrers(write_token_names, [references])
         """Those that lead to NOTIFY or LOCK, which the server permits in a read-only transaction."""
         implicit_references = {";": set(table_references.get(";", ()))}
-        for name, text in connection.fetch_rows(_QUERY_CONDITIONS_SQL):
+        for name, text in reader.fetch_rows(_QUERY_CONDITIONS_SQL):
             implicit_references.setdefault(name, set()).update(split_words(text or ""))
         for name in identifier_names:
             command_references[name] |= self.view_names

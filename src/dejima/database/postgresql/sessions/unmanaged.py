@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from dejima.database.postgresql.connection import Connection
+from dejima.database.postgresql.deparsing import DefinitionReader, build_expression_sql
 from dejima.database.postgresql.queries import OWN_SCHEMA
 from dejima.database.postgresql.sessions.names import MemberNames, add_referrers
 from dejima.sql.tokens import split_words
@@ -19,7 +19,8 @@ SELECT relname, relkind IN ('r', 'p', 'v', 'm') AND relnamespace <> '{OWN_SCHEMA
         SELECT conrelid::regclass::text FROM pg_constraint WHERE confrelid = c.oid
         UNION SELECT concat_ws(' ', inhrelid::regclass, inhparent::regclass) FROM pg_inherits
             WHERE c.oid IN (inhrelid, inhparent)
-        UNION SELECT concat_ws(' ', pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid))
+        UNION SELECT concat_ws(' ', {build_expression_sql("polqual", "polrelid")},
+            {build_expression_sql("polwithcheck", "polrelid")})
             FROM pg_policy WHERE polrelid = c.oid), ' ')
 FROM pg_class AS c WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f') AND relpersistence <> 't'
 UNION ALL SELECT relname, true, indrelid::regclass::text FROM pg_index JOIN pg_class ON oid = indexrelid
@@ -33,10 +34,10 @@ LEFT JOIN pg_attrdef AS d ON d.oid = objid WHERE relkind = 'S'"""
 class UnmanagedNames:
     """By unqualified name. A name that also stands for a managed table counts as managed."""
 
-    def __init__(self, connection: Connection, names: MemberNames, shared_tables: Collection[str]) -> None:
+    def __init__(self, reader: DefinitionReader, names: MemberNames, shared_tables: Collection[str]) -> None:
         links: dict[str, set[str]] = {}
         managed_names = {*shared_tables, *names.effect_names, *names.opaque_names}
-        for name, is_plain, text in connection.fetch_rows(_RELATIONS_SQL):
+        for name, is_plain, text in reader.fetch_rows(_RELATIONS_SQL):
             links.setdefault(name, set()).update(split_words(text))
             if not is_plain:
                 managed_names.add(name)
