@@ -6,7 +6,7 @@ Found by reading the manual and the journal. The files `tests/*/test_known_*.py`
 | Limit | Why a small change does not remove it |
 |---|---|
 | A receiver gets a row that an amendment then hides | A member needs the row to amend it. If each of two receivers can hide it from the other, one must get it first. With one amender, the sender would need that member's private `amends`, and a round trip before its other deltas. |
-| An incoming update terminates a direct reader with a row lock | A test in the trial would still miss a lock that the reader takes between the vote and the apply. |
+| An incoming update terminates a direct reader with a row lock | A test in the trial would still miss a lock that the reader takes between the vote and the apply. It would also have to lock the row, and so contend with the peer's own applies, which cached rows exist to avoid. |
 | Every member learns a write's origin | `dejima_origin()` and `reject` rules depend on that name. |
 | A direct read of an old database lacks writes | No process of the peer runs between the restore and the read. A power loss alone no longer causes this: the simulated peer syncs its database before the reply. |
 | A split row gets `non_convergent` | The search is bounded ([hints.md](hints.md)). A row constraint now [keeps its code](bug-split-row-hides-constraint.md). About 50 random layouts had no valid write that was rejected. |
