@@ -10,8 +10,9 @@ parameter does not find the row.
 **Cause.** From reading: only `dejima_capture_row` checks the round trip through UTF-8. The recording of DDL and of its rows
 does not.
 
-**Fix.** Each recorded statement gets the same check, and the transaction fails with 22P05.
+**Fix.** Each recorded statement and the text of DDL get the same check, and the transaction fails with 22P05.
 
-**Cost.** One function call per recorded statement, with two conversions outside UTF8. Not measured.
+**Cost.** One function call per recorded statement, with two conversions outside UTF8. Non-ASCII DDL in another client encoding
+takes one more round trip. Not measured.
 
 **Test.** `tests/postgresql/test_migration_encodings.py`

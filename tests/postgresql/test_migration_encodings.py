@@ -23,6 +23,7 @@ def url(start_module_alliance, create_postgresql_database):
     [
         CREATE_TABLE + "INSERT INTO city VALUES ('{}')",
         "CREATE TABLE city AS SELECT '{}' AS name",
+        "CREATE TABLE city (name text DEFAULT '{}')",
     ],
 )
 def test_migration_keeps_or_refuses_euc_jp_text(url, script):

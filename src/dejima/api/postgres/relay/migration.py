@@ -78,6 +78,11 @@ class Migration:
         has_rows = await self._send_command(execution)
         *old_storage, catalog_writes = self._backend.rows
         if await self._channel.run_calls(recording.CATALOG_WRITES_CALL) != [catalog_writes]:
+            if self._backend.codec != "utf-8" and not execution.prepared.sql.isascii():
+                data = execution.prepared.sql.encode(self._backend.codec, "surrogateescape")
+                await self._channel.run_calls(
+                    wire.build_call(recording.CHECK_ENCODING_SQL.encode(), [execution.command.sql or data])
+                )
             sql = await self._remove_clock(execution.prepared.sql, execution.statement)
             if role := self._backend.role:  # It owns what it creates.
                 sql = f"SET LOCAL ROLE {quote_name(role)}; {sql}\n;SET LOCAL ROLE NONE"

@@ -61,6 +61,7 @@ BEGIN
     RETURN $1;
 END $$"""
 """It returns its argument, unless a replay of the script would store other bytes."""
+CHECK_ENCODING_SQL = f"SELECT WHERE {NAME}($1::pg_catalog.text) IS NULL"
 COPY_PREFIX = "DO $dejima_rows_"
 """It starts a statement that replaces all rows of a table. Their digest completes the quote's tag."""
 _DIGEST_QUERY = """SELECT pg_catalog.encode(pg_catalog.sha256(pg_catalog.convert_to(
