@@ -12,4 +12,4 @@ the client's choice. The server has probably undone that level in the abort.
 
 **Cost.** One more round trip in such a block.
 
-**Test.** `tests/api/test_known_values.py::test_block_chained_to_a_failed_one_has_one_snapshot`
+**Test.** `tests/api/test_session_isolation.py::test_block_chained_to_a_failed_one_has_one_snapshot`

@@ -16,8 +16,12 @@ An independent tester (a model) of the SQL port found that this list lacked `xml
 audited if it names their type, a column of it or a view that uses them, and it keeps its row locks. For operands of built-in types,
 the symbol counts. A one-row trial that names such a column took 2.3 and 2.9 ms instead of 0.5 and 1.3 ms (two runs of 100, on a busy machine).
 
-**Open.** The report cannot tell an operator's scans of the statement's own tables, or of those linked by foreign keys, from the
-statement's. An operand that only `*` names is not audited. PostgreSQL's own indexes and plans are also wrong for such an operator.
+**The statement's own tables.** The report cannot tell an operator's scans of those, or of the tables linked by foreign keys, from the
+statement's. So a statement that names an operand and has the characters of an operator's symbol, or uses a view with that operator, locks
+the tables that it scans as a whole. Concurrent statements of that kind conflict. That cost was not measured.
+
+**Open.** That omits casts and the operators of operator families, such as `=`, or nearly every statement on such a column would lock its table.
+PostgreSQL's own indexes are wrong if such an operator reads a table. An operand that only `*` names is not audited.
 
 **Test.** `tests/postgresql/test_hidden_reads.py::test_compiled_immutable_function_of_an_extension_locks_the_table_that_it_reads`, and the
-tests after it, with an expected failure
+tests after it

@@ -125,7 +125,7 @@ CREATE VIEW result AS SELECT id, (+source)::text AS line FROM report;"""
 
 
 @pytest.mark.parametrize("query", ["SELECT (+source)::text FROM report", "SELECT line FROM result"])
-def test_operator_of_an_extensions_type_locks_only_what_it_reads(open_member, query):
+def test_operator_of_an_extensions_type_locks_what_it_reads(open_member, query):
     member = open_member(REPORTS)
     trial, update = (
         member.run_statements(f"{query} WHERE id = 1"),
@@ -133,17 +133,29 @@ def test_operator_of_an_extensions_type_locks_only_what_it_reads(open_member, qu
     )
     assert trial.steps[0].refusal is None
     assert have_conflict(trial, member.run_statements("DELETE FROM driver WHERE id = 1"))
-    assert not have_conflict(trial, member.run_statements(update))
+    without_operator = member.run_statements("SELECT source FROM report WHERE id = 1")
+    assert not have_conflict(without_operator, member.run_statements(update))
     assert member.database.pool.auditor.find_scope(f"{update} + 0") is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the scans count as those of the statement")
-def test_operator_locks_other_rows_of_its_statements_table(open_member):
+@pytest.mark.parametrize("query", ["SELECT (+source)::text FROM report", "SELECT line FROM result"])
+def test_operator_locks_other_rows_of_its_statements_table(open_member, query):
     member = open_member(REPORTS)
-    trial = member.run_statements("SELECT (+source)::text FROM report WHERE id = 2")
+    trial = member.run_statements(f"{query} WHERE id = 2")
+    assert not have_conflict(trial, member.run_statements("DELETE FROM driver WHERE id = 1"))
     if trial.steps[0].refusal:
         pytest.fail(f"the query is refused: {trial.steps[0].refusal}")
     assert have_conflict(trial, member.run_statements("UPDATE report SET title = 'x' WHERE id = 1"))
+
+
+def test_operator_on_a_domain_column_locks_what_it_reads(open_member):
+    member = open_member(f"""{REPORTS} CREATE DOMAIN checked_query AS query_text;
+        CREATE DOMAIN saved_query AS checked_query;
+        CREATE TABLE job (id int PRIMARY KEY, steps saved_query[]);
+        INSERT INTO job SELECT id, ARRAY[source::saved_query] FROM report""")
+    trial = member.run_statements("SELECT (+steps[1])::text FROM job WHERE id = 1")
+    assert trial.steps[0].refusal is None
+    assert have_conflict(trial, member.run_statements("DELETE FROM driver WHERE id = 1"))
 
 
 def test_compiled_cast_of_an_extension_is_audited(open_member):

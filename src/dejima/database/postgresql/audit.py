@@ -87,13 +87,20 @@ UNION ALL SELECT kind, name, '' FROM function JOIN (
     SELECT oid, oprcode::oid, oprname, ARRAY[oprleft, oprright] FROM pg_operator
     UNION ALL SELECT oid, castfunc, '', ARRAY[castsource, casttarget] FROM pg_cast
 ) AS caller (oid, function_oid, symbol, types) ON function_oid = function.oid, LATERAL (
-    WITH operand AS (SELECT oid, typarray, typname FROM pg_type WHERE oid = ANY (types) AND oid >= 16384)
+    WITH RECURSIVE operand AS (
+        SELECT oid, typname FROM pg_type WHERE oid = ANY (types) AND oid >= 16384
+        UNION SELECT derived.oid, derived.typname FROM operand
+        JOIN pg_depend ON (refclassid, refobjid) = ('pg_type'::regclass, operand.oid)
+        JOIN pg_type AS derived ON (derived.tableoid, derived.oid) = (classid, objid)),
+    indexed AS (SELECT FROM pg_amop WHERE amopopr = caller.oid)
     SELECT 'symbol', symbol WHERE NOT EXISTS (TABLE operand)
+    UNION SELECT 'unindexed symbol', symbol WHERE symbol <> '' AND NOT EXISTS (TABLE indexed)
     UNION SELECT 'operand', typname FROM operand
     UNION SELECT 'operand', attname FROM operand
-    JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid IN (operand.oid, typarray)
+    JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid = operand.oid
     JOIN pg_attribute ON (attrelid, attnum) = (objid, objsubid)
-    UNION SELECT 'operand', relname FROM pg_depend JOIN pg_rewrite AS rule ON rule.oid = objid
+    UNION SELECT CASE WHEN EXISTS (TABLE indexed) THEN 'operand' ELSE 'unindexed view' END, relname
+    FROM pg_depend JOIN pg_rewrite AS rule ON rule.oid = objid
     JOIN pg_class ON pg_class.oid = ev_class
     WHERE (refclassid, refobjid) = ('pg_operator'::regclass, caller.oid)
 ) AS uses (kind, name) WHERE lanname = 'c'
@@ -113,8 +120,9 @@ FROM pg_policy AS policy JOIN pg_class ON pg_class.oid = polrelid"""
 """The kind, the name and the text of each object. An implicit function runs without being named.
 
 An extension's compiled IMMUTABLE operators are not implicit, or every statement would lock whole tables.
-A statement is audited if it names an operand: their type, a column of it, or a view that uses them. For
-operands of built-in types, it is audited if it has the characters of the symbol.
+A statement is audited if it names an operand: their type, its arrays and domains, a column of those, or a
+view that uses them. For operands of built-in types, it is audited if it has the characters of the symbol.
+Only an operator outside all operator families, which no index relies on, may read the statement's own tables.
 """
 
 _WRITE_WORDS = ("insert", "update", "delete", "merge", "copy", "constraints")
@@ -262,6 +270,13 @@ class Auditor:
         calls_writer = not called.isdisjoint(_WRITE_WORDS)  # Its table may be newer than the peer's schema.
         may_bypass_capture = calls_writer or (is_write and self._has_unguarded_target(word_list, reached))
         uses_operator = not reached.isdisjoint(code.operands) or any(map(reached.issuperset, code.symbols))
+        if not reached.isdisjoint(code.unindexed_views) or (
+            uses_operator and any(map(reached.issuperset, code.unindexed_symbols))
+        ):
+            reachable_tables = reachable_tables.union(
+                *(self._linked_tables[name] for name in self._find_tables(reached))
+            )
+            uses_operator = True
         if not (
             reachable_tables or uses_session or may_bypass_capture or uses_operator
         ) and reached.isdisjoint(code.complex_functions):
@@ -364,6 +379,14 @@ class _MemberCode:
         self.implicit_functions: set[str] = set()
         self.operands: set[str] = set()
         self.symbols: set[str] = set()
+        self.unindexed_symbols: set[str] = set()
+        self.unindexed_views: set[str] = set()
+        operator_uses = {
+            "operand": self.operands,
+            "symbol": self.symbols,
+            "unindexed symbol": self.unindexed_symbols,
+            "unindexed view": self.unindexed_views,
+        }
         self.opaque_functions: set[str] = set()
         """They can access objects that they do not name."""
         bodies = []
@@ -373,8 +396,8 @@ class _MemberCode:
                 definitions.setdefault(name, set()).update(filter(None, json.decode(text)))
             elif kind == "implicit":
                 self.implicit_functions.add(name)
-            elif kind in ("operand", "symbol"):
-                (self.operands if kind == "operand" else self.symbols).add(name)
+            elif kind in operator_uses:
+                operator_uses[kind].add(name)
             else:
                 bodies.append((name, words := split_words(text)))
                 self.functions.setdefault(name, set()).update(words)

@@ -1,4 +1,4 @@
-"""Known bugs in the meaning of SQL values. Peer a uses SQLite, and peer b PostgreSQL."""
+"""Transactions at a PostgreSQL member are isolated. Peer a uses SQLite, and peer b PostgreSQL."""
 
 from contextlib import suppress
 
@@ -32,7 +32,6 @@ def connection(cluster):
         yield connection
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the audit does not follow domains")
 def test_operator_on_a_domain_column_locks_what_it_reads(cluster):
     url = cluster.manifest.peers["b"].sql_url
     with psycopg.connect(url) as first, psycopg.connect(url) as second:
