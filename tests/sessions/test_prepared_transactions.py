@@ -14,6 +14,7 @@ from tests.support.replicas import create_replicated_alliance, open_client, wait
 WRITE_BOTH = "INSERT INTO cache VALUES (1); UPDATE item SET value = value + {} WHERE id = 1"
 DELETE_LAST_POSITION = """DELETE FROM dejima_internal.commits
 WHERE position = (SELECT max(position) FROM dejima_internal.commits)"""
+TRIGGERS_QUERY = "SELECT tgname FROM pg_trigger WHERE tgrelid = 'note'::regclass AND tgname ~ '^dejima_'"
 PREPARED_QUERY = "SELECT owner::text FROM pg_prepared_xacts WHERE database = current_database()"
 
 
@@ -135,9 +136,13 @@ def test_hazard_46_transaction_of_a_clients_role_commits_without_its_backend(clu
     wait_until(lambda: get_state(cluster) == ([(1,)], (1, 1, 1)))
 
 
+@pytest.mark.parametrize(
+    "has_outdated_trigger",
+    [False, pytest.param(True, marks=pytest.mark.xfail(run=False, reason="the peer cannot start again"))],
+)
 @pytest.mark.parametrize(("is_decided", "expected"), [(True, ([(1,)], (1, 1, 1))), (False, ([], (0, 0, 0)))])
 def test_restart_resolves_a_prepared_transaction_as_the_witnesses_decide(
-    cluster, connect, is_decided, expected
+    cluster, connect, is_decided, expected, has_outdated_trigger
 ):
     with ThreadPoolExecutor() as pool:
         for name in cluster.manifest.witnesses:
@@ -156,6 +161,12 @@ def test_restart_resolves_a_prepared_transaction_as_the_witnesses_decide(
     start = run_command("cluster", "up", cluster.directory)
     file.write_text(text)
     assert "managed tables cannot change" in start.stderr
+    if has_outdated_trigger:  # As after an upgrade. Replacing it locks all managed tables.
+        with cluster.connect_database("a") as direct:
+            [name] = direct.execute(f"{TRIGGERS_QUERY} LIMIT 1").fetchone()
+            direct.execute(f"ALTER TRIGGER {name} ON note RENAME TO dejima_outdated")
+    cluster.start_all_nodes()
+    wait_until(lambda: ("dejima_outdated",) not in cluster.query_database("a", TRIGGERS_QUERY))
     cluster.start_all_nodes()
     cluster.commit_when_available("a", "UPDATE item SET value = value + 0")
     assert get_state(cluster) == expected
