@@ -9,13 +9,16 @@ TIMEOUT_QUERY = "SELECT current_setting('tcp_user_timeout')::int"
 """It returns the option of the backend's socket."""
 
 
-def test_only_a_transaction_that_has_written_has_a_tcp_timeout(start_alliance, postgresql_url):
+def test_only_a_transaction_that_blocks_writes_has_a_tcp_timeout(start_alliance, postgresql_url):
     cluster = start_alliance(create_note_alliance("ab", database=postgresql_url))
     with psycopg.connect(cluster.manifest.peers["a"].sql_url, autocommit=True) as connection:
         for sql, expected_ms in (
             ("BEGIN; TABLE item", 0),
             ("UPDATE item SET value = 1", 60_000),
             ("NOTIFY events; COMMIT", 0),
+            ("BEGIN; LOCK TABLE item IN ACCESS SHARE MODE", 0),
+            ("LOCK TABLE item IN SHARE MODE", 60_000),
+            ("COMMIT", 0),
             ("SET tcp_user_timeout = 0; BEGIN; UPDATE item SET value = 2", 0),
         ):
             connection.execute(sql)

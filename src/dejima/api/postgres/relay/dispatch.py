@@ -409,7 +409,9 @@ class Dispatcher:
         ):
             raise guard.build_unsupported_error("drop a unique index of a managed table without CONCURRENTLY")
         changes_setting = state.check_assignments(execution, has_write_token=self._has_write_token)
-        if statement.has_write and self.transaction and "tcp_user_timeout" not in state.setting_names:
+        is_table_lock = statement.keyword == "lock" and not statement.names >= {"access", "share"}
+        blocks_writes = statement.has_write or is_table_lock
+        if blocks_writes and self.transaction and "tcp_user_timeout" not in state.setting_names:
             execution.calls.append(calls.SET_TCP_TIMEOUT)
         if statement.outcome_key:
             execution.calls.append(await state.build_outcome_call(execution))
