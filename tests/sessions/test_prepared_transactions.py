@@ -136,10 +136,7 @@ def test_hazard_46_transaction_of_a_clients_role_commits_without_its_backend(clu
     wait_until(lambda: get_state(cluster) == ([(1,)], (1, 1, 1)))
 
 
-@pytest.mark.parametrize(
-    "has_outdated_trigger",
-    [False, pytest.param(True, marks=pytest.mark.xfail(run=False, reason="the peer cannot start again"))],
-)
+@pytest.mark.parametrize("has_outdated_trigger", [False, True])
 @pytest.mark.parametrize(("is_decided", "expected"), [(True, ([(1,)], (1, 1, 1))), (False, ([], (0, 0, 0)))])
 def test_restart_resolves_a_prepared_transaction_as_the_witnesses_decide(
     cluster, connect, is_decided, expected, has_outdated_trigger

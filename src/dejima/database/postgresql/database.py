@@ -38,7 +38,13 @@ from dejima.database.postgresql.staging import StagedWrites
 from dejima.database.postgresql.store import AttachedStore, PostgresqlStore
 from dejima.database.refusals import UNIQUE_VIOLATION, StepError
 from dejima.database.shares import get_sql_name
-from dejima.errors import ConfigurationError, DejimaError, StorageError, TablesLockedError
+from dejima.errors import (
+    ConfigurationError,
+    DatabaseUnavailableError,
+    DejimaError,
+    StorageError,
+    TablesLockedError,
+)
 from dejima.sql.templates import LONG_SQL_LENGTH
 from dejima.transactions import Refusal, Statement
 
@@ -120,7 +126,7 @@ class PostgresqlDatabase(Engine):
                 with self.store.connection.open_session() as session:
                     installation.install_objects(session, self.schema, self._config.name)
                 self.store.load_state()
-                return self.has_current_schema()
+                return self.has_current_schema() and not self.schema.has_outdated_triggers
         return False
 
     def create_attachment(self) -> Attachment:
@@ -326,6 +332,9 @@ class PostgresqlDatabase(Engine):
         self.row_cache.images = {}  # Bounds how long a change that bypasses the guards goes unnoticed.
         if self._are_own_tables_locked() or not self.store.check_server():
             return
+        is_writer = not isinstance(self.store, AttachedStore)
+        if is_writer and self.schema.has_outdated_triggers and not self.list_prepared():
+            raise DatabaseUnavailableError("the peer restarts to replace its triggers")
         with suppress(StorageError):  # The next call reconnects, or finds a locked table free.
             for _ in self._run_periodic_queries():
                 waiting.run_queued_calls()

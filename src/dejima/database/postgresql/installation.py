@@ -1,7 +1,7 @@
 """Creates and removes the peer's own schema and its triggers."""
 
 import re
-from contextlib import closing
+from contextlib import closing, suppress
 
 import psycopg
 
@@ -17,11 +17,11 @@ from dejima.database.postgresql.partition_layouts import update_logged_roots
 from dejima.database.postgresql.prepared import (
     CREATE_MARKERS_SQL,
     check_nothing_is_prepared,
-    limit_lock_waits,
+    has_prepared_transaction,
 )
 from dejima.database.postgresql.queries import CREATE_VIEW_ANCHOR, NOTIFY_SCHEMA, OWN_SCHEMA, VIEW_ANCHOR
 from dejima.database.postgresql.schema import MemberSchema
-from dejima.database.postgresql.triggers import install_triggers
+from dejima.database.postgresql.triggers import create_functions, install_triggers
 from dejima.database.unlogged_tables import UNLOGGED_TABLES, decode_names, encode_names
 from dejima.errors import ConfigurationError, DatabaseUnavailableError, DejimaError, FormatVersionError
 
@@ -54,7 +54,8 @@ CREATE INDEX ON {OWN_SCHEMA}.results (stored_at);
 {_METADATA_SQL};
 INSERT INTO {OWN_SCHEMA}.metadata VALUES ('{INSTALLATION_ID}', uuid_send(gen_random_uuid()))"""
 _GUARDED_TABLES_SQL = f"""SELECT tgrelid FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
-WHERE pronamespace = '{OWN_SCHEMA}'::regnamespace"""
+JOIN pg_class ON pg_class.oid = tgrelid AND relkind <> 'v' AND NOT relispartition
+WHERE pronamespace = '{OWN_SCHEMA}'::regnamespace AND relnamespace <> pronamespace"""
 _GRANTS_SQL = f"""SELECT format(CASE WHEN can_read
     THEN 'GRANT USAGE ON SCHEMA %%s TO %%I; GRANT SELECT ON ALL TABLES IN SCHEMA %%1$s TO %%I'
     ELSE 'REVOKE ALL ON SCHEMA %%s FROM %%I; REVOKE ALL ON ALL TABLES IN SCHEMA %%1$s FROM %%I' END,
@@ -113,8 +114,8 @@ def install_objects(session: Session, schema: MemberSchema, peer: str) -> None:
         )  # For the backends of clients' roles.
         if not is_first_installation:
             _record_unlogged_tables(session, schema)
-        with limit_lock_waits(session):
-            install_triggers(session, schema, peer)
+        create_functions(session, schema, peer)
+        schema.has_outdated_triggers = not _try_install_triggers(session, schema, peer)
         define_origin_function(session, peer, schema.origin_key, is_required=bool(schema.origin_readers))
         if schema.calls_notify:
             install_notify_function(session)
@@ -124,8 +125,32 @@ def install_objects(session: Session, schema: MemberSchema, peer: str) -> None:
         update_logged_roots(session, [table.oid for table in schema.tables.values() if table.is_partitioned])
 
 
+def _try_install_triggers(session: Session, schema: MemberSchema, peer: str) -> bool:
+    """Return False if a prepared transaction blocks that. Only a running peer can resolve it.
+
+    The installed triggers must then guard exactly the managed tables, as after an upgrade.
+    """
+    if not has_prepared_transaction(session):
+        install_triggers(session, schema, peer)
+        return True
+    session.execute("SET LOCAL lock_timeout = '2s'")
+    with suppress(psycopg.errors.LockNotAvailable), session.transaction():
+        install_triggers(session, schema, peer)
+        return True
+    if _list_guarded_oids(session) != {table.oid for table in schema.tables.values()}:
+        raise DejimaError(
+            "the managed tables cannot change while a transaction is still prepared: "
+            "start the peer with its previous files, and then reconfigure it"
+        )
+    return False
+
+
+def _list_guarded_oids(session: Session) -> set[int]:
+    return {oid for (oid,) in session.execute(_GUARDED_TABLES_SQL)}
+
+
 def _record_unlogged_tables(session: Session, schema: MemberSchema) -> None:
-    guarded_oids = {oid for (oid,) in session.execute(_GUARDED_TABLES_SQL)}
+    guarded_oids = _list_guarded_oids(session)
     if names := {name for name, table in schema.tables.items() if table.oid not in guarded_oids}:
         delete_sql = f"DELETE FROM {OWN_SCHEMA}.metadata WHERE name = %s RETURNING value"
         for (encoded,) in session.execute(delete_sql, (UNLOGGED_TABLES,)):

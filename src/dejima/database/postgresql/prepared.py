@@ -6,10 +6,7 @@ position is known, so it inserts a marker, and the transaction that stores the p
 
 import logging
 from collections import deque
-from collections.abc import Container, Iterable, Iterator
-from contextlib import contextmanager
-
-import psycopg
+from collections.abc import Container, Iterable
 
 from dejima.database.postgresql.connection import Connection, Session, build_call
 from dejima.database.postgresql.queries import OWN_SCHEMA
@@ -63,20 +60,8 @@ def check_resolved(connection: Connection, transaction_ids: Container[str]) -> N
         )
 
 
-@contextmanager
-def limit_lock_waits(session: Session) -> Iterator[None]:
-    """Raise `DejimaError` if the enclosed DDL waits for a transaction that only a running peer resolves."""
-    if not session.execute(_PREPARED_SQL).rowcount:
-        yield
-        return
-    session.execute("SET LOCAL lock_timeout = '2s'")
-    try:
-        yield
-    except psycopg.errors.LockNotAvailable:
-        raise DejimaError(
-            "the managed tables cannot change while a transaction is still prepared: "
-            "start the peer with its previous files, and then reconfigure it"
-        ) from None
+def has_prepared_transaction(session: Session) -> bool:
+    return bool(session.execute(_PREPARED_SQL).rowcount)
 
 
 class PreparedTransactions:

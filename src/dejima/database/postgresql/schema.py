@@ -37,6 +37,8 @@ class MemberSchema:
 
     def __init__(self, session: Session, config: PeerConfig) -> None:
         self._config = config
+        self.has_outdated_triggers = False
+        """If set, the peer only resolves its prepared transactions, and then restarts."""
         relations = _fetch_records(session, queries.RELATIONS)
         self._names = {relation.oid: relation.name for relation in relations if relation.oid == relation.root}
         self._views = {each.name: each.view_sql.strip(" ;") for each in relations if each.view_sql}

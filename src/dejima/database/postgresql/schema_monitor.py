@@ -88,6 +88,7 @@ WHERE proname = ANY (ARRAY(SELECT json_array_elements_text($3))::name[]) AND oid
 
 The kind is empty for what can only make a write fail: plain indexes, checks, privileges and publications.
 """
+_OUTDATED_TRIGGERS_PROBLEM = "the peer replaces its triggers once its prepared transactions are decided"
 _PARTITION = "a partition"
 _PARTITION_SQL = """SELECT format('%s.%I', relnamespace::regnamespace, relname), pg_has_role(relowner,
     'USAGE'),
@@ -108,7 +109,8 @@ def _format_array(oids: Iterable[object]) -> str:
 class SchemaMonitor:
     def __init__(self, connection: Connection, schema: MemberSchema, function_names: Sequence[str]) -> None:
         """`function_names` are the functions that triggers and shared views can run."""
-        self.problem = ""
+        self._trigger_problem = _OUTDATED_TRIGGERS_PROBLEM if schema.has_outdated_triggers else ""
+        self.problem = self._trigger_problem
         """Names a change after which the peer must not write."""
         self.tracks_partitions = self.has_unlogged_partitions = False
         self.partition_problem = ""
@@ -189,7 +191,7 @@ class SchemaMonitor:
         if not self.has_unlogged_partitions:
             self.partition_problem = ""
         remedy = "undo that or restart the peer"
-        self.problem = (
+        self.problem = self._trigger_problem or (
             f"another connection changed {changes[0]}: {remedy}" if changes else self.partition_problem
         )
         self.checked_notice_count, self.sentinel_sql = notice_count, self._build_sentinel_sql()

@@ -197,12 +197,11 @@ def _list_definitions(schema: MemberSchema) -> Iterator[TriggerDefinition]:
 
 
 def install_triggers(session: Session, schema: MemberSchema, peer: str) -> None:
-    """Guard exactly the managed tables, in the open transaction. No table is locked if they already are."""
+    """Guard exactly the managed tables, after `create_functions`. No table is locked if they already are."""
     expected = {
         (each.relation_oid, each.get_name(), each.firing_mode[:1] or "O"): each
         for each in _list_definitions(schema)
     }
-    _create_functions(session, schema, peer)
     installed = set(
         session.execute(
             "SELECT tgrelid, tgname, tgenabled::text FROM pg_trigger AS own "
@@ -217,7 +216,7 @@ def install_triggers(session: Session, schema: MemberSchema, peer: str) -> None:
             f"{OWN_SCHEMA}.dejima_capture_row(text, text), {OWN_SCHEMA}.dejima_get_last_value(regclass)"
         )
         session.execute(f"DROP FUNCTION IF EXISTS {', '.join(_TRIGGER_FUNCTIONS)}, {old_functions} CASCADE")
-        _create_functions(session, schema, peer)
+        create_functions(session, schema, peer)
         session.execute(_DEFERRALS_SQL)
         if not installed:
             _check_encoding(session, schema)
@@ -248,7 +247,7 @@ def _check_encoding(session: Session, schema: MemberSchema) -> None:
         )
 
 
-def _create_functions(session: Session, schema: MemberSchema, peer: str) -> None:
+def create_functions(session: Session, schema: MemberSchema, peer: str) -> None:
     message = quote_text(
         f"table % is managed by the dejima peer {peer}: "
         "send writes to that peer's HTTP API (POST /v1/transactions) or its PostgreSQL port"
