@@ -6,6 +6,8 @@ from contextlib import ExitStack, suppress
 
 import httpx
 import psutil
+import psycopg
+import pytest
 
 from tests.postgresql.test_server_selection import servers  # noqa: F401
 from tests.support.alliances import create_note_alliance
@@ -21,7 +23,7 @@ def copy_stream(source, target):
 
 
 def relay_connection(client, port):
-    with client, socket.create_connection(("127.0.0.1", port)) as server:
+    with suppress(OSError), client, socket.create_connection(("127.0.0.1", port)) as server:
         thread = threading.Thread(target=copy_stream, args=(server, client), daemon=True)
         thread.start()
         copy_stream(client, server)
@@ -34,22 +36,62 @@ def accept_connections(listener, port):
             threading.Thread(target=relay_connection, args=(listener.accept()[0], port), daemon=True).start()
 
 
-def test_query_uses_the_second_pooler_while_the_first_drains(servers, start_alliance):  # noqa: F811
+@pytest.fixture
+def poolers(servers):  # noqa: F811
+    """Yields a server, a URL with two poolers of it, and the listener of the first."""
     _, server, _ = servers
     with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
         for listener in (first, second):
             threading.Thread(target=accept_connections, args=(listener, server.port), daemon=True).start()
         ports = f":{first.getsockname()[1]},127.0.0.1:{second.getsockname()[1]}/"
-        url = server.url.replace(f":{server.port}/", ports)
-        cluster = start_alliance(create_note_alliance("ab", database=url))
-        query = {"sql": "SELECT count(*) FROM item, generate_series(1, 100000)"}
+        yield server, server.url.replace(f":{server.port}/", ports), first
+        second.shutdown(socket.SHUT_RDWR)
 
-        first.shutdown(socket.SHUT_RDWR)
 
-        try:
-            wait_until(lambda: cluster.send_request("a", "POST", "/v1/query", json=query).is_success, 8)
-        finally:
-            second.shutdown(socket.SHUT_RDWR)
+@pytest.mark.parametrize("restarts_server", [False, True])
+def test_query_uses_the_second_pooler_while_the_first_drains(poolers, start_alliance, restarts_server):
+    server, url, listener = poolers
+    cluster = start_alliance(create_note_alliance("ab", database=url))
+    query = {"sql": "SELECT count(*) FROM item, generate_series(1, 100000)"}
+    if restarts_server:
+        server.stop()
+        server.start()
+        wait_until(lambda: "database_reconnected" in str(cluster.read_log("a")))
+
+    listener.shutdown(socket.SHUT_RDWR)
+
+    wait_until(lambda: cluster.send_request("a", "POST", "/v1/query", json=query).is_success, 8)
+
+
+@pytest.mark.xfail(strict=True, reason="scans stay pinned to the first address")
+def test_verification_and_migration_use_the_second_pooler(poolers, start_alliance):
+    _, url, listener = poolers
+    cluster = start_alliance(create_note_alliance("ab", database=url))
+    (cluster.directory / "peers/a/migration.sql").write_text("ALTER TABLE note ADD title text")
+
+    listener.shutdown(socket.SHUT_RDWR)
+
+    assert run_command("verify", cluster.directory).returncode == 0
+    assert run_command("reconfigure", cluster.directory).returncode == 0
+    cluster.commit_when_available("a", "INSERT INTO note (id, title) VALUES (1, 'new')")
+
+
+@pytest.mark.xfail(strict=True, reason="SQL sessions use only the writer's address")
+def test_sql_session_uses_the_second_pooler(poolers, start_alliance):
+    _, url, listener = poolers
+    cluster = start_alliance(create_note_alliance("ab", database=url))
+
+    def insert_note():
+        with (
+            suppress(psycopg.OperationalError),
+            psycopg.connect(cluster.manifest.peers["a"].sql_url) as session,
+        ):
+            return session.execute("INSERT INTO note VALUES (1, 'new')").rowcount
+
+    listener.shutdown(socket.SHUT_RDWR)
+
+    wait_until(insert_note, 15)
+    assert cluster.query_rows("a", "SELECT body FROM note") == [("new",)]
 
 
 def test_peer_leaves_a_server_that_hangs_during_a_migration(servers, start_alliance):  # noqa: F811
