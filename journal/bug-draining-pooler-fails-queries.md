@@ -10,6 +10,7 @@ Queries that needed a new connection got `storage_failure`, while the status was
 **Fix.** If that address refuses a connection, another one of the URL serves if its server has the same start time. After a
 restart of the server, the writer holds an advisory lock on the earlier value, because other processes keep their copy of the URL.
 
-**Cost.** Such a connection takes one refused attempt and one probe more. The time is unmeasured.
+**Cost.** Such a connection takes one refused attempt and one probe more. The time is unmeasured. The SQL port changes its
+address at the periodic check after a refusal, so logins fail until then.
 
 **Test.** `tests/postgresql/test_second_host.py`

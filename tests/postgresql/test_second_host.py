@@ -76,7 +76,6 @@ def test_verification_and_migration_use_the_second_pooler(poolers, start_allianc
     cluster.commit_when_available("a", "INSERT INTO note (id, title) VALUES (1, 'new')")
 
 
-@pytest.mark.xfail(strict=True, reason="SQL sessions use only the writer's address")
 def test_sql_session_uses_the_second_pooler(poolers, start_alliance):
     _, url, listener = poolers
     cluster = start_alliance(create_note_alliance("ab", database=url))

@@ -14,7 +14,7 @@ from dejima.database.chunks import iterate_operations
 from dejima.database.engine import Engine
 from dejima.database.interface import Commit, OpenCommit, Trial, TrialRequest
 from dejima.database.postgresql.backend import PostgresqlBackend
-from dejima.database.postgresql.connection import build_settings_call
+from dejima.database.postgresql.connection import Connection, build_settings_call
 from dejima.database.postgresql.deparsing import DefinitionReader
 from dejima.database.postgresql.errors import translate_error
 from dejima.database.postgresql.notifications import build_notify_settings
@@ -128,7 +128,7 @@ class SessionDatabase:
         )
         """Returns a row unless the backend is on the writer's server, which is known to have all commits."""
         self.is_closed = False
-        self._endpoint = Endpoint(store.connection.libpq)
+        self._set_endpoint(store.connection)
         self._endpoint_connection = store.connection
         self._role_logins = asyncio.Semaphore(_MAX_ROLE_LOGIN_COUNT)
         self._connections: set[SessionConnection] = set()
@@ -142,10 +142,19 @@ class SessionDatabase:
         """Is replaced whenever `classify_statement` may give other results."""
         self.refresh_definitions()
 
+    def _set_endpoint(self, connection: Connection) -> None:
+        self._endpoint, self._is_endpoint_refused = Endpoint(connection.libpq), False
+        self._endpoint.on_refusal = lambda: setattr(self, "_is_endpoint_refused", True)
+
     def refresh_definitions(self) -> None:
         """Follow the writer to another server, and classify statements again if code has changed."""
         if (connection := self._store.connection) is not self._endpoint_connection:
-            self._endpoint, self._endpoint_connection = Endpoint(connection.libpq), connection
+            self._set_endpoint(connection)
+            self._endpoint_connection = connection
+        elif self._is_endpoint_refused:
+            self._is_endpoint_refused = False
+            with suppress(StorageError), closing(Connection(self._store.url)) as other_connection:
+                self._set_endpoint(other_connection)
         tables_version = connection.fetch_rows(TABLES_VERSION_SQL)
         version = self._pool.auditor.version
         is_changed = self._code_version is not version or self._tables_version != tables_version

@@ -14,7 +14,7 @@ import ssl
 import stringprep
 import unicodedata
 from base64 import b64decode, b64encode
-from collections.abc import Generator, Mapping
+from collections.abc import Callable, Generator, Mapping
 from pathlib import Path
 
 from psycopg import pq
@@ -60,6 +60,8 @@ class Endpoint:
         self._port = int(libpq.port or 5432)
         self._user, self._password = libpq.user, libpq.password
         self._identity = {b"user": libpq.user, b"database": libpq.db, b"options": libpq.options}
+        self.on_refusal: Callable[[], None] = lambda: None
+        """Called if nothing listens at the address."""
         self._requires_password = False
         self._uses_tls = libpq.ssl_in_use
         self._tls_context: ssl.SSLContext | None = None
@@ -89,6 +91,13 @@ class Endpoint:
         return endpoint
 
     async def open_transport(self, protocol: asyncio.Protocol) -> asyncio.Transport:
+        try:
+            return await self._connect_transport(protocol)
+        except (ConnectionRefusedError, FileNotFoundError):
+            self.on_refusal()
+            raise
+
+    async def _connect_transport(self, protocol: asyncio.Protocol) -> asyncio.Transport:
         loop = asyncio.get_running_loop()
         if not self._address:
             directory = "\0" + self._host[1:] if self._host.startswith("@") else self._host
