@@ -22,8 +22,8 @@ Each way out removes a documented function:
 | Merge only tables that the new primary has not written | An unchanged table may still have been read. A client that found no row may have repeated its work elsewhere, so the merged state fits no serial order. It also does nothing before the return, or after a disk loss. |
 
 So the takeover cannot have the commit, and what remains is not to destroy it. The returning primary did destroy
-[rows of a full-text index](bug-former-primary-overwrites-index-rows.md), which is fixed. It compares its file only once: direct writes
-to a replica that is already a standby are overwritten.
+[rows of a full-text index](bug-former-primary-overwrites-index-rows.md), which is fixed. A replica that is already a standby
+[keeps its direct writes too](bug-standby-overwrites-direct-writes.md).
 
 ## A private write, after database, log and mirror are rolled back
 

@@ -7,9 +7,8 @@ connection, and keeps a full `.replaced` copy. Commit 3225e61 passes.
 
 **Cause.** The replay of a migration does not update the digests of `replication/imported_rows.py`.
 
-**Fix.** A standby compares the digests before a migration, and records them again after it if they matched.
+**Fix.** A standby compares the digests before a migration, and records them again after it.
 
-**Cost.** A standby exports its unmanaged tables twice per migration. A direct write to its file during the migration
-itself is not detected.
+**Cost.** A standby reads its unmanaged tables twice per migration.
 
 **Test.** `tests/replication/test_migrated_rows.py`

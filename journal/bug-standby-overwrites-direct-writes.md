@@ -7,11 +7,17 @@ the primary.
 
 **Cause.** Only a former primary compared its unmanaged tables before an import.
 
-**Fix.** A standby records their digests after each import. If one differs before the next, it keeps its file with the suffix
-`.replaced`.
+**Fix.** A standby records their digests with each import, copy and migration. If one differs before the next, it keeps its file
+with the suffix `.replaced`. It compares and computes them under the write lock of that change.
 
-**Cost.** A standby reads its unmanaged tables twice more per import. A migration that changes one also causes a `.replaced` file.
+A virtual table that triggers of managed tables write has no stable digest. The standby keeps its file if that table has a row
+that the copy lacks, unless `data_version` shows that no other connection has committed since the last import.
 
-**Test.** `test_standby_keeps_its_direct_rows_before_a_copy_overwrites_them`
+**Failed attempt.** The digests were first computed after the commit, so they included a direct write that followed it at once.
 
-**Limit.** A write during an import is not detected, nor is one to a virtual table that managed tables' triggers write.
+**Cost.** A standby reads its unmanaged tables twice per import or migration, while direct writers wait; unmeasured. After a restart
+or a migration it has no `data_version` to compare, so index rows that the primary deleted can cause one needless `.replaced` file.
+
+**Tests.** `test_standby_keeps_its_direct_rows_before_a_copy_overwrites_them`, `tests/replication/test_standby_writes.py`
+
+**Limit.** A deletion from such a virtual table at a stopped standby is undone without a copy. It has no row to keep.

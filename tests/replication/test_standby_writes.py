@@ -10,7 +10,6 @@ import pytest
 from tests.support.clusters import run_command, wait_until
 from tests.support.replicas import REPLICAS, create_replicated_alliance, wait_until_in_sync
 
-pytestmark = pytest.mark.xfail(raises=AssertionError, reason="the write is not detected")
 INDEX_SCHEMA = """CREATE VIRTUAL TABLE search USING fts5 (body);
 CREATE TRIGGER index_note AFTER INSERT ON note BEGIN INSERT INTO search VALUES (new.body); END;"""
 PADDING_SCHEMA = """CREATE TABLE attachment (id INTEGER PRIMARY KEY, content BLOB);
@@ -94,3 +93,21 @@ def test_write_to_a_logged_index_is_kept(start_alliance, case):
     copy_change(NEW_INDEX_SQL if case == "file" else "INSERT INTO search VALUES ('later')")
 
     assert count_kept_rows(cluster, "SELECT 1 FROM search('misdirected')") == 1
+
+
+@pytest.mark.parametrize("has_direct_write", [False, True])
+def test_restarted_standby_keeps_a_spatial_index_only_after_a_direct_write(start_alliance, has_direct_write):
+    schema = """CREATE VIRTUAL TABLE area USING rtree (id, low, high);
+    CREATE TRIGGER index_note AFTER INSERT ON note BEGIN INSERT INTO area VALUES (new.id, 0, new.id); END;"""
+    cluster, primary, standby = start_replicas(start_alliance, schema)
+    for start in (1, 101):
+        values = ", ".join(f"({note_id})" for note_id in range(start, start + 100))
+        cluster.commit_when_available(primary, f"INSERT INTO note (id) VALUES {values}")
+    cluster.stop_node(standby)
+    if has_direct_write:
+        cluster.query_database(standby, "INSERT INTO area VALUES (999, 0, 1)")
+
+    cluster.start_node(standby)
+    wait_until_in_sync(cluster)
+
+    assert any(cluster.directory.rglob("*.replaced*")) == has_direct_write

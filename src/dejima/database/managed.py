@@ -47,6 +47,7 @@ if TYPE_CHECKING:
     from dejima.database.postgresql.connection import Connection
     from dejima.database.postgresql.database import PostgresqlDatabase
     from dejima.database.sqlite.database import SqliteDatabase
+    from dejima.database.sqlite.store import ScriptContextFactory
 
 
 def _describe_rules(alliance: Alliance, config: PeerConfig) -> object:
@@ -83,8 +84,10 @@ class ManagedDatabase:
         self.on_tables_logged: Callable[[], None] = lambda: None
         self.on_schema_checked: Callable[[], None] = lambda: None
         """Called within each job that may have accepted direct DDL."""
-        self.create_migration_context: Callable[[], AbstractContextManager[None]] = nullcontext
-        """Its result encloses the apply of each migration script."""
+        self.create_migration_context: Callable[[], AbstractContextManager[ScriptContextFactory | None]] = (
+            nullcontext
+        )
+        """Its result encloses each script, and may yield a `SqliteStore.create_script_context`."""
         self.is_migrating = False
         self.schema_position = 0
         """No migration or table image follows this position."""
@@ -378,8 +381,8 @@ class ManagedDatabase:
             if commit.table_image:
                 self._apply_image(commit, position, now)
             else:
-                with self.create_migration_context():
-                    self._apply_script(commit, position, now)
+                with self.create_migration_context() as create_script_context:
+                    self._apply_script(commit, position, now, create_script_context)
         finally:
             self.is_migrating = False
 
@@ -391,7 +394,9 @@ class ManagedDatabase:
         self.apply_commits([commit], position, now)
         self.mark_logged(list_image_tables(commit.table_image))
 
-    def _apply_script(self, commit: Commit, position: int, now: float) -> None:
+    def _apply_script(
+        self, commit: Commit, position: int, now: float, create_script_context: "ScriptContextFactory | None"
+    ) -> None:
         """The log has the rows of the managed tables that the script creates or rebuilds."""
         reservation, self._reservation = self._reservation, None
         self.install_shares(self._alliance, replace(self.config, shares=(), keeps_managed_tables=True))
@@ -402,6 +407,8 @@ class ManagedDatabase:
         update_unlogged_tables(self, adopted_tables, ())  # Before the apply, so that a crash cannot skip it.
         if reservation is not None:
             cast("PostgresqlDatabase", self.adapter).store.reservation = reservation
+        if create_script_context is not None:
+            cast("SqliteDatabase", self.adapter).sqlite_store.create_script_context = create_script_context
         self.adapter.apply_migration(commit, position, now)
         self.position = position
         self.close()

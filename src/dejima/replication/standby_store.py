@@ -19,24 +19,21 @@ from dejima.database.sqlite.connection import open_connection
 from dejima.database.sqlite.damage import check_marked_database, check_structure
 from dejima.database.sqlite.direct_changes import (
     SchemaVersion,
-    export_unmanaged_tables,
     get_digest_path,
-    has_logged_indexes,
-    has_other_index_rows,
-    import_tables,
     read_schema_version,
 )
 from dejima.database.sqlite.snapshots import open_snapshot
 from dejima.database.timelines import read_history
 from dejima.database.unlogged_tables import update_unlogged_tables
 from dejima.errors import ConfigurationError, DejimaError, StorageError
-from dejima.replication.imported_rows import has_direct_writes, record_imported_rows, record_migrated_rows
+from dejima.replication.imported_rows import compute_file_digests, record_digests
+from dejima.replication.standby_writes import DirectWriteKeeper
 from dejima.storage.directory import LogDirectory
 from dejima.storage.files import sync_path
 from dejima.storage.follower import LogFollower, read_needed_frames
 from dejima.storage.interface import LogFrame
 from dejima.storage.mirror import CompactionError, compute_schema_digest, is_snapshot_usable
-from dejima.storage.replacement import install_database, keep_database, replace_database
+from dejima.storage.replacement import install_database, replace_database
 from dejima.storage.retention_clock import StandbyClock
 
 APPLY_INTERVAL_SECONDS = 0.025
@@ -81,6 +78,7 @@ class StandbyStore:
         self._path = get_sqlite_path(get_launch().database_url)
         self.snapshot_path = self._path or Path()
         self.staging_path = Path(f"{self._path}.staging")
+        self._keeper = DirectWriteKeeper(database, self.snapshot_path, self.staging_path)
         self._database_lock = RLock()
         self._append_lock = Lock()
         self._clock: StandbyClock | None = None
@@ -156,18 +154,26 @@ class StandbyStore:
 
     def install_staged_snapshot(self) -> None:
         """A file with another schema or history may have rows that no other replica has, so it is kept."""
+
+        def prepare_overwrite() -> None:
+            try:
+                self._keeper.keep_uncopied_rows(is_export=False, has_indexes=True)
+            finally:
+                self._close_database()
+
+        digests = compute_file_digests(self.staging_path)
         sync_path(self.staging_path)
         with self._database_lock:
-            self._close_database()
+            if not (is_following := self._clock is not None):
+                self._close_database()
             try:
-                if self._clock is not None or _is_continued(self.snapshot_path, self.staging_path):
-                    self._keep_uncopied_rows()
-                    install_database(self.staging_path, self.snapshot_path)
+                if is_following or _is_continued(self.snapshot_path, self.staging_path):
+                    install_database(self.staging_path, self.snapshot_path, prepare_overwrite)
                 elif path := replace_database(self.snapshot_path, self.staging_path.replace):
                     cause = f"it is corrupt, or differs from the primary's in schema or history; see {path}"
                     logger.warning("database_replaced", extra={"cause": cause})
                 get_digest_path(self.snapshot_path).unlink(missing_ok=True)
-                record_imported_rows(self.snapshot_path)
+                record_digests(self.snapshot_path, digests)
             except StorageError as error:  # Such as the write lock of a direct connection.
                 raise CompactionError(str(error)) from error
             self._is_damaged, self._is_scanned = False, True
@@ -182,37 +188,10 @@ class StandbyStore:
                     raise StorageError(f"the managed tables may have changed since {position=}")
                 if is_exact and position != self._database.position:
                     raise StorageError(f"this standby has applied commits after {position=}")
-                self._keep_uncopied_rows(is_exact=is_exact)
-                import_tables(self.snapshot_path, self.staging_path)
-                record_imported_rows(self.snapshot_path)
+                self._keeper.import_tables(has_indexes=is_exact)
         finally:
             self.max_position = None
             self.staging_path.unlink()
-
-    def _keep_uncopied_rows(self, *, is_exact: bool = False) -> None:
-        """The file may have unmanaged rows that no other replica has received.
-
-        With `is_exact`, the staged file is an export at this database's position.
-        """
-        digest_path, export_path = get_digest_path(self.snapshot_path), Path(f"{self._path}.exempt")
-        if not digest_path.exists():
-            if has_direct_writes(self.snapshot_path):
-                cause = f"another connection has written to it; see {keep_database(self.snapshot_path)}"
-                logger.warning("database_replaced", extra={"cause": cause})
-                record_imported_rows(self.snapshot_path)  # The import may fail and be repeated.
-            return
-        try:
-            digest = export_unmanaged_tables(self.snapshot_path, export_path).digest
-        finally:
-            export_path.unlink(missing_ok=True)
-        path = self.snapshot_path
-        has_index_rows = (
-            has_other_index_rows(path, self.staging_path) if is_exact else has_logged_indexes(path)
-        )
-        if has_index_rows or (digest and digest != digest_path.read_bytes()):
-            cause = f"it may have direct changes that no standby received; see {keep_database(path)}"
-            logger.warning("database_replaced", extra={"cause": cause})
-        digest_path.unlink()
 
     def _wait_for_position(self, position: int) -> None:
         """Raise `StorageError` unless the database can reach `position` with the frames that are here."""
@@ -259,7 +238,7 @@ class StandbyStore:
     def _follow_log(self) -> None:
         waiting.replace_waiter(_FailingWaiter(self._database))
         if self._path is not None:
-            self._database.create_migration_context = lambda: record_migrated_rows(self.snapshot_path)
+            self._database.create_migration_context = self._keeper.track_migration
         interval_seconds = APPLY_INTERVAL_SECONDS
         while not self._stop_event.wait(interval_seconds):
             with self._database_lock:

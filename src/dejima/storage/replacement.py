@@ -42,15 +42,18 @@ def keep_database(database_path: Path) -> Path:
     return replaced_path
 
 
-def install_database(staging_path: Path, database_path: Path) -> None:
-    """Move the contents of `staging_path` into `database_path`.
+def install_database(
+    staging_path: Path, database_path: Path, before_change: Callable[[], None] = lambda: None
+) -> None:
+    """Move the contents of `staging_path` into `database_path`, after one or two calls of `before_change`.
 
     A usable file is overwritten in one transaction. After a rename, the member's open connections would
     silently continue with the deleted file.
     """
-    if read_definitions(database_path) and overwrite_database(staging_path, database_path):
+    if read_definitions(database_path) and overwrite_database(staging_path, database_path, before_change):
         remove_database(staging_path)
     else:
+        before_change()
         remove_database(database_path)
         sync_path(database_path.parent)
         replace_file(staging_path, database_path)

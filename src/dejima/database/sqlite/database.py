@@ -44,6 +44,7 @@ class SqliteDatabase(Engine):
         self.connection = connection
         self.define_named_views = backend.define_named_views
         self.reserve_migration = backend.store.reserve_migration
+        self.sqlite_store = backend.store
         self._sqlite = backend
         self._timestamp_formats = TimestampFormatTracker(self.views.values(), backend)
         self._apply_problem = ""

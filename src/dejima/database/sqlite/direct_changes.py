@@ -3,12 +3,13 @@
 import hashlib
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import closing, contextmanager
+from enum import Enum, auto
 from itertools import chain
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import apsw
-from msgspec import Struct
+from msgspec import Struct, msgpack
 
 from dejima.database.metadata import FEED_SCHEMAS
 from dejima.database.sqlite.connection import open_connection
@@ -37,6 +38,12 @@ class SchemaVersion(Struct, frozen=True):
     digest: bytes
 
 
+class IndexDifference(Enum):
+    EXTRA_ROWS = auto()
+    MISSING_ROWS = auto()
+    UNKNOWN = auto()
+
+
 class Export(NamedTuple):
     position: int
     digest: bytes
@@ -44,18 +51,24 @@ class Export(NamedTuple):
 
 
 @contextmanager
-def _open_file(path: Path, attached_path: Path | None = None) -> Iterator[apsw.Connection]:
-    """Yield a connection in a transaction. `attached_path` becomes its schema `copy`."""
+def connect_files(path: Path, attached_path: Path | None) -> Iterator[apsw.Connection]:
+    """Yield a connection to `path`. `attached_path` becomes its schema `copy`."""
     try:
         with closing(open_connection(str(path), apsw.SQLITE_OPEN_READWRITE)) as connection:
             connection.pragma("secure_delete", True, schema="main")
             if attached_path is not None:
                 connection.execute("ATTACH ? AS copy", (str(attached_path),))
                 connection.execute("PRAGMA copy.synchronous = OFF; PRAGMA copy.journal_mode = OFF").fetchall()
-            with connection:
-                yield connection
+            yield connection
     except apsw.Error as error:
         raise StorageError(f"cannot use {path}: {error}") from error
+
+
+@contextmanager
+def _open_file(path: Path, attached_path: Path | None = None) -> Iterator[apsw.Connection]:
+    """Like `connect_files`, in a transaction."""
+    with connect_files(path, attached_path) as connection, connection:
+        yield connection
 
 
 def read_schema_version(path: Path) -> SchemaVersion:
@@ -100,25 +113,41 @@ def has_logged_indexes(path: Path) -> bool:
         return bool(_list_written_virtual_tables(connection, list_guarded_tables(connection)))
 
 
-def has_other_index_rows(path: Path, source: Path) -> bool:
-    """Return whether a logged index may differ from that in `source`, an export at the same position."""
-    with _open_file(path, source) as connection:
+def compare_index_rows(path: Path, source: Path, *, is_export: bool) -> set[IndexDifference]:
+    """Compare the logged indexes with those in `source`, which is an export or else a whole database."""
+    differences = set()
+    with _open_file(path) as connection:
+        connection.execute("ATTACH ? AS copy", (str(source),))  # It must keep its journal mode.
+        shadows = list_table_names(connection, "shadow")
         for index in _list_written_virtual_tables(connection, list_guarded_tables(connection)):
-            # Unlike these shadow tables, the segments depend on how commits were batched.
-            copies = [
-                each
-                for each in _list_copies(connection, {index})
-                if each[1].endswith(('_content"', '_docsize"'))
-            ]
-            if not copies:
-                return True
-            for copy, table, columns, _ in copies:
-                own, other = f"SELECT {columns} FROM {table}", f"SELECT * FROM {copy}"
-                if connection.execute(
-                    f"SELECT EXISTS ({own} EXCEPT {other}) OR EXISTS ({other} EXCEPT {own})"
-                ).get:
-                    return True
-    return False
+            # Unlike these shadow tables of FTS and R*Tree, segments depend on how commits were batched.
+            comparable_names = [f"{index}_{suffix}" for suffix in ("content", "docsize", "node")]
+            names = [name for name in shadows if fold_name(name) in comparable_names]
+            if not names:
+                differences.add(IndexDifference.UNKNOWN)
+            for name in names:
+                columns, copy = _list_columns(connection, name), f"dejima_{name}" if is_export else name
+                if not connection.table_exists("copy", copy):
+                    differences.add(IndexDifference.UNKNOWN)
+                    continue
+                own = f"SELECT {quote_names(columns)} FROM main.{quote_name(name)}"
+                other = f"SELECT {quote_names(columns)} FROM copy.{quote_name(copy)}"
+                if connection.execute(f"SELECT EXISTS ({own} EXCEPT {other})").get:
+                    differences.add(IndexDifference.EXTRA_ROWS)
+                if connection.execute(f"SELECT EXISTS ({other} EXCEPT {own})").get:
+                    differences.add(IndexDifference.MISSING_ROWS)
+    return differences
+
+
+def compute_row_digest(connection: apsw.Connection, table: str) -> bytes:
+    """Text is read as bytes, because it need not be valid UTF-8."""
+    digest = hashlib.sha256()
+    for name in _list_stored_tables(connection, {fold_name(table)}):
+        columns = map(quote_name, _list_columns(connection, name))
+        values = ", ".join(f"iif(typeof({each}) = 'text', CAST({each} AS BLOB), {each})" for each in columns)
+        for row in connection.execute(f"SELECT {values} FROM main.{quote_name(name)} NOT INDEXED"):
+            digest.update(msgpack.encode(row))
+    return digest.digest()
 
 
 def export_unguarded_tables(path: Path, destination: Path) -> int:
@@ -148,20 +177,25 @@ def import_tables(path: Path, source: Path, *, replaces_definitions: bool = Fals
     A table with other definitions is created again with `replaces_definitions`, and else is an error.
     """
     with _open_file(path, source) as connection:
-        definitions: dict[str, list[Any]] = {}
-        for table, *definition in connection.execute("SELECT * FROM copy.definitions ORDER BY rowid"):
-            definitions.setdefault(str(table), []).append(tuple(definition))
-        for table, objects in definitions.items():
-            if set(objects) != set(connection.execute(_OBJECTS_SQL, (table,))):
-                if not replaces_definitions:
-                    raise StorageError(f"table {table} has other definitions in {path}")
-                _recreate_table(connection, table, objects)
-        copies: list[Any] = connection.execute("SELECT * FROM copy.copies ORDER BY rowid").fetchall()
-        for copy, table, columns, condition in copies:
-            if copy == "copy.sequences" and not connection.table_exists("main", "sqlite_sequence"):
-                continue
-            connection.execute(f"DELETE FROM {table} WHERE {condition}")
-            connection.execute(f"INSERT INTO {table} ({columns}) SELECT * FROM {copy}")
+        import_attached_tables(connection, replaces_definitions=replaces_definitions)
+
+
+def import_attached_tables(connection: apsw.Connection, *, replaces_definitions: bool = False) -> None:
+    """Like `import_tables`, in the open transaction of a `connection` from `connect_files`."""
+    definitions: dict[str, list[Any]] = {}
+    for table, *definition in connection.execute("SELECT * FROM copy.definitions ORDER BY rowid"):
+        definitions.setdefault(str(table), []).append(tuple(definition))
+    for table, objects in definitions.items():
+        if set(objects) != set(connection.execute(_OBJECTS_SQL, (table,))):
+            if not replaces_definitions:
+                raise StorageError(f"table {table} has other definitions in {connection.filename}")
+            _recreate_table(connection, table, objects)
+    copies: list[Any] = connection.execute("SELECT * FROM copy.copies ORDER BY rowid").fetchall()
+    for copy, table, columns, condition in copies:
+        if copy == "copy.sequences" and not connection.table_exists("main", "sqlite_sequence"):
+            continue
+        connection.execute(f"DELETE FROM {table} WHERE {condition}")
+        connection.execute(f"INSERT INTO {table} ({columns}) SELECT * FROM {copy}")
 
 
 def replace_views(path: Path, views: Mapping[str, list[str]]) -> None:
@@ -214,21 +248,28 @@ def _copy_tables(connection: apsw.Connection, tables: Collection[str]) -> None:
         connection.execute(f"INSERT INTO {copy} SELECT {columns} FROM {table} WHERE {condition}")
 
 
-def _list_copies(connection: apsw.Connection, tables: set[str]) -> Iterator[tuple[str, ...]]:
-    """Yield the SQL for the name of each copy, and for the table, the columns and the rows that it holds.
-
-    A virtual table is copied as its shadow tables.
-    """
+def _list_stored_tables(connection: apsw.Connection, tables: set[str]) -> list[str]:
+    """Return `tables`, with the shadow tables in place of each virtual table."""
     names = [name for name in list_table_names(connection, "table") if fold_name(name) in tables]
     virtual_tables = tables.difference(map(fold_name, names))
     shadows = list_table_names(connection, "shadow")
-    names += [name for name in shadows if fold_name(name).rpartition("_")[0] in virtual_tables]
+    return names + [name for name in shadows if fold_name(name).rpartition("_")[0] in virtual_tables]
+
+
+def _list_columns(connection: apsw.Connection, table: str) -> list[str]:
+    rows = connection.execute("SELECT lower(name), hidden FROM pragma_table_xinfo(?)", (table,))
+    hidden_kinds = {str(column): kind for column, kind in rows}
+    columns = [column for column, kind in hidden_kinds.items() if not kind]
+    if not connection.execute("SELECT wr FROM pragma_table_list(?) WHERE schema = 'main'", (table,)).get:
+        columns += [alias for alias in ROWID_NAMES if alias not in hidden_kinds][:1]
+    return columns
+
+
+def _list_copies(connection: apsw.Connection, tables: set[str]) -> Iterator[tuple[str, ...]]:
+    """Yield the SQL for the name of each copy, and for the table, the columns and the rows that it holds."""
+    names = _list_stored_tables(connection, tables)
     for name in names:
-        rows = connection.execute("SELECT lower(name), hidden FROM pragma_table_xinfo(?)", (name,))
-        hidden_kinds = {str(column): kind for column, kind in rows}
-        columns = [column for column, kind in hidden_kinds.items() if not kind]
-        if not connection.execute("SELECT wr FROM pragma_table_list(?)", (name,)).get:
-            columns += [alias for alias in ROWID_NAMES if alias not in hidden_kinds][:1]
+        columns = _list_columns(connection, name)
         yield f"copy.{quote_name(f'dejima_{name}')}", f"main.{quote_name(name)}", quote_names(columns), "true"
     if connection.table_exists("main", "sqlite_sequence"):
         condition = f"name IN ({', '.join(map(quote_text, names))})"

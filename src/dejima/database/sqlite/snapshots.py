@@ -1,6 +1,6 @@
 """Base snapshots of a SQLite database, for its mirror and for backups."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import closing
 from pathlib import Path
 
@@ -51,10 +51,11 @@ def copy_database(source: Path, destination: Path) -> None:
         raise StorageError(f"copying {source} to {destination} failed: {error}") from error
 
 
-def overwrite_database(source: Path, destination: Path) -> bool:
+def overwrite_database(source: Path, destination: Path, on_locked: Callable[[], None] = lambda: None) -> bool:
     """Durably replace the contents of `destination` in one transaction, without checking either file.
 
     Return False, and change nothing, if a file is too damaged for that or has another page size.
+    `on_locked` is called under the write lock of `destination`, which WAL mode leaves readable.
     """
     try:
         with (
@@ -65,6 +66,8 @@ def overwrite_database(source: Path, destination: Path) -> bool:
             if writer.pragma("page_count") and writer.pragma("page_size") != reader.pragma("page_size"):
                 return False
             with writer.backup("main", reader, "main") as backup:
+                backup.step(0)
+                on_locked()
                 backup.step()
     except (apsw.CorruptError, apsw.NotADBError):
         return False

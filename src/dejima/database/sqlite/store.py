@@ -1,7 +1,7 @@
 """Applies commits, and stores the applied position, the change feed and idempotency results with them."""
 
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import Any
 from uuid import uuid4
 
@@ -62,6 +62,9 @@ _MARK_INDEXED_SQL = """UPDATE dejima_commits SET indexed_position = position
 WHERE position = (SELECT max(position) FROM dejima_commits)"""
 
 
+ScriptContextFactory = Callable[[apsw.Connection], AbstractContextManager[object]]
+
+
 class BlockedWriteError(StorageError):
     """A write changed nothing, and can succeed once the member removes a lock, a schema change or files."""
 
@@ -94,6 +97,8 @@ class SqliteStore:
         """Another connection has outlasted the busy timeout, so no write waits for it again."""
         self.is_reserved = False
         """The open transaction belongs to the next migration."""
+        self.create_script_context: ScriptContextFactory = nullcontext
+        """Its result encloses the script within the transaction of `apply_migration`."""
         connection.set_busy_handler(self._wait_while_busy)
         self._execute = connection.cursor().execute
         self._expiry = RowExpiry(connection)
@@ -153,7 +158,8 @@ class SqliteStore:
         try:
             with self._lift_length_limit(), self._open_transaction(is_open=is_reserved):
                 self._index_results()
-                self._run_script(commit.migration, is_first_apply=isinstance(commit, NewMigration))
+                with self.create_script_context(connection):
+                    self._run_script(commit.migration, is_first_apply=isinstance(commit, NewMigration))
                 schemas = add_feed_schema(self.get_metadata(FEED_SCHEMAS), position, self.list_tables())
                 connection.execute(_SET_METADATA_SQL, (FEED_SCHEMAS, schemas))
                 connection.execute(_SET_METADATA_SQL, (MIGRATION_RECORDS, commit.configuration))
