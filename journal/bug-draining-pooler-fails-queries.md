@@ -13,4 +13,6 @@ restart of the server, the writer holds an advisory lock on the earlier value, b
 **Cost.** Such a connection takes one refused attempt and one probe more. The time is unmeasured. The SQL port changes its
 address at the periodic check after a refusal, so logins fail until then.
 
+**Limit.** From reading: after a restart of the server, a reconfiguration during the drain releases that lock, and restarts the peer.
+
 **Test.** `tests/postgresql/test_second_host.py`

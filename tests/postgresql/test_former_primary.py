@@ -4,8 +4,12 @@ import subprocess
 
 import psycopg
 import pytest
+from msgspec import msgpack
 
+from dejima.database.metadata import TIMELINES
+from dejima.database.timelines import TimelineHistory
 from dejima.tools import postgresql
+from dejima.tools.endpoints import find_peer_launch
 from tests.postgresql.test_server_selection import INSERT_NOTE, SELECT_WRITES, UPDATE_ITEM, servers  # noqa: F401
 from tests.support.alliances import create_note_alliance
 from tests.support.clusters import run_command, wait_until
@@ -117,3 +121,14 @@ def test_uninstall_removes_the_peer_from_its_last_server(promoted_servers, start
 
     assert current.query_rows("SELECT to_regnamespace('dejima_internal')") == [(None,)]
     assert former.query_rows(SELECT_WRITES) == [(0, 0)]
+
+
+def test_peer_without_superuser_records_its_server(start_alliance):
+    cluster = start_alliance(create_note_alliance("ab", database="postgresql"))
+    sql = "SELECT value, current_setting('is_superuser') FROM dejima_internal.metadata WHERE name = %s"
+
+    with psycopg.connect(find_peer_launch(cluster.directory, "a").database_url) as connection:
+        [(encoded, is_superuser)] = connection.execute(sql, [TIMELINES])
+
+    assert is_superuser == "off"
+    assert msgpack.decode(encoded, type=TimelineHistory).server_lineage

@@ -63,7 +63,6 @@ def test_query_uses_the_second_pooler_while_the_first_drains(poolers, start_alli
     wait_until(lambda: cluster.send_request("a", "POST", "/v1/query", json=query).is_success, 8)
 
 
-@pytest.mark.xfail(strict=True, reason="scans stay pinned to the first address")
 def test_verification_and_migration_use_the_second_pooler(poolers, start_alliance):
     _, url, listener = poolers
     cluster = start_alliance(create_note_alliance("ab", database=url))

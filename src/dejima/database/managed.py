@@ -109,8 +109,10 @@ class ManagedDatabase:
         """Restrict a PostgreSQL `url` to the server of the last adapter, with the commits applied so far."""
         if not url or get_dialect(url) == "sqlite":
             return url
-        server = cast("PostgresqlDatabase", self.adapter).store.url.server
-        return PinnedUrl.from_server(url, server, self.position)
+        last_url = cast("PostgresqlDatabase", self.adapter).store.url
+        pinned_url = PinnedUrl.from_server(url, last_url.server, self.position)
+        pinned_url.start_time = last_url.start_time
+        return pinned_url
 
     def take_over(self) -> Self:
         """Like `open_handle`, but keep an adapter that a standby has opened, unless it is outdated."""
