@@ -6,7 +6,7 @@ import psycopg
 import pytest
 
 from tests.support.alliances import create_note_alliance
-from tests.support.clusters import wait_until
+from tests.support.clusters import run_command, wait_until
 from tests.support.storage import list_storage_parts
 
 SCHEMA = """CREATE TABLE trip (id int PRIMARY KEY, fare int) PARTITION BY RANGE (id);
@@ -110,6 +110,23 @@ def test_restore_repeats_direct_changes_between_writes(start_member, client, pee
     position = cluster.get_status("a")["position"]
     cluster.commit_when_available("a", INCREMENT)
     assert cluster.get_status("a")["position"] == position + 1
+
+
+@pytest.mark.xfail(strict=True, reason="its TRUNCATE trigger makes the table count as logged")
+def test_restore_has_the_direct_writes_of_a_detached_partition_that_became_managed(start_member):
+    cluster, check_restore = start_member()
+    with cluster.connect_database("a") as direct:
+        direct.execute("ALTER TABLE trip DETACH PARTITION trip_1")
+        cluster.commit_transaction("a", INCREMENT)
+        direct.execute("UPDATE trip_1 SET id = 12")
+    file = cluster.directory / "peers/a/peer.toml"
+    file.write_text(file.read_text().replace('"trip"', '"trip", "trip_1"'))
+    run_command("reconfigure", cluster.directory).check_returncode()
+    cluster.commit_when_available("a", "INSERT INTO trip_1 VALUES (13, 0)")
+
+    check_restore()
+
+    assert cluster.query_database("a", "SELECT id FROM trip_1 ORDER BY id") == [(12,), (13,)]
 
 
 @pytest.mark.parametrize("peer_keys", [{}, {"managed_tables": "all"}])

@@ -133,3 +133,26 @@ def test_repeated_stalls_refuse_writes_only_while_they_delay_every_commit(action
 
     assert count_failures(scenario, writes).keys() <= ({"queue_full"} if running_seconds < 0.1 else set())
     assert count_failures(scenario, later_writes[20:]) == {}
+
+
+@pytest.mark.xfail(strict=True, reason="a burst of commits raises the limit only once")
+def test_bursts_on_a_hot_row_are_admitted_soon_after_one_has_timed_out():
+    scenario = create_chain("ab", 0.0025)
+
+    def run_burst(timeout_seconds=5.0):
+        writes = [
+            scenario.submit_transaction("a", HOT_UPDATE, timeout_seconds=timeout_seconds) for _ in range(300)
+        ]
+        scenario.run_for(0.5)
+        return writes
+
+    run_load(scenario, "a", HOT_UPDATE, 5, 1.0)
+    assert count_failures(scenario, [write for _ in range(6) for write in run_burst()][-300:]) == {}
+    scenario.nodes["b"].pause()
+    paused_writes = run_burst(0.4)
+    scenario.nodes["b"].resume()
+    for _ in range(7):
+        run_burst()
+
+    assert count_failures(scenario, paused_writes).keys() >= {"timeout"}
+    assert count_failures(scenario, run_burst()) == {}
