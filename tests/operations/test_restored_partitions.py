@@ -112,7 +112,6 @@ def test_restore_repeats_direct_changes_between_writes(start_member, client, pee
     assert cluster.get_status("a")["position"] == position + 1
 
 
-@pytest.mark.xfail(strict=True, reason="its TRUNCATE trigger makes the table count as logged")
 def test_restore_has_the_direct_writes_of_a_detached_partition_that_became_managed(start_member):
     cluster, check_restore = start_member()
     with cluster.connect_database("a") as direct:

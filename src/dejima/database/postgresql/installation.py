@@ -55,7 +55,8 @@ CREATE INDEX ON {OWN_SCHEMA}.results (stored_at);
 INSERT INTO {OWN_SCHEMA}.metadata VALUES ('{INSTALLATION_ID}', uuid_send(gen_random_uuid()))"""
 _GUARDED_TABLES_SQL = f"""SELECT tgrelid FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
 JOIN pg_class ON pg_class.oid = tgrelid AND relkind <> 'v' AND NOT relispartition
-WHERE pronamespace = '{OWN_SCHEMA}'::regnamespace AND relnamespace <> pronamespace"""
+WHERE pronamespace = '{OWN_SCHEMA}'::regnamespace AND relnamespace <> pronamespace AND tgtype & 1 = 1"""
+"""Only row triggers count, because a detached partition keeps its statement triggers."""
 _GRANTS_SQL = f"""SELECT format(CASE WHEN can_read
     THEN 'GRANT USAGE ON SCHEMA %%s TO %%I; GRANT SELECT ON ALL TABLES IN SCHEMA %%1$s TO %%I'
     ELSE 'REVOKE ALL ON SCHEMA %%s FROM %%I; REVOKE ALL ON ALL TABLES IN SCHEMA %%1$s FROM %%I' END,
