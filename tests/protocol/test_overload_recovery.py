@@ -135,7 +135,6 @@ def test_repeated_stalls_refuse_writes_only_while_they_delay_every_commit(action
     assert count_failures(scenario, later_writes[20:]) == {}
 
 
-@pytest.mark.xfail(strict=True, reason="a burst of commits raises the limit only once")
 def test_bursts_on_a_hot_row_are_admitted_soon_after_one_has_timed_out():
     scenario = create_chain("ab", 0.0025)
 

@@ -42,7 +42,7 @@ class AdmissionLimit:
         self._base_seconds = math.inf
         self._fastest_seconds = math.inf
         self._window_start = self._arrival_time = -math.inf
-        self._sample_count = 0
+        self._sample_count = self._queued_commit_count = 0
         self._previous_seconds = 0.0
         self._external_delay_seconds = self._min_limit_seconds = 0.0
         self._delayed_window_time = self._timely_window_time = -math.inf
@@ -53,6 +53,10 @@ class AdmissionLimit:
         self._sample_count += 1
         if latency_seconds < self._fastest_seconds:
             self._fastest_seconds = latency_seconds
+
+    def record_queued_commit(self) -> None:
+        """The latency of a contention queue is no sample, but its timeouts can lower the limit."""
+        self._queued_commit_count += 1
 
     def record_timeout(self, start_time: float, now: float, open_count: int) -> None:
         """Admit no write in place of this one, unless another has committed in time since `start_time`."""
@@ -83,9 +87,10 @@ class AdmissionLimit:
         fastest_seconds, self._fastest_seconds = self._fastest_seconds, math.inf
         window_seconds = min(now - self._window_start, _MAX_WINDOW_SECONDS)
         self._window_start, self._sample_count = now, 0
+        queued_count, self._queued_commit_count = self._queued_commit_count, 0
         if fastest_seconds == math.inf:
             if now >= self._growth_time:
-                self._limit = min(self._limit + 1, self._max_limit)
+                self._limit = min(self._limit + 1 + queued_count, self._max_limit)
             return
         self._base_seconds = min(self._base_seconds + _BASE_DRIFT_SECONDS, fastest_seconds)
         self._update_external_delay(now, window_seconds, fastest_seconds)

@@ -153,6 +153,8 @@ class TransactionTable:
                 self._admission.record_slow_link()
             elif transaction.is_probe is None and not transaction.ticket:
                 self._admission.record_commit(self._clock.now - transaction.arrival_time)
+            else:
+                self._admission.record_queued_commit()
         self.finish_transaction(transaction)
 
     def refuse_transaction(self, transaction: Transaction, refusal: Refusal) -> None:
