@@ -6,7 +6,6 @@ import os
 import shutil
 import signal
 import sqlite3
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
@@ -20,12 +19,10 @@ import pytest
 from dejima.history.faults.proxy import Proxy
 from dejima.protocol.decision.vouching import HEARTBEAT_SECONDS
 from dejima.tools import postgresql
-from dejima.tools.manifest import RunDirectory, StandbyEntry
-from dejima.tools.processes import start_process
+from dejima.tools.manifest import RunDirectory
 from tests.postgresql.test_server_failures import Servers
 from tests.support.alliances import create_note_alliance
 from tests.support.clusters import run_command, wait_until
-from tests.support.deployments import allocate_address
 from tests.support.replicas import (
     INCREMENT,
     REPLICAS,
@@ -238,22 +235,7 @@ def test_hazard_51_primary_writes_alone_only_once_the_removal_is_chosen(start_al
 def test_deployed_peer_gains_two_standbys_as_the_manual_says(start_alliance):
     cluster = start_alliance(create_note_alliance("ab"), deployed=True)
     cluster.commit_transaction("a", "INSERT INTO note VALUES (0, 'before the standbys')")
-    cluster.stop_all_nodes()
-    cluster.alliance.document["peers"]["a"]["standby_addresses"] = [allocate_address() for _ in range(2)]
-    del cluster.alliance.peers["a"]["mirror"]
-    for name in cluster.manifest.nodes:
-        cluster.write_configuration(name)
-    run_directory = RunDirectory(cluster.directory)
-    for index, name in enumerate(REPLICAS[1:], 1):
-        directory, http_address = cluster.directory / name, allocate_address()
-        shutil.copytree(cluster.directory / "a", directory, ignore=shutil.ignore_patterns("data", "mirror"))
-        cluster.alliance.peers["a"].update(http_address=http_address, sql_address=allocate_address())
-        cluster.alliance.write_directory(directory, peers=["a"])
-        command = [sys.executable, "-m", "dejima", "peer", "run", str(directory), "a", f"--standby={index}"]
-        pid = start_process(command, run_directory.get_pid_file(name), run_directory.get_log_file(name))
-        entry = StandbyEntry(name=name, host="", pid=pid, http_url=f"http://{http_address}", sql_url="")
-        cluster.manifest.peers["a"].standbys.append(entry)
-    cluster.start_all_nodes()
+    cluster.add_standbys("a", 2)
     assert wait_until_in_sync(cluster) == "a"
 
     with write_continuously(cluster):

@@ -14,7 +14,14 @@ from typer.testing import CliRunner
 from dejima.cli.main import app
 from dejima.config.alliance import DEFAULT_WITNESSES
 from dejima.config.peer import SQLITE_PREFIX
-from dejima.tools.manifest import Manifest, NodeEntry, PeerEntry, RunDirectory, write_generated_file
+from dejima.tools.manifest import (
+    Manifest,
+    NodeEntry,
+    PeerEntry,
+    RunDirectory,
+    StandbyEntry,
+    write_generated_file,
+)
 from dejima.tools.plan import LOCAL_HOST, MIRROR_SUFFIX
 from dejima.tools.ports import LOOPBACK, allocate_ports
 from dejima.tools.processes import start_process
@@ -38,6 +45,10 @@ def invoke_command(*arguments):
 
 def allocate_address():
     return f"{LOOPBACK}:{allocate_ports(1)[0]}"
+
+
+def _build_http_url(peer):
+    return f"{'https' if 'client_certificate_file' in peer else 'http'}://{peer['http_address']}"
 
 
 class DeployedAlliance(RunningCluster):
@@ -93,6 +104,36 @@ class DeployedAlliance(RunningCluster):
             shutil.copytree(self.directory / name, self.directory / mirror)
             self.manifest.mirrors[mirror] = NodeEntry(**self._describe_node(mirror, f"peers/{name}/mirror"))
         self.manifest.peers[name] = self._create_peer_entry(name, peer)
+
+    def add_standbys(self, peer, count):
+        """Restart all nodes with `count` standbys in place of the mirror of `peer`."""
+        self.stop_all_nodes()
+        keys, run_directory = self.alliance.peers[peer], RunDirectory(self.directory)
+        self.alliance.document["peers"][peer]["standby_addresses"] = [
+            allocate_address() for _ in range(count)
+        ]
+        del keys["mirror"]
+        for name in self.manifest.nodes:
+            self.write_configuration(name)
+        for index in range(1, count + 1):
+            directory = self.directory / (name := f"{peer}.standby{index}")
+            shutil.copytree(self.directory / peer, directory, ignore=shutil.ignore_patterns("data", "mirror"))
+            keys.update(http_address=allocate_address(), sql_address=allocate_address())
+            self.alliance.write_directory(directory, peers=[peer])
+            command = [
+                sys.executable,
+                "-m",
+                "dejima",
+                "peer",
+                "run",
+                str(directory),
+                peer,
+                f"--standby={index}",
+            ]
+            pid = start_process(command, run_directory.get_pid_file(name), run_directory.get_log_file(name))
+            entry = StandbyEntry(name=name, host="", pid=pid, http_url=_build_http_url(keys), sql_url="")
+            self.manifest.peers[peer].standbys.append(entry)
+        self.start_all_nodes()
 
     def write_configuration(self, name):
         """Write the current alliance.toml, and the private files of node `name`, to its directory."""
@@ -159,7 +200,7 @@ class DeployedAlliance(RunningCluster):
         fields = self._describe_node(name, f"peers/{name}/data")
         token = invoke_command("token", "create", self.directory / name, name)
         return PeerEntry(
-            http_url=f"{'https' if 'client_certificate_file' in peer else 'http'}://{peer['http_address']}",
+            http_url=_build_http_url(peer),
             token=token,
             sql_url=f"postgresql://dejima:{token}@{peer['sql_address']}/{name}",
             database_url=peer.get("database", f"{SQLITE_PREFIX}{fields['data_directory']}/database.db"),
