@@ -1,14 +1,12 @@
 """A session writes again once the server is no longer read-only."""
 
 import psycopg
-import pytest
 
 from tests.postgresql.test_server_selection import servers  # noqa: F401
 from tests.support.alliances import create_note_alliance
 from tests.support.clusters import wait_until
 
 
-@pytest.mark.xfail(strict=True, reason="the access mode stays cached")
 def test_session_writes_after_a_read_only_period(servers, start_alliance):  # noqa: F811
     _, server, _ = servers
     cluster = start_alliance(create_note_alliance("ab", database=server.url))

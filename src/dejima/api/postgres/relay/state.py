@@ -108,6 +108,8 @@ class SessionState:
             frozenset(filter(is_temporary.get, is_temporary)),
             frozenset(is_temporary),
         )
+        # A reload of the server's configuration can end a read-only default at any time.
+        self._has_uncommitted_modes |= modes.is_read_only and "read only" not in options
         return modes
 
     async def fetch_chained_modes(self) -> str:
