@@ -18,7 +18,6 @@ def alliance_directory(worker_count, create_postgresql_database, tmp_path_factor
         yield alliance.write_directory(tmp_path_factory.mktemp("pooler"))
 
 
-@pytest.mark.xfail(strict=True, reason="the peer has the pooler's process ids")
 def test_reader_that_blocks_a_decided_commit_is_terminated(cluster):
     with cluster.connect_database("a") as reader:
         with pause_witnesses(cluster):

@@ -66,6 +66,8 @@ _SESSION_SETTINGS = {
     "tcp_keepalives_interval": "1",
     "tcp_keepalives_count": "5",
 }
+BACKEND_PID_SQL = "SELECT pg_catalog.pg_backend_pid()"
+"""A pooler sends a random process id in BackendKeyData."""
 _TIMELINE_SQL = "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)"
 START_TIME_SQL = "SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint"
 _HAS_START_TIME_SQL = f"{START_TIME_SQL} = $1::bigint OR NOT pg_try_advisory_xact_lock_shared($1::bigint)"
@@ -210,7 +212,6 @@ class Connection:
         self.libpq = self._session.pgconn
         self.libpq.notice_handler = None
         self.libpq.enter_pipeline_mode()
-        self.backend_pid = self.libpq.backend_pid
         self.queue: list[Call] = []
         """Calls that precede the next executed one. Their results are discarded."""
         self.on_wait = on_wait
@@ -232,6 +233,7 @@ class Connection:
         with ExitStack() as cleanup:
             cleanup.callback(self.close)
             self.change_settings({**_SESSION_SETTINGS, **(settings or {})})
+            self.backend_pid = int(self._fetch_text(BACKEND_PID_SQL))
             with suppress(ServerError):  # As during recovery.
                 self.server = self.server._replace(timeline=self._fetch_text(_TIMELINE_SQL))
             if isinstance(url, PinnedUrl):
