@@ -6,7 +6,6 @@ from tests.support.alliances import create_note_alliance
 from tests.support.replicas import INCREMENT, REPLICAS, find_primary, wait_until_in_sync
 
 
-@pytest.mark.xfail(strict=True, reason="the standby exits")
 @pytest.mark.parametrize("http_workers", [0, 1])
 def test_standby_is_promoted_after_a_failed_reload(start_alliance, http_workers):
     alliance = create_note_alliance("ab", client_certificate_file="node.pem", http_workers=http_workers)

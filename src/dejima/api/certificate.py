@@ -1,6 +1,12 @@
 """The certificate of the client ports."""
 
+import os
 import ssl
+import tempfile
+from functools import cache
+from pathlib import Path
+
+from msgspec.structs import replace
 
 from dejima.config.launch import PeerLaunch
 from dejima.errors import ConfigurationError
@@ -19,6 +25,27 @@ class ClientCertificate:
     def _select_certificate(self, connection: ssl.SSLObject, *_: object) -> None:
         assert self._current_context is not None
         connection.context = self._current_context
+
+
+def copy_client_key(launch: PeerLaunch) -> PeerLaunch:
+    """Return `launch` with a copy of its certificate and key in memory, which no later edit affects."""
+    if launch.client_certificate_file is None:
+        return launch
+    paths = filter(None, [launch.client_certificate_file, launch.client_private_key_file])
+    content = b"\n".join(Path(path).read_bytes() for path in dict.fromkeys(paths))
+    return replace_client_key(launch, _create_memory_file(content))
+
+
+def replace_client_key(launch: PeerLaunch, path: str | None) -> PeerLaunch:
+    """Return `launch` with the certificate and key in `path`, unless that is None."""
+    return replace(launch, client_certificate_file=path, client_private_key_file=path) if path else launch
+
+
+@cache
+def _create_memory_file(content: bytes) -> str:
+    with tempfile.TemporaryFile(dir="/dev/shm", buffering=0) as file:
+        file.write(content)
+        return f"/proc/{os.getpid()}/fd/{os.dup(file.fileno())}"
 
 
 def load_tls_context(launch: PeerLaunch) -> ssl.SSLContext | None:

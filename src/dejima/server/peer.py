@@ -9,6 +9,7 @@ from importlib import import_module
 from pathlib import Path
 from random import Random
 
+from dejima.api.certificate import replace_client_key
 from dejima.api.server import ClientApis
 from dejima.config.idempotency_secret import read_idempotency_secret
 from dejima.config.launch import Launch, PeerLaunch
@@ -142,7 +143,8 @@ async def start_peer(
     monitor = CopyMonitor(launch, peer, managed_database, service, driver, stamp)
     resources.callback(asyncio.create_task(monitor.watch_copies()).cancel)
     storage.open_listeners.append(service.defer_reads)
-    apis = ClientApis(service, launch)
+    client_launch = replace_client_key(launch, process.client_key_copy)
+    apis = ClientApis(service, client_launch)
     if primary is not None:
         assert isinstance(driver.transport, PrimaryTransport)
         primary.is_vouched, apis.context.queries.confirm_epoch = peer.is_ready, primary.confirm_epoch
@@ -151,7 +153,7 @@ async def start_peer(
     await apis.start(launch)
     workers = None
     if launch.http_workers:
-        workers = WorkerPool(launch, service, apis, driver, storage.local.lock_descriptor)
+        workers = WorkerPool(client_launch, service, apis, driver, storage.local.lock_descriptor)
         resources.push_async_callback(workers.close)
         storage.open_listeners.append(workers.publish_state)
 
@@ -165,6 +167,12 @@ async def start_peer(
         assert isinstance(new_launch, PeerLaunch)
         return (workers or apis.context).prepare_reload(new_launch)
 
+    restore_client_credentials, contexts = load_credentials(client_launch), process.identity.contexts
+
+    def restore_credentials() -> None:
+        process.identity.contexts = contexts
+        restore_client_credentials()
+
     process.get_fence_reason = lambda: service.get_status().fence_reason
     process.drain = drain
     process.allow_repairs = peer.reconfiguration.allow_repairs
@@ -173,5 +181,5 @@ async def start_peer(
     process.reloader.install_launch = service.install_launch
     process.reloader.check_launch = service.check_launch
     process.reloader.announce_report = process.gossip.announce_report
-    process.reloader.load_initial_files(launch)
+    process.reloader.load_initial_files(launch, restore_credentials)
     process.reloader.record_nodes()

@@ -45,6 +45,8 @@ class NodeProcess:
         publications = PublicationStore(self.data_directory)
         self.launch = publications.merge_into(launch)
         self.resources = resources
+        self.client_key_copy: str | None = None
+        """At a replica, the path of a copy of the client certificate and key that are in effect."""
         self._client_expiry_time = math.inf
         self._reload_count = 0
         self._report_timer: asyncio.TimerHandle | None = None

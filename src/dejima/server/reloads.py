@@ -50,10 +50,14 @@ class Reloader:
         """Return the launch whose credentials this node accepts. Of a publication, it has the generations."""
         return self._credentials_launch
 
-    def load_initial_files(self, started_launch: Launch) -> None:
-        """Call this after adding the loaders. It reloads if `started_launch` is no longer current."""
-        self._active = self._accepted = self._prepare_activation(self._launch)
+    def load_initial_files(self, started_launch: Launch, restore_credentials: Activation) -> None:
+        """Call this after adding the loaders. It reloads if `started_launch` is no longer current.
+
+        Otherwise it reads no file, which may have unfinished edits. `restore_credentials` undoes a reload.
+        """
+        self._active = self._accepted = self._combine_activations(self._launch, [restore_credentials])
         if started_launch != self._publications.merge_into(self._launch):
+            self._active = self._accepted = self._prepare_activation(self._launch)
             self.reload_files(self._launch)
 
     def record_nodes(self, names: Collection[str] = ()) -> None:
@@ -140,8 +144,9 @@ class Reloader:
             if reloaded[key] != value:
                 raise DejimaError(f"{key} cannot change while {self._launch.name} runs")
         merged = self._publications.merge_into(launch)
-        activations = [load(merged) for load in self.loaders]
+        return self._combine_activations(launch, [load(merged) for load in self.loaders])
 
+    def _combine_activations(self, launch: Launch, activations: list[Activation]) -> Activation:
         def activate_launch() -> None:
             self._active_launch = launch
             for activate in activations:

@@ -11,6 +11,7 @@ from random import SystemRandom
 
 from msgspec import msgpack
 
+from dejima.api.certificate import copy_client_key, load_tls_context
 from dejima.api.standby import start_standby_api
 from dejima.config.launch import Launch, PeerLaunch
 from dejima.database.connect import get_sqlite_path
@@ -61,6 +62,14 @@ async def start_replica(process: NodeProcess, launch: PeerLaunch) -> None:
         process.launch = new_launch
         transport.reload_alliance(new_launch.alliance)
 
+    def load_client_key(new_launch: Launch) -> Activation:
+        assert isinstance(new_launch, PeerLaunch)
+        load_tls_context(new_launch)  # Its error names the configured file.
+        load_tls_context(copy := copy_client_key(new_launch))
+        return partial(setattr, process, "client_key_copy", copy.client_certificate_file)
+
+    load_client_key(launch)()
+    process.reloader.loaders.append(load_client_key)
     process.reloader.hooks.append(reload_launch)
     task = asyncio.create_task(_run_roles(process, register, storage))
     process.resources.callback(task.cancel)

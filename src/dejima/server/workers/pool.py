@@ -2,19 +2,15 @@
 
 import asyncio
 import logging
-import os
 import pickle
 import socket
 import subprocess
-import tempfile
 from contextlib import closing
 from functools import partial
-from pathlib import Path
 from typing import Protocol, cast
 
-from msgspec.structs import replace
-
 from dejima.api import limits
+from dejima.api.certificate import copy_client_key
 from dejima.api.server import ClientApis
 from dejima.config.launch import PeerLaunch
 from dejima.errors import DejimaError
@@ -49,8 +45,7 @@ class WorkerPool:
         self, launch: PeerLaunch, service: RunningPeer, apis: ClientApis, driver: Driver, lock_descriptor: int
     ) -> None:
         """Workers inherit the data directory's `lock_descriptor`, so a later peer waits for their exit."""
-        self._key_descriptors: dict[bytes, int] = {}
-        self._launch = self._copy_client_key(launch)
+        self._launch = copy_client_key(launch)
         self._apis = apis
         self._service = service
         self._driver = driver
@@ -96,7 +91,7 @@ class WorkerPool:
     def prepare_reload(self, launch: PeerLaunch) -> Activation:
         """Like `DataContext.prepare_reload`, for the peer and its workers."""
         reload_context = self._apis.context.prepare_reload(launch)
-        launch = self._copy_client_key(launch)
+        launch = copy_client_key(launch)
 
         def apply_reload() -> None:
             reload_context()
@@ -120,19 +115,6 @@ class WorkerPool:
         for task in self._tasks:
             task.cancel()
         await asyncio.wait(self._tasks)
-
-    def _copy_client_key(self, launch: PeerLaunch) -> PeerLaunch:
-        """Return `launch` with a copy of its certificate and key in memory, which no later edit affects."""
-        if launch.client_certificate_file is None:
-            return launch
-        paths = filter(None, [launch.client_certificate_file, launch.client_private_key_file])
-        content = b"\n".join(Path(path).read_bytes() for path in dict.fromkeys(paths))
-        if content not in self._key_descriptors:
-            with tempfile.TemporaryFile(dir="/dev/shm", buffering=0) as file:
-                file.write(content)
-                self._key_descriptors[content] = os.dup(file.fileno())
-        path = f"/proc/{os.getpid()}/fd/{self._key_descriptors[content]}"
-        return replace(launch, client_certificate_file=path, client_private_key_file=path)
 
     def _handle_poll(self) -> None:
         """Publish a changed state before any response that shows it."""
