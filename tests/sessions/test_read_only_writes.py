@@ -27,7 +27,6 @@ def alliance_directory(tmp_path_factory):
     return create_session_alliance(SCHEMA).write_directory(tmp_path_factory.mktemp("read_only"))
 
 
-@pytest.mark.xfail(strict=True, reason="the write is discarded")
 @pytest.mark.parametrize(
     ("has_read_token", "first_sql"),
     [
@@ -48,14 +47,12 @@ def test_read_only_transaction_refuses_the_write(cluster, connect, read_token, h
     assert get_values(cluster) == (0, 0, 0)
 
 
-@pytest.mark.xfail(strict=True, reason="the table is not found")
 def test_first_use_in_a_read_only_block_is_refused_as_a_write(connect):
     connection = connect()
     connection.execute("BEGIN READ ONLY")
     assert get_result(connection, UPDATE) == "25006"
 
 
-@pytest.mark.xfail(reason="the write is discarded or applied to another table")
 @pytest.mark.parametrize(
     "sql",
     [

@@ -28,7 +28,7 @@ from dejima.database.postgresql.origin import SET_ORIGIN_SQL
 from dejima.database.postgresql.schema_monitor import SchemaMonitor
 from dejima.database.postgresql.statements import Query
 from dejima.database.postgresql.transaction import ROLLBACK, TrialTransaction
-from dejima.database.postgresql.triggers import CAPTURE_SETTINGS
+from dejima.database.postgresql.triggers import ANY_VIEW, CAPTURE_SETTINGS, VIEW_TARGET_SETTING
 from dejima.database.postgresql.values import encode_parameters
 from dejima.database.refusals import StepError
 
@@ -56,6 +56,7 @@ _RESET_CALLS = list(
 def build_trial_settings() -> Mapping[str, str]:
     return {
         **CAPTURE_SETTINGS,
+        VIEW_TARGET_SETTING: ANY_VIEW,
         "enable_seqscan": "off",  # Rolled-back trials fill even a tiny table with dead rows.
         "lock_timeout": f"{LOCK_TIMEOUT_SECONDS}s",
         "max_parallel_workers_per_gather": "0",  # The audit does not see the scans of a worker.

@@ -33,6 +33,9 @@ ROW_NOTICE, VIEW_NOTICE, CONFIRMATION_NOTICE = NOTICE_CODES = b"DJ001", b"DJ002"
 PLANNING_NOTICE = b"DJ004"
 CAPTURE_SETTINGS = {"dejima.is_trial": "on"}
 """Without them, a write fails at once. With them, it fails at COMMIT unless it was confirmed."""
+VIEW_TARGET_SETTING, ANY_VIEW = "dejima.view_target", "*"
+"""Names the shared table whose notices the peer takes from the running statement. Any other write fails."""
+VIEW_TARGET_MESSAGE = "only a statement's own INSERT, UPDATE or DELETE can write a shared table"
 REPLAY_FLAG = "dejima.is_replay"
 REPLAY_SETTINGS = {"session_replication_role": "replica", REPLAY_FLAG: "on"}
 """With them, a write fires no trigger and is not captured."""
@@ -325,12 +328,14 @@ def create_functions(session: Session, schema: MemberSchema, peer: str) -> None:
             RETURN true;
         END""",
         f"{OWN_SCHEMA}.dejima_capture_view_write() RETURNS trigger {utf8_settings}": f"""BEGIN
-            IF {_IS_CAPTURING} THEN
+            IF current_setting('transaction_read_only') = 'on' OR ({_IS_CAPTURING}) IS NOT TRUE THEN
+                RAISE 'cannot execute % in a read-only transaction', TG_OP USING ERRCODE = '25006';
+            ELSIF current_setting('{VIEW_TARGET_SETTING}', true) IN ('{ANY_VIEW}', TG_TABLE_NAME::text) THEN
                 RAISE INFO USING ERRCODE = '{VIEW_NOTICE.decode()}', TABLE = TG_TABLE_NAME,
                     MESSAGE = concat(left(TG_OP, 1), OLD, NEW);
                 RETURN coalesce(NEW, OLD);
             END IF;
-            RAISE read_only_sql_transaction;
+            RAISE feature_not_supported USING MESSAGE = {quote_text(VIEW_TARGET_MESSAGE)};
         END""",
     }
     for header, body in bodies.items():

@@ -26,7 +26,7 @@ from dejima.api.postgres.relay.hot_rows import HotRowWriter
 from dejima.api.postgres.relay.indexes import capture_index_command
 from dejima.api.postgres.relay.prepared import Execution, Prepared, PreparedStatements
 from dejima.api.postgres.relay.state import SessionState
-from dejima.api.postgres.relay.transaction import Transaction
+from dejima.api.postgres.relay.transaction import Transaction, refuse_shared_write
 from dejima.api.tokens import WRITE_ACCESS
 from dejima.database.postgresql.sessions import calls, guard
 from dejima.database.postgresql.sessions.database import SessionDatabase, build_ended_session_error
@@ -370,6 +370,7 @@ class Dispatcher:
             self.transaction.locks.get_position()
             modes = await self.transaction.get_modes()
             if modes.is_read_only or not self._has_write_token:
+                refuse_shared_write(statement)
                 if not modes.foreign_names.isdisjoint(shared_tables.list_words(statement.shared_tables)):
                     message = "with this search_path, first read the shared table outside a transaction block"
                     raise guard.build_unsupported_error(message)
@@ -395,6 +396,7 @@ class Dispatcher:
                     errors.READ_ONLY_SQL_TRANSACTION, "cannot run this statement: the token is read-only"
                 )
             if statement.kind is Kind.DATA:
+                refuse_shared_write(statement)
                 execution.calls.append(calls.SET_READ_ONLY)
             if self.transaction is not None:
                 may_change_session = statement.may_change_session or state.may_assign_key(execution)

@@ -7,7 +7,7 @@ from typing import Any, cast
 from msgspec.structs import replace
 
 from dejima.api.postgres.analysis import analyze_text
-from dejima.api.postgres.errors import SqlError, convert_refusal
+from dejima.api.postgres.errors import READ_ONLY_SQL_TRANSACTION, SqlError, convert_refusal
 from dejima.api.postgres.relay.channel import Channel, RelayedError
 from dejima.api.postgres.relay.claims import ClaimRun, add_claim_locks, add_recheck_locks
 from dejima.api.postgres.relay.commands import MAX_NAME_BYTES, split_arguments
@@ -43,10 +43,12 @@ from dejima.database.postgresql.sessions.guard import build_unsupported_error
 from dejima.database.postgresql.sessions.held_cursors import FILL_SQL
 from dejima.database.postgresql.sessions.planning import PlannedQuery
 from dejima.database.postgresql.sessions.statements import DEFERRED_WORK, Kind, SessionStatement
+from dejima.database.postgresql.triggers import VIEW_TARGET_SETTING
 from dejima.database.refusals import StepError
 from dejima.database.waiting import yield_if_due
 from dejima.runtime.service import SessionService
 from dejima.sql import wire
+from dejima.sql.text import quote_text
 from dejima.transactions import StatementResult, Status
 
 
@@ -302,6 +304,7 @@ class Transaction:
                 raise StepError(
                     "read_only", "cannot run DDL in a read-only transaction", status=Status.INVALID
                 )
+            refuse_shared_write(execution.statement)
             if modes.has_one_snapshot or self.is_implicit or "isolation" in self.options:
                 self.has_unlocked_reads = True
                 await self._send_command(execution)
@@ -309,6 +312,8 @@ class Transaction:
                 await self._lock_deferred_reads(modes)
                 await self._execute_with_locks(execution, modes)
         else:
+            if modes.is_read_only and not self._has_nested_modes:
+                refuse_shared_write(execution.statement)
             if self._deferred_reads:
                 await self._lock_deferred_reads(modes)
             if execution.statement.changes_schema and await self._needs_migration(execution.statement, modes):
@@ -482,6 +487,8 @@ class Transaction:
             execution.calls.append(self._backend.build_call(claim_lock.build_sql(timeout="0")))
         if query.audit_scope is not None:
             execution.calls += [AVOID_WORKERS, ACTIVITY_CALL]
+        if view_target := min(statement.targets & statement.shared_tables, default=""):
+            execution.calls.append(self._build_view_target_call(view_target))
         locks: LockSet = {}
         try:
             output = await self._send_command(execution)
@@ -493,6 +500,10 @@ class Transaction:
                 await analyze_text(lambda _: add_locks(), statement.query)
                 await self.locks.acquire_locks(locks, position)
             raise
+        if view_target:  # After an error, the rollback resets it.
+            activity_rows = self._backend.rows
+            await self._channel.run_calls(self._build_view_target_call(""))
+            self._backend.rows = activity_rows
         await self._collect_effects(statement, query, locks)
         if locks:
             self._planner.record_table_locks(statement, locks)
@@ -503,6 +514,9 @@ class Transaction:
         if claim is not None and not claim.is_written and command.execution:
             await add_claim_locks(self._channel, self._planner, claim, command, output, locks)
         return output, locks
+
+    def _build_view_target_call(self, name: str) -> bytes:
+        return self._backend.build_call(f"SET LOCAL {VIEW_TARGET_SETTING} = {quote_text(name)}")
 
     async def _is_code_known(self) -> bool:
         """Return whether the member's functions and views are still those that the peer has analyzed."""
@@ -638,6 +652,12 @@ class Transaction:
         if rolls_back and len(operations) > MAX_UNPACKED_COUNT:
             return cast(list[Operation], operations)  # `Step.replay` is only measured, iterated and sliced.
         return operations.expand(MemoryBudget(capture.budget.max_bytes))
+
+
+def refuse_shared_write(statement: SessionStatement) -> None:
+    """Call this in a read-only transaction. The server would let it write a temporary view."""
+    if statement.keyword != "explain" and (names := statement.targets & statement.shared_tables):
+        raise SqlError(READ_ONLY_SQL_TRANSACTION, f"cannot write {min(names)} in a read-only transaction")
 
 
 def _is_repeated(statement: SessionStatement) -> bool:
