@@ -13,9 +13,10 @@ it would also find the keys that concurrent clients have just drawn and inserted
 **Cost.** Two or three queries for each such statement and sequence, which the sessions of a process run on one connection. Not measured.
 A computed sequence name checks the sequences of all shared tables.
 
-**Open.** Nothing checks a draw by a trigger or by dynamic SQL, through `FETCH` or under an exclusive table lock, nor the first draw from a
+**Later.** [Table locks](bug-drawn-key-under-table-lock.md) and [indirect draws](bug-indirect-draw-is-stored.md).
+
+**Open.** Nothing checks a draw through `FETCH`, nor the first draw from a
 sequence on which the peer lacks `SELECT`. Another member can also insert a key between its draw and its INSERT, as another client of a
 plain server can. Only separate ranges prevent that.
 
-**Test.** `tests/postgresql/test_sequence_keys.py::test_keys_of_an_earlier_statement_pass_a_distant_key` and the tests after it, with an
-expected failure for the table lock
+**Test.** `tests/postgresql/test_sequence_keys.py::test_keys_of_an_earlier_statement_pass_a_distant_key` and the tests after it

@@ -42,7 +42,9 @@ END $$"""
 @pytest.fixture(scope="module")
 def cluster(start_module_alliance):
     alliance, names = AllianceBuilder(), ("item", "note", "task")
-    alliance.add_peer("a", SCHEMA, database="postgresql", exempt_tables=["draft"])
+    alliance.add_peer(
+        "a", SCHEMA, database="postgresql", exempt_tables=["draft"], function_tables={"draw_key": []}
+    )
     alliance.add_peer(
         "b", ";".join(f"CREATE TABLE {name} (id INTEGER PRIMARY KEY, value BIGINT)" for name in names)
     )
@@ -167,7 +169,6 @@ def test_lastval_is_undefined_after_a_keyed_retry_of_an_upsert(connection):
     assert results[0] != results[1] == "55000"
 
 
-@pytest.mark.xfail(strict=True, reason="indirect draws are not checked")
 @pytest.mark.parametrize(
     ("port", "sql"),
     [
@@ -234,3 +235,20 @@ def test_transaction_that_sets_its_sequence_to_a_stored_key_gets_a_final_error(
         connection.execute("ROLLBACK")
     assert get_result(connection, f"SELECT value FROM item WHERE id = {key}") == [(0,)]
     assert get_result(connection, "INSERT INTO item (value) VALUES (1)") == "INSERT 0 1"
+
+
+def test_large_write_with_a_drawing_trigger_passes_a_distant_key(cluster, connection, partner_key):
+    cluster.commit_transaction("a", "INSERT INTO reservation SELECT 0, -5 FROM generate_series(1, 5000)")
+    sql = f"SELECT count(*) FROM reservation WHERE value = -5 AND id <> {partner_key}"
+    assert get_result(connection, sql) == [(5000,)]
+
+
+def test_copy_with_a_drawing_trigger_gets_a_conflict(connection, partner_key):
+    def copy_rows():
+        with connection.cursor().copy("COPY draft (value) FROM STDIN") as copy:
+            copy.write("-5\n" * 350)
+
+    with pytest.raises(psycopg.errors.SerializationFailure, match=str(partner_key)):
+        copy_rows()
+    copy_rows()
+    assert get_result(connection, "SELECT count(*) FROM draft WHERE value = -5") == [(350,)]

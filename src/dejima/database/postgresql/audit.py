@@ -5,7 +5,7 @@ The report takes two more round trips, so `Auditor.find_scope` exempts built-in 
 
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from itertools import pairwise
+from itertools import chain, pairwise
 from typing import NamedTuple
 
 from msgspec import json
@@ -16,6 +16,7 @@ from dejima.database.postgresql.capture import build_effect_error
 from dejima.database.postgresql.claim_locks import ClaimLock
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.deparsing import FUNCTION_BODY_SQL, DefinitionReader, build_expression_sql
+from dejima.database.postgresql.draw_sources import DrawSources
 from dejima.database.postgresql.notifications import TRACE_SETTINGS
 from dejima.database.postgresql.queries import NOTIFY_SCHEMA, OWN_SCHEMA
 from dejima.database.postgresql.schema import MemberSchema
@@ -185,8 +186,7 @@ class Auditor:
         self._code = _MemberCode((), self._system_functions)
         self.claimed_tables: frozenset[str] = frozenset()
         """Those that a function with SKIP LOCKED or NOWAIT names."""
-        self.drawing_functions: dict[str, str] = {}
-        """By function that leads to `nextval`, the words of all code that it reaches."""
+        self.draw_sources = DrawSources(schema, self._table_calls, self._find_names)
         self.initial_views: dict[str, set[str]] | None = None
 
     def refresh_code(self, connection: Connection, *, may_wait: bool = True) -> None:
@@ -196,16 +196,11 @@ class Auditor:
             reader = DefinitionReader(connection, may_wait=may_wait)
             self._code = _MemberCode(reader.fetch_rows(_CODE_SQL), self._system_functions)
             self.claimed_tables = self._find_tables(self._find_names(self._code.claiming_functions, {}))
-            self.drawing_functions = self._find_drawing_functions()
             self.version, self._reader = version, reader
             if self.initial_views is None:
                 self.initial_views = self._code.views
-
-    def _find_drawing_functions(self) -> dict[str, str]:
-        if not any("nextval" in words for words in self._code.functions.values()):
-            return {}
-        reached = ((name, self._find_names([name], {})) for name in self._code.functions)
-        return {name: " ".join(words) for name, words in reached if "nextval" in words}
+        code_names = chain(self._code.functions, self._code.views)
+        self.draw_sources.refresh_names(connection, code_names, self._code)
 
     def has_complex_code(self) -> bool:
         """Return whether some function can catch errors, or has effects that its text does not show."""

@@ -64,11 +64,11 @@ class DrawnKeyChecker:
         """Return the sequences to check. A write to the table itself has its triggers and constraints."""
         if statement.kind is not Kind.DATA or statement.changes_schema:
             return []
-        return self._list_drawn_sequences(statement.query, statement.names, statement.targets)
+        words = statement.names | {"insert"} if statement.is_copy_in else statement.names
+        return self._list_drawn_sequences(statement.query, words, statement.targets)
 
     def _list_drawn_sequences(self, sql: str, words: Set[str], written_tables: Collection[str]) -> list[str]:
-        functions = self._pool.auditor.drawing_functions
-        if functions and (texts := [functions[word] for word in words if word in functions]):
+        if texts := self._pool.auditor.draw_sources.list_texts(words):
             return self._sequences.list_key_sequences(" ".join([sql, *texts]), ())
         return self._sequences.list_key_sequences(sql, written_tables) if "nextval" in words else []
 
@@ -111,10 +111,10 @@ class DrawnKeyChecker:
     def run_trials(self, statements: Iterable[Statement], run: Callable[[], T]) -> T:
         """Repeat `run`, which executes `statements`, until they have drawn no stored key."""
         names = set[str]()
-        function_names = ["nextval", *map(str.lower, self._pool.auditor.drawing_functions)]
+        source_names = ["nextval", *self._pool.auditor.draw_sources.lowercase_names]
         for sql in {each.sql for each in statements}:
             lowercase_sql = sql.lower()
-            if not any(name in lowercase_sql for name in function_names):
+            if not any(name in lowercase_sql for name in source_names):
                 continue
             words = set(run_analysis(split_words, sql))
             is_query = words.isdisjoint(("insert", "merge", "update"))

@@ -1,0 +1,84 @@
+"""Finds the functions, views and tables whose use may call `nextval` on the sequence of a shared key."""
+
+from collections.abc import Callable, Collection, Iterable, Mapping, Set
+from typing import Any
+
+from dejima.database.postgresql.connection import Connection
+from dejima.database.postgresql.schema import MemberSchema
+
+_VERSION_SQL = "SELECT (SELECT max(oid) FROM pg_trigger), (SELECT max(oid) FROM pg_attrdef)"
+_TABLE_CALLS_SQL = """SELECT relname, name, sequence_oid::bigint, coalesce(root, table_oid)::bigint FROM (
+    SELECT tgrelid, proname, NULL::oid FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
+    WHERE NOT tgisinternal AND tgname !~ '^dejima(_|$)'
+    UNION ALL SELECT adrelid, relname, refobjid FROM pg_attrdef
+    JOIN pg_depend ON (classid, objid) = ('pg_attrdef'::regclass, pg_attrdef.oid)
+    JOIN pg_class ON (refclassid, refobjid) = ('pg_class'::regclass, pg_class.oid) AND relkind = 'S'
+) AS calls (table_oid, name, sequence_oid), CAST(pg_partition_root(table_oid) AS oid) AS root, pg_class
+WHERE oid = ANY (ARRAY[table_oid, root]) AND relpersistence <> 't'"""
+"""The trigger functions of managed and unmanaged tables, and the sequences of their defaults."""
+_WRITE_WORDS = ("insert", "update", "delete", "merge")
+
+NameGraph = Mapping[str, set[str]]
+
+
+class DrawSources:
+    def __init__(
+        self,
+        schema: MemberSchema,
+        managed_calls: NameGraph,
+        find_names: Callable[[Iterable[str], NameGraph], set[str]],
+    ) -> None:
+        """`managed_calls` has the names that a write to each managed table can reach."""
+        self._managed_calls, self._find_names = managed_calls, find_names
+        tables = [table for name, table in schema.tables.items() if name in schema.shared_names]
+        self._table_oids = {table.oid for table in tables}
+        self._sequence_oids = {column.sequence_oid for table in tables for column in table.columns.values()}
+        self._catalog_version: object = None
+        self._rows: frozenset[Any] = frozenset()
+        """Those of `_TABLE_CALLS_SQL`."""
+        self._version: object = None
+        self._code_texts: dict[str, str] = {}
+        self._table_texts: dict[str, str] = {}
+        """Both map a name that leads to `nextval` to the words of all definitions that it reaches."""
+        self.lowercase_names: Collection[str] = ()
+
+    def refresh_names(self, connection: Connection, code_names: Iterable[str], code_version: object) -> None:
+        """`code_names` are those of the member's functions and views."""
+        if (catalog_version := connection.fetch_rows(_VERSION_SQL)) != self._catalog_version:
+            self._rows, self._catalog_version = (
+                frozenset(connection.fetch_rows(_TABLE_CALLS_SQL)),
+                catalog_version,
+            )
+        if (version := (code_version, self._rows)) == self._version:
+            return
+        calls, sequence_names = {name: set(each) for name, each in self._managed_calls.items()}, set[str]()
+        for table, name, sequence_oid, table_oid in self._rows:
+            if sequence_oid is None:
+                calls.setdefault(table, set()).add(name)
+            elif sequence_oid in self._sequence_oids:
+                sequence_names.add(name)
+                if table_oid not in self._table_oids:  # A trigger checks the default of a shared table.
+                    calls.setdefault(table, set()).add(name)
+
+        def find_texts(names: Iterable[str], *, is_written: bool) -> dict[str, str]:
+            texts = {}
+            for name in names:
+                words = self._find_names([name], {})
+                if is_written or not words.isdisjoint(_WRITE_WORDS):
+                    words = self._find_names(words, calls)
+                text = " ".join(words).lower()  # Its strings may be dynamic SQL.
+                if "nextval" in text or words & sequence_names:
+                    texts[name] = text
+            return texts
+
+        self._code_texts = find_texts(code_names, is_written=False)
+        self._table_texts = find_texts(calls, is_written=True)
+        self.lowercase_names = {name.lower() for name in (*self._code_texts, *self._table_texts)}
+        self._version = version
+
+    def list_texts(self, words: Set[str]) -> list[str]:
+        """Return the definitions with `nextval` that a statement with `words` can reach."""
+        sources = (
+            [self._code_texts] if words.isdisjoint(_WRITE_WORDS) else [self._code_texts, self._table_texts]
+        )
+        return [texts[word] for texts in sources if texts for word in words if word in texts]
