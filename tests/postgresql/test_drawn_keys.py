@@ -21,6 +21,8 @@ CREATE TABLE request (value bigint);
 CREATE VIEW next_item AS SELECT nextval('item_id_seq') AS id FROM generate_series(1, 350);
 CREATE FUNCTION draw_key(name text) RETURNS bigint LANGUAGE plpgsql
     AS $$DECLARE key bigint; BEGIN EXECUTE format('SELECT NEXTVAL(%L)', name) INTO key; RETURN key; END$$;
+CREATE FUNCTION run_query(query text) RETURNS bigint LANGUAGE plpgsql
+    AS 'DECLARE key bigint; BEGIN EXECUTE query INTO key; RETURN key; END';
 CREATE FUNCTION assign_key() RETURNS trigger LANGUAGE plpgsql
     AS $$BEGIN NEW.id := nextval('item_id_seq'); RETURN NEW; END$$;
 CREATE FUNCTION add_reservation() RETURNS trigger LANGUAGE plpgsql
@@ -252,3 +254,9 @@ def test_copy_with_a_drawing_trigger_gets_a_conflict(connection, partner_key):
         copy_rows()
     copy_rows()
     assert get_result(connection, "SELECT count(*) FROM draft WHERE value = -5") == [(350,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no definition has the word nextval")
+def test_command_from_a_parameter_passes_a_distant_key(connection, partner_key):
+    sql = "SELECT run_query(%s) FROM generate_series(1, 350)"
+    assert (partner_key,) not in connection.execute(sql, ["SELECT nextval('item_id_seq')"]).fetchall()

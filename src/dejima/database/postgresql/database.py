@@ -32,7 +32,7 @@ from dejima.database.postgresql.queries import COMMITS_TABLE, RESULTS_TABLE
 from dejima.database.postgresql.requests import RequestRunner
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.sessions.database import SessionDatabase, build_ended_session_error
-from dejima.database.postgresql.sessions.drawn_keys import DrawnKeyChecker
+from dejima.database.postgresql.sessions.drawn_keys import DrawnKeyChecker, LockedTableError
 from dejima.database.postgresql.sessions.host import SessionHost
 from dejima.database.postgresql.staging import StagedWrites
 from dejima.database.postgresql.store import AttachedStore, PostgresqlStore
@@ -195,6 +195,8 @@ class PostgresqlDatabase(Engine):
                 for index, trial in zip(indexes, repeated, strict=True):
                     trials[index] = trial
         except StepError as error:
+            if isinstance(error, LockedTableError) and len(requests) > 1:  # Refuse only those that draw keys.
+                return [self.run_trials([request])[0] for request in requests]
             return [self.requests.build_refused_trial(request, error, {}) for request in requests]
         return trials
 
