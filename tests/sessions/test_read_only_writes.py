@@ -68,3 +68,11 @@ def test_write_by_a_function_is_refused(cluster, connect, sql):
     assert get_result(connection, sql) == "0A000"
     assert get_result(connection, f"UPDATE forward_item SET value = 2 WHERE false; {sql}") == "0A000"
     assert get_values(cluster) == (0, 0, 0)
+
+
+@pytest.mark.xfail(strict=True, reason="the write is applied to another table")
+@pytest.mark.parametrize("result", [0, 5])
+def test_write_by_a_function_is_refused_over_http(cluster, result):
+    sql = f"UPDATE back_item SET value = 1 WHERE id = 2 AND (SELECT update_shared_table()) = {result}"
+    assert cluster.submit_transaction("a", sql)["status"] == "rejected"
+    assert get_values(cluster) == (0, 0, 0)
