@@ -30,7 +30,6 @@ def test_reader_that_blocks_a_decided_commit_is_terminated(cluster):
             reader.execute("SELECT 1")
 
 
-@pytest.mark.xfail(strict=True, reason="the pooler refuses the login")
 @pytest.mark.parametrize(
     "reset_sql",
     [
@@ -58,7 +57,6 @@ def test_reset_restores_the_startup_settings(cluster, connect, reset_sql):
     assert get_values(cluster) == (2, 2, 2)
 
 
-@pytest.mark.xfail(strict=True, reason="the pooler refuses the login")
 def test_write_is_captured_after_code_has_reset_all_settings(cluster, connect):
     connection = connect()
     connection.execute("DO 'BEGIN RESET ALL; END'")
@@ -66,7 +64,6 @@ def test_write_is_captured_after_code_has_reset_all_settings(cluster, connect):
     assert get_values(cluster) == (1, 1, 1)
 
 
-@pytest.mark.xfail(strict=True, reason="the pooler refuses the login")
 def test_local_reset_lasts_for_its_transaction(connect):
     connection = connect(application_name="first")
     connection.execute("SET application_name = second")
@@ -78,7 +75,6 @@ def test_local_reset_lasts_for_its_transaction(connect):
     assert get_result(connection, "SHOW application_name") == [("second",)]
 
 
-@pytest.mark.xfail(strict=True, reason="the pooler refuses the login")
 def test_read_only_token_stays_read_only(connect, read_token):
     connection = connect(password=read_token, options="-c default_transaction_read_only=off")
     for sql in ("SELECT 1", "RESET default_transaction_read_only", "RESET ALL", "DISCARD ALL"):
@@ -87,7 +83,6 @@ def test_read_only_token_stays_read_only(connect, read_token):
         assert get_result(connection, "INSERT INTO cache VALUES (1)") == "25006"
 
 
-@pytest.mark.xfail(strict=True, reason="the pooler refuses the login")
 def test_session_has_its_backends_process_id_and_can_be_canceled(cluster, connect):
     connection = connect()
     query = f"SELECT wait_event FROM pg_stat_activity WHERE pid = {connection.info.backend_pid}"
@@ -98,7 +93,6 @@ def test_session_has_its_backends_process_id_and_can_be_canceled(cluster, connec
     assert result.result() == "57014"
 
 
-@pytest.mark.xfail(strict=True, reason="the pooler refuses the login")
 def test_invalid_startup_setting_fails_the_login(connect):
     with pytest.raises(psycopg.OperationalError, match='invalid value for parameter "work_mem"'):
         connect(options="-c work_mem=invalid")

@@ -24,6 +24,7 @@ from dejima.api.postgres.relay.commands import (
 from dejima.api.postgres.relay.commit import Committer
 from dejima.api.postgres.relay.hot_rows import HotRowWriter
 from dejima.api.postgres.relay.indexes import capture_index_command
+from dejima.api.postgres.relay.pooled_settings import takes_snapshot
 from dejima.api.postgres.relay.prepared import Execution, Prepared, PreparedStatements
 from dejima.api.postgres.relay.state import SessionState
 from dejima.api.postgres.relay.transaction import Transaction, refuse_shared_write
@@ -450,6 +451,11 @@ class Dispatcher:
     async def _record_statement(self, execution: Execution) -> None:
         """Follow what a successful statement did to the session."""
         statement, state = execution.statement, self._state
+        if values := state.pooled_settings.find_reset_values(statement):
+            if self.transaction is not None and takes_snapshot(values):
+                self.transaction.locks.get_position()
+            is_local = statement.kind is Kind.UTILITY and statement.assignments[0].is_local
+            await state.pooled_settings.apply_values(values, is_local=is_local)
         if state.may_assign_key(execution):
             await state.key.fetch_value()  # It refuses an invalid key.
         if statement.changes_objects or (statement.has_effect and statement.may_write):

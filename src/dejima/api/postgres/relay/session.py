@@ -26,6 +26,7 @@ from dejima.api.postgres.relay.idempotency import RepeatedKeyError, get_response
 from dejima.api.postgres.relay.state import SessionState, is_neutral_setting
 from dejima.api.postgres.relay.transaction import Transaction
 from dejima.api.tokens import WRITE_ACCESS
+from dejima.database.postgresql.connection import BACKEND_PID_SQL
 from dejima.database.postgresql.errors import STORED_KEY_MESSAGE
 from dejima.database.postgresql.sessions import calls, guard
 from dejima.database.postgresql.sessions.database import SessionDatabase
@@ -97,8 +98,7 @@ class RelaySession:
             }
             key = settings.pop(guard.IDEMPOTENCY_KEY, "")
             settings = database.build_settings(settings, is_read_only=self._client.access != WRITE_ACCESS)
-            await self._backend.start_login(settings | ({"role": self._backend.role} if credentials else {}))
-            await self._channel.wait_until_ready()
+            await self._open_backend(settings)
             if await self._channel.run_calls(database.server_check_call):
                 raise ConnectionError("it has restarted, and the peer has yet to recover")
             if credentials and await self._channel.run_calls(_SHOW_ROLE) == [[b"none"]]:
@@ -115,6 +115,26 @@ class RelaySession:
                 raise RelayedError(self._backend.error) from None
             raise FatalError(errors.CANNOT_CONNECT_NOW, f"cannot connect to the database: {error}") from None
         return self._backend.take_output(), self._backend.process_id
+
+    async def _open_backend(self, settings: dict[str, str]) -> None:
+        """A client's role must be a start-up parameter, or RESET ROLE in any code would select the peer's."""
+        backend, pooled_settings = self._backend, self._state.pooled_settings
+        if backend.role:
+            settings = settings | {"role": backend.role}
+        elif backend.is_pooled:
+            pooled_settings.values, settings = settings, {}
+        await backend.start_login(settings)
+        try:
+            await self._channel.wait_until_ready()
+        except BackendLostError:
+            if backend.role and b"unsupported startup parameter" in (backend.error or {}).get(b"M", b""):
+                message = "the peer's pooler prevents logins of database roles; use a token"
+                raise FatalError(errors.INVALID_AUTHORIZATION, message) from None
+            raise
+        if backend.is_pooled:
+            [[process_id]] = await self._channel.run_calls(backend.build_call(BACKEND_PID_SQL))
+            backend.process_id = int(process_id or 0)
+            await pooled_settings.apply_values(pooled_settings.values)
 
     async def _authenticate_role(
         self, credentials: Credentials, client_settings: dict[str, str]

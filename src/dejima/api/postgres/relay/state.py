@@ -8,6 +8,7 @@ from dejima.api.postgres.errors import check_limit
 from dejima.api.postgres.relay.channel import BackendLostError, Channel, RelayedError
 from dejima.api.postgres.relay.commands import is_true_parameter, unpack_type_oids
 from dejima.api.postgres.relay.idempotency import IdempotencyKey
+from dejima.api.postgres.relay.pooled_settings import PooledSettings
 from dejima.api.postgres.relay.prepared import Execution
 from dejima.api.postgres.relay.views import TemporaryViews
 from dejima.changes import LockSet
@@ -65,6 +66,7 @@ class SessionState:
     def __init__(self, service: SessionService, channel: Channel, database: SessionDatabase) -> None:
         self.database = database
         self.key = IdempotencyKey(channel)
+        self.pooled_settings = PooledSettings(channel)
         self.last_transaction_id = ""
         self.modes_by_options: dict[str, Modes] = {}
         """By the options of BEGIN and SET TRANSACTION."""

@@ -79,6 +79,7 @@ class SessionConnection(asyncio.Protocol):
         self.codec = "utf-8"
         """Python's name for `client_encoding`, or "ascii" if it has none."""
         self.process_id = 0
+        self.is_pooled = endpoint.is_pooler
         self.role = ""
         """The client's own role, which the backend assumes, or "" if the client acts as the peer's."""
         self.is_running = self.is_copying = False

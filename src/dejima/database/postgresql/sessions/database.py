@@ -144,6 +144,7 @@ class SessionDatabase:
 
     def _set_endpoint(self, connection: Connection) -> None:
         self._endpoint, self._is_endpoint_refused = Endpoint(connection.libpq), False
+        self._endpoint.is_pooler = connection.backend_pid != connection.libpq.backend_pid
         self._endpoint.on_refusal = lambda: setattr(self, "_is_endpoint_refused", True)
 
     def refresh_definitions(self) -> None:

@@ -59,7 +59,10 @@ class Endpoint:
         self._host, self._address = libpq.host.decode(), libpq.hostaddr.decode()
         self._port = int(libpq.port or 5432)
         self._user, self._password = libpq.user, libpq.password
-        self._identity = {b"user": libpq.user, b"database": libpq.db, b"options": libpq.options}
+        self._identity = {b"user": libpq.user, b"database": libpq.db}
+        if libpq.options:
+            self._identity[b"options"] = libpq.options
+        self.is_pooler = False
         self.on_refusal: Callable[[], None] = lambda: None
         """Called if nothing listens at the address."""
         self._requires_password = False
