@@ -11,8 +11,7 @@ it cannot move the rows, and the narrower view no longer shifts them after anoth
 
 **Failed attempt.** Running the putbacks in their order of arrival left 1 of 24 such rejections, and fired triggers once per view.
 
-**Open.** As at 683fc72, any key update can be `non_convergent` in a cycle of views that need queries, such as `DISTINCT`. Such a view
-might mask a value, so a member with two contradicting inputs forwards neither. A shift can also be rejected if a member gets
-different rows of it through different groups: 10 of 60 random cases, and 27 at 683fc72.
+Cycles of [`DISTINCT` views](bug-key-update-in-cycle-of-distinct-views.md) and [filtered views](bug-key-shift-with-late-unfiltered-view.md)
+had other causes.
 
 **Test.** `tests/protocol/test_key_shifts.py::test_shift_commits_in_a_cycle_with_a_narrower_view`

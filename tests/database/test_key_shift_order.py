@@ -151,3 +151,21 @@ def test_default_from_another_views_insertion_is_no_amendment_of_a_shifted_row(o
     step = build_step(incoming=list(changes.items()), origin="other", granted_round=2)
     trial = open_member(schema + trigger, *shares, url=MEMORY_URL).run_steps([step])
     assert "column x has another value" in trial.steps[0].refusal.message
+
+
+@pytest.mark.parametrize("amends", [(), ("y",)])
+@pytest.mark.parametrize("order", [1, -1])
+def test_rotation_keeps_private_data_if_another_view_shows_the_rows_under_another_key(
+    open_member, amends, order
+):
+    shares = [define_projection(f"g.by_{key}", "id, x, y", key=(key,), amends=amends) for key in ("x", "id")]
+    schema = f"{SCHEMA} {build_insertion([1, 2, 3])}; ALTER TABLE stop ADD p bigint; UPDATE stop SET p = id"
+    origin, receiver = open_member(schema, *shares[::order], url=MEMORY_URL), open_member(schema, *shares)
+    check_commit(origin, receiver, *SHIFT, "UPDATE stop SET id = 1 WHERE id = 4")
+
+
+def test_rotation_whose_rows_all_cross_the_filter_of_a_second_view(open_member):
+    shares = define_projection("g.t", "id, x, y"), define_projection("h.t", "id, x, y", "WHERE y = 0")
+    schema = SCHEMA + build_insertion([1, 2, 3])
+    origin, receiver = open_member(schema, *shares, url=MEMORY_URL), open_member(schema, *shares)
+    check_commit(origin, receiver, SHIFT[0], f"{SHIFT[1]}, y = 1 - y", "UPDATE stop SET id = 1 WHERE id = 4")

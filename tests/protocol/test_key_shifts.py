@@ -54,12 +54,12 @@ def create_scenario(layout, seed, max_delay=0.01, amender=None, settings=None, p
     return scenario
 
 
-def check_shift_commits(layout, origin, peers, sql=KEY_SHIFT, **options):
+def check_shift_commits(layout, origin, peers, sql=KEY_SHIFT, seed_count=4, **options):
     """Each of `peers` must end with the rows that `sql`, and then any amendment, give in one database."""
     with closing(sqlite3.connect(":memory:")) as reference:
         reference.executescript(f"{SCHEMA} {sql}; {AMENDMENT if options.get('amender') else ''}")
         expected_rows = reference.execute("SELECT * FROM item ORDER BY id").fetchall()
-    for seed in range(4):
+    for seed in range(seed_count):
         scenario = create_scenario(layout, seed, **options)
         transaction = scenario.submit_transaction(origin, *map(SqlAction, sql.split(";")))
         assert scenario.wait_for_status(transaction) is Status.COMMITTED, transaction.replies[
@@ -114,7 +114,6 @@ def test_other_forms_of_a_shift(sql, layout, prefix):
     check_shift_commits(layout, "b", set("".join(layout)), sql, prefix=prefix)
 
 
-@pytest.mark.xfail(strict=True, reason="a queried view may mask values, so c forwards neither of two inputs")
 def test_key_update_commits_in_a_cycle_of_queried_views():
     check_shift_commits(TRIANGLE, "b", "abc", "UPDATE item SET id = id + 10, z = 3", prefix="DISTINCT")
 
@@ -122,3 +121,8 @@ def test_key_update_commits_in_a_cycle_of_queried_views():
 def test_shift_commits_if_one_group_has_only_some_of_its_rows():
     filters = {"ab": "WHERE id > 1"}
     check_shift_commits({"ab": "z", "ba": "xyz"}, "b", "ab", filters=filters)
+
+
+def test_shift_commits_if_a_filtered_view_lacks_the_row_that_takes_a_vacated_key():
+    sql, filters = "UPDATE item SET id = id - 1", {"ab": "WHERE y = 0"}
+    check_shift_commits({"ab": "xyz", "ba": "xyz"}, "b", "ab", sql, seed_count=10, filters=filters)

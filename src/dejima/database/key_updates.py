@@ -77,6 +77,8 @@ def plan_key_updates(
         remaining = row_changes
         if view not in markers and any(_has_other_key(view, other) for other in shifting_views):
             remaining = [each for each in remaining if not (each[2] and each[3])]  # An update may move it.
+        if find_rotating_view(view, markers, dict(requests)):
+            remaining = []
         for other, key_pairs in planned:
             if other.plan.row_tables.isdisjoint(view.plan.row_tables):
                 continue
@@ -86,7 +88,8 @@ def plan_key_updates(
                 remaining = []
         if row_changes is not changes:
             planned.append((view, {_get_keys(view, each) for each in remaining}))
-        elif view in markers:  # It replaces rows later, and first only releases keys for the moves.
+        elif view in markers or _has_cycle(view, markers):
+            # It replaces rows later, and first only releases keys for the moves.
             remaining = [
                 each for each in remaining if not each[3] and (get_key_space(view), each[1]) in targets
             ]
@@ -106,6 +109,19 @@ def _moves_departed_row(requests: list[Request], markers: Markers) -> bool:
         for each in filter(is_reuse_marker, markers[view])
     }
     return bool(row_ids) and not row_ids.isdisjoint(map_moves(requests))
+
+
+def find_rotating_view(view: SharedView, markers: Markers, others: Iterable[SharedView]) -> SharedView | None:
+    """If rows with private data exchange their keys in `view`, return one of `others` that can run that.
+
+    For a view that shows those key columns under another key, it is an exchange of unique values.
+    """
+    if view not in markers or not _protects_rows(view) or not _has_cycle(view, markers):
+        return None
+    candidates = (other for other in others if not markers.get(other) and _has_other_key(view, other))
+    return next(
+        (each for each in candidates if view.plan.identifying_columns <= each.plan.output_columns), None
+    )
 
 
 def _has_other_key(view: SharedView, other: SharedView) -> bool:

@@ -27,7 +27,13 @@ from dejima.database.amendments.writes import Write, find_deferred_rows, find_di
 from dejima.database.deltas import ViewMaintainer
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import Step
-from dejima.database.key_updates import Markers, Request, combine_key_updates, has_key_shift
+from dejima.database.key_updates import (
+    Markers,
+    Request,
+    combine_key_updates,
+    find_rotating_view,
+    has_key_shift,
+)
 from dejima.database.projections import ViewChanges
 from dejima.database.putbacks import build_before_image_error, build_mismatch_error, run_putbacks
 from dejima.database.refusals import StepError
@@ -191,6 +197,8 @@ class RoundRunner:
             markers = self._list_pending_markers()
             shifted_rows: set[SharedRow] = set()
             if shifting_view := self._find_shifting_view(writes, markers):
+                others = (row.view for row, _, _ in writes)
+                shifting_view = find_rotating_view(shifting_view, markers, others) or shifting_view
                 views = find_disjoint_views(shifting_view, writes)
                 keys = {view: collect_marked_keys(markers.get(view, ())) for view in views}
                 deferred = {row for row, _, _ in writes if row.view not in views}

@@ -46,15 +46,22 @@ def _iterate_changes(results: Results) -> Iterator[tuple[str, RowChange]]:
 def _iterate_withdrawn(
     withdrawn: Iterable[tuple[str, RowChange]], results: Results
 ) -> Iterator[tuple[str, RowChange]]:
-    """Yield `withdrawn`, with an update in place of each insertion whose key update `results` still make."""
-    old_rows = {
-        (group, insertion[:2]): deletion[2]
+    """Yield `withdrawn`, with an update in place of each insertion whose key update `results` still make.
+
+    The deletion of such a key update may have been sent alone or as part of the update, so it yields both.
+    """
+    key_updates = [
+        (group, deletion, insertion)
         for result in results.values()
         for group, changes in result.changes.items()
         for deletion, insertion, _ in list_key_updates(changes)
-    }
+    ]
+    old_rows = {(group, insertion[:2]): deletion[2] for group, deletion, insertion in key_updates}
+    new_rows = {(group, deletion[:2]): insertion[3] for group, deletion, insertion in key_updates}
     by_group: dict[str, list[RowChange]] = {}
     for group, (table, key, before, after) in withdrawn:
+        if before and not after and (new_row := new_rows.get((group, (table, key)))):
+            yield group, (table, key, before, new_row)
         by_group.setdefault(group, []).append(
             (table, key, old_rows.get((group, (table, key)), before), after)
         )

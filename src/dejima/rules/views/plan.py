@@ -91,6 +91,8 @@ class ViewPlan(Struct):
     """The (table, column) pairs whose text the view converts to a date or a time."""
     key_types: dict[str, str] = {}
     """On PostgreSQL, the type of each key column that can have a fraction."""
+    copies_rows: bool = False
+    """Although the view has `dependencies`, each of its rows only repeats columns of one base row."""
 
     def list_tables(self) -> list[str]:
         joined_tables = (joined for branch in self.branches for joined in branch.join)
@@ -226,11 +228,19 @@ def _plan_queries(
     plan.aggregation = _plan_totals(tree, query, indexes, key_indexes, catalog)
     if _is_distinct_by_key(tree, query.blocks[0], key_indexes):
         plan.distinct_key = shared_table.key
+    plan.copies_rows = _copies_rows(query)
     rewritten = rewrite_memberships(tree, catalog)
     if catalog.dialect == "postgres" and len(query.blocks) > 1 and tree.find(exp.Except):
         plan.rewrite_view = partial(filter_operands, rewritten or tree, query, indexes, catalog)
     elif rewritten:
         plan.rewrite_view = lambda _: render_sql(rewritten, catalog.dialect)
+
+
+def _copies_rows(query: Query) -> bool:
+    match query.blocks:
+        case [Block(sources=[source], grouping=None, subqueries=[], outputs=outputs)]:
+            return isinstance(source.relation, str) and all(isinstance(each, exp.Column) for each in outputs)
+    return False
 
 
 def _select_columns(sql: str, columns: Sequence[str]) -> str:

@@ -28,6 +28,8 @@ def list_hiding_cells(plan: ViewPlan, catalog: Catalog) -> Iterator[Cell]:
 
 def may_mask_values(plan: ViewPlan) -> bool:
     """Return whether a cell can hide the value of another cell in a row that stays in the view."""
+    if plan.copies_rows:
+        return False
     return len(plan.branches) != 1 or any(
         _list_masks(branch) or any(joined.is_optional for joined in branch.join) for branch in plan.branches
     )
