@@ -7,9 +7,10 @@
 **Cause.** Every view that needs a query counted as one in which a column can mask another. A member with two contradicting inputs
 therefore forwarded neither.
 
-**Fix.** A view of plain columns of one table, without grouping or subqueries, masks no value, with or without `DISTINCT`.
+**Fix.** A view of plain columns of one table, without grouping, masks no value, even with `DISTINCT` or a subquery in its filter.
 
-**Limit.** Other queried views still count as masking, because forwarding one input could disclose a value that the other hides.
+**Limit.** Other queried views still count as masking, because forwarding one input could disclose a value that
+the other hides. The test file has an expected failure for `DISTINCT` over a left join.
 
 **Cost.** One more check when a view is compiled; not measured.
 

@@ -12,6 +12,7 @@ from dejima.transactions import Status
 from tests.protocol.scenarios import Scenario, SqlAction
 
 SCHEMA = """CREATE TABLE item (id INTEGER PRIMARY KEY, x INTEGER, y INTEGER, z INTEGER, secret TEXT);
+CREATE TABLE hold (hold_id INTEGER PRIMARY KEY);
 INSERT INTO item VALUES (1, 0, 0, 0, 'of 1'), (2, 3, 3, 3, 'of 2'), (3, 0, 4, 0, 'of 3');"""
 KEY_SHIFT = "UPDATE item SET id = id - 1, z = 3"
 AMENDMENT = "UPDATE item SET z = 9 WHERE secret = 'of 1' AND z <> 9"
@@ -116,6 +117,25 @@ def test_other_forms_of_a_shift(sql, layout, prefix):
 
 def test_key_update_commits_in_a_cycle_of_queried_views():
     check_shift_commits(TRIANGLE, "b", "abc", "UPDATE item SET id = id + 10, z = 3", prefix="DISTINCT")
+
+
+@pytest.mark.parametrize(
+    "clause",
+    [
+        "WHERE NOT EXISTS (SELECT 1 FROM item AS other WHERE other.id = -item.id)",
+        pytest.param(
+            "LEFT JOIN hold ON hold_id = id",
+            marks=pytest.mark.xfail(
+                strict=True, reason="a queried join may mask values, so c forwards no input"
+            ),
+        ),
+    ],
+)
+def test_key_update_commits_in_a_cycle_of_views_that_read_other_rows(clause):
+    filters = dict.fromkeys(TRIANGLE, clause)
+    check_shift_commits(
+        TRIANGLE, "b", "abc", "UPDATE item SET id = id + 10, z = 3", prefix="DISTINCT", filters=filters
+    )
 
 
 def test_shift_commits_if_one_group_has_only_some_of_its_rows():

@@ -238,7 +238,7 @@ def _plan_queries(
 
 def _copies_rows(query: Query) -> bool:
     match query.blocks:
-        case [Block(sources=[source], grouping=None, subqueries=[], outputs=outputs)]:
+        case [Block(sources=[source], grouping=None, outputs=outputs)]:
             return isinstance(source.relation, str) and all(isinstance(each, exp.Column) for each in outputs)
     return False
 
