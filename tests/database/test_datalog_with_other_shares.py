@@ -1,0 +1,81 @@
+"""A Datalog share keeps its semantics when the same transaction also arrives through other shares."""
+
+import pytest
+
+from tests.database.members import define_share
+
+SCHEMA = """CREATE TABLE cab (id BIGINT PRIMARY KEY, zone BIGINT, seats BIGINT);
+    INSERT INTO cab VALUES (1, 1, 4), (2, 2, 4); CREATE TABLE area (id BIGINT PRIMARY KEY);
+    INSERT INTO area VALUES (1), (2)"""
+RULES = """source cab('ID':int, 'ZONE':int, 'SEATS':int). source area('ID':int).
+    view v('ID':int, 'ZONE':int, 'SEATS':int).
+    v(I, Z, S) :- cab(I, Z, S), {condition}.
+    +cab(I, Z, S) :- v(I, Z, S), not cab(I, Z, S).
+    -cab(I, Z, S) :- cab(I, Z, S), {condition}, not v(I, Z, S)."""
+DEPOT_CONSTRAINT = "_|_ :- v(I, 9, _), not cab(I, 9, _)."
+POSITION_SHARE = define_share("map.t", "id, zone", "SELECT id, zone FROM cab")
+EXCHANGE = [
+    ("g1", [("t", (1,), (1, 1, 4), None), ("t", (2,), None, (2, 1, 4))]),
+    ("g2", [("t", (1,), None, (1, 2, 4)), ("t", (2,), (2, 2, 4), None)]),
+]
+
+in_both_orders = pytest.mark.parametrize("order", [list, reversed])
+
+
+@pytest.fixture
+def define_cabs(tmp_path):
+    def define_datalog_share(group, rules, condition="Z > 0"):
+        path = tmp_path / f"{group}.dl"
+        path.write_text(f"{RULES.format(condition=condition)} {rules}")
+        return define_share(f"{group}.t", "id, zone, seats", None, datalog=str(path))
+
+    return define_datalog_share
+
+
+def build_inputs(zone, seat_count=4):
+    return [("map", [("t", (1,), (1, 1), (1, zone))]), ("g", [("t", (1,), (1, 1, 4), (1, zone, seat_count))])]
+
+
+def get_refusal_code(member, inputs):
+    refusal = member.run_incoming(*inputs).steps[0].refusal
+    return refusal and refusal.code
+
+
+@pytest.mark.xfail(strict=True, reason="request")
+@in_both_orders
+@pytest.mark.parametrize("constraint", [DEPOT_CONSTRAINT, "_|_ :- v(I, Z, _), cab(I, Y, _), Z > Y + 5."])
+def test_request_is_checked_if_another_share_writes_it(open_member, define_cabs, constraint, order):
+    member = open_member(SCHEMA, POSITION_SHARE, define_cabs("g", constraint))
+    for seat_count in (4, 5):
+        assert get_refusal_code(member, order(build_inputs(3, seat_count))) is None
+        assert get_refusal_code(member, order(build_inputs(9, seat_count))) == "rule_rejected"
+
+
+def test_other_changes_of_the_view_are_no_requests(open_member, define_cabs):
+    member = open_member(SCHEMA, POSITION_SHARE, define_cabs("g", DEPOT_CONSTRAINT))
+    assert get_refusal_code(member, build_inputs(9)[:1]) is None
+    assert member.commit_statements("UPDATE cab SET zone = 9").changes.keys() == {"map", "g"}
+
+
+@in_both_orders
+@pytest.mark.parametrize("condition", ["Z > 0", "area(Z)"])
+def test_request_may_refer_to_a_row_from_another_share(open_member, define_cabs, condition, order):
+    share = define_cabs("g", "_|_ :- v(_, Z, _), not area(Z).", condition)
+    member = open_member(SCHEMA, POSITION_SHARE, share, define_share("areas.t", "id", "SELECT id FROM area"))
+    assert get_refusal_code(member, order([*build_inputs(3), ("areas", [("t", (3,), None, (3,))])])) is None
+
+
+@pytest.mark.xfail(strict=True, reason="exchange")
+@pytest.mark.parametrize("rules", ["", "_|_ :- area(1), not v(_, _, _)."], ids=["plain", "never_empty"])
+def test_rows_exchange_groups(open_member, define_cabs, rules):
+    member = open_member(SCHEMA, *(define_cabs(f"g{zone}", rules, f"Z = {zone}") for zone in (1, 2)))
+    trial = member.run_incoming(*EXCHANGE)
+    assert trial.steps[0].refusal is None
+    member.apply_trial(trial)
+    assert member.select_rows("SELECT * FROM cab ORDER BY id") == [(1, 2, 4), (2, 1, 4)]
+
+
+def test_request_is_not_split_if_its_parts_write_other_rows(open_member, define_cabs):
+    rules = "-area(Z) :- -cab(_, Z, _), not v(_, _, _)."
+    member = open_member(SCHEMA, *(define_cabs(f"g{zone}", rules, f"Z = {zone}") for zone in (1, 2)))
+    assert get_refusal_code(member, EXCHANGE) == "unique_violation"
