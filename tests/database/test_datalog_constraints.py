@@ -20,7 +20,6 @@ def open_constrained(open_member, tmp_path):
     )
 
 
-@pytest.mark.xfail(strict=True)
 def test_update_to_a_duplicate_lowers_a_count(open_constrained):
     member = open_constrained("drivers(C, COUNT(D)) :- shift(C, D). _|_ :- drivers(_, N), N < 2.")
     assert member.get_refusal("UPDATE shift SET driver = 7 WHERE id = 2").code == "rule_rejected"
@@ -29,7 +28,6 @@ def test_update_to_a_duplicate_lowers_a_count(open_constrained):
     member.commit_statements("UPDATE shift SET driver = 7 WHERE id = 2")
 
 
-@pytest.mark.xfail(strict=True)
 def test_inserted_duplicate_does_not_hide_a_lost_join(open_constrained):
     member = open_constrained(
         "source duty('ID':int). driving(D) :- shift(C, D), cab(C, _). _|_ :- duty(D), not driving(D).",
@@ -38,7 +36,6 @@ def test_inserted_duplicate_does_not_hide_a_lost_join(open_constrained):
     assert member.get_refusal("INSERT INTO shift VALUES (3, 1, 7)", "DELETE FROM cab").code == "rule_rejected"
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize(
     "rules", ["_|_ :- shift(C, _), not v(_, C).", "orphan(D) :- shift(C, D), not v(_, C). _|_ :- orphan(_)."]
 )
@@ -56,14 +53,12 @@ def test_row_with_null_does_not_count_as_deleted(open_constrained, body):
     assert member.select_rows("SELECT id FROM cab ORDER BY id") == [(2,), (3,)]
 
 
-@pytest.mark.xfail(strict=True)
 def test_sum_overflow_is_rejected(open_constrained):
     member = open_constrained(SUM_CONSTRAINT)
     member.commit_statements(f"INSERT INTO shift VALUES (3, 1, {2**63 - 16})")
     assert member.get_refusal("INSERT INTO shift VALUES (4, 1, 1)").code == "invalid_value"
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("function", ["SUM", "AVG"])
 def test_float_overflow_is_rejected(open_constrained, function):
     member = open_constrained(

@@ -3,7 +3,7 @@
 A lookup is lazy and yields distinct rows, so an existence test stops at the first row of a large group.
 """
 
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -24,6 +24,8 @@ class Context:
     patches: dict[tuple[str, bool], Collection[Row]]
     """The rows that an overlay adds to (True) or removes from (False) a predicate."""
     cache: dict[object, Any] = field(default_factory=dict)
+    row_counts: dict[str, Mapping[Row, int]] = field(default_factory=dict)
+    """By source, how many base rows with each of these values a transaction has added, net."""
 
 
 RowProducer = Callable[[Context], Collection[Row]]

@@ -14,7 +14,7 @@ from dejima.rules.datalog.lookups import (
 )
 from dejima.rules.datalog.program import Rule
 from dejima.rules.datalog.sources import Indexes
-from dejima.rules.datalog.states import State
+from dejima.rules.datalog.states import ResultState, State
 from dejima.rules.rows import build_index_getter
 
 
@@ -49,6 +49,11 @@ class Overlay(State):
         self._empty_in_base = empty_in_base
         self._affected = base.program.find_dependents(patched)
         self._get_projection = cache(self._compile_projection)
+        self._get_absent_rows = cache(self._compile_absent_rows)
+
+    def _compile_absent_rows(self, predicate: str) -> RowProducer:
+        """Return exactly the rows of the patched `predicate` that only `base` has."""
+        return self.get_difference(predicate, False).get_rows
 
     def _compile_lookup(self, predicate: str, bound: Indexes, outputs: Indexes) -> Lookup:
         if predicate not in self._affected:
@@ -63,7 +68,7 @@ class Overlay(State):
         return super()._compile_lookup(predicate, bound, outputs)
 
     def _compile_patched_lookup(self, predicate: str, bound: Indexes, outputs: Indexes) -> Lookup:
-        added, removed = (self.get_difference(predicate, is_added).get_rows for is_added in (True, False))
+        added, removed = self.get_difference(predicate, True).get_rows, self._get_absent_rows(predicate)
         others = self.list_other_columns(predicate, bound + outputs)
         stored = self._base.get_lookup(predicate, bound, outputs)
         witnesses = self._base.get_lookup(predicate, bound + outputs, others) if others else stored
@@ -143,3 +148,20 @@ class Overlay(State):
             return [values for values in map(get_columns, rows) if values not in unchanged]
 
         return Difference(_memoize_rows(list_rows), own.reads | opposite.reads)
+
+
+class PreviousState(Overlay, ResultState):
+    """The sources before the executed changes that `Context.row_counts` and `Context.patches` describe."""
+
+    _rejects_overflow = False  # A transaction may correct a stored overflow.
+
+    def _compile_absent_rows(self, predicate: str) -> RowProducer:
+        """A written row is not new if another base row already had its declared values."""
+        source = self.sources[predicate]
+        return _memoize_rows(
+            lambda context: (
+                row
+                for row, count in context.row_counts.get(predicate, {}).items()
+                if count > 0 and not source.has_more_rows(row, count, context.execute)
+            )
+        )

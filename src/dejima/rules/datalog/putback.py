@@ -11,11 +11,11 @@ from dejima.changes import Row
 from dejima.config.model import SharedTable
 from dejima.rules.datalog.implication import is_contradictory
 from dejima.rules.datalog.lookups import Context, TableRead, has_rows
-from dejima.rules.datalog.overlays import Difference, Overlay
+from dejima.rules.datalog.overlays import Difference, Overlay, PreviousState
 from dejima.rules.datalog.pairing import RowPairer
 from dejima.rules.datalog.program import Program, Rule
 from dejima.rules.datalog.sources import Indexes, SourceTable
-from dejima.rules.datalog.states import State
+from dejima.rules.datalog.states import ResultState, State
 from dejima.rules.datalog.writes import Write, WriteSorter
 from dejima.rules.putbacks.form import (
     PUTBACK_REJECTED,
@@ -100,8 +100,9 @@ class DatalogPutback:
         self._request_checks = [
             (rule, requested.compile_rule_difference([rule], True)) for rule in constraints
         ]
+        previous = PreviousState(ResultState(program, sources), sources)
         self._result_checks = [
-            (rule, modified.compile_rule_difference([rule], False))
+            (rule, previous.compile_rule_difference([rule], False))
             for rule in constraints
             if not is_contradictory(rule.body, program)
         ]
@@ -182,6 +183,7 @@ class DatalogPutback:
             for values, count in image_counts.items():
                 if count:
                     counts[source.convert_image(values, execute)] += count
+            context.row_counts[name] = counts
             context.patches[name, True] = [row for row, count in counts.items() if count < 0]
             context.patches[name, False] = [row for row, count in counts.items() if count > 0]
         self._run_checks(self._result_checks, context)

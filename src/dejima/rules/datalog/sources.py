@@ -145,6 +145,22 @@ class SourceTable:
             values = tuple(texts.get(index, value) for index, value in enumerate(values))
         return self.convert_row(values)
 
+    def has_more_rows(self, row: Row, row_count: int, execute: Execute) -> bool:
+        """Return whether more than `row_count` base rows have the declared values `row`."""
+        if self.find_unique_key([index for index, value in enumerate(row) if value is not None]):
+            return False
+        # The type of a formatted column may have no equality, or equate values with different texts.
+        columns = tuple(
+            index
+            for index in self.all_columns
+            if index not in self._formatted_columns or self.has_index((index,))
+        )
+        sql = self.build_select(columns, [row[index] is None for index in columns])
+        parameters = {self.parameter_names["old"][index]: row[index] for index in columns}
+        if not self._formatted_columns:  # Powers of two bound the number of distinct statements.
+            return len(execute(f"{sql} LIMIT {2 ** row_count.bit_length()}", parameters)) > row_count
+        return sum(self.convert_row(each) == row for each in execute(sql, parameters)) > row_count
+
     def check_exact_values(self, row: Row, columns: Indexes, execute: Execute) -> None:
         """Raise `RefusalError` if one of `columns` would round or truncate its value in `row`."""
         for index in columns:

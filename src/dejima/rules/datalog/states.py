@@ -1,11 +1,13 @@
 """Evaluates predicates on the stored rows, top-down and on demand."""
 
+import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import cache
 from statistics import fmean
 from typing import Any
 
 from dejima.changes import Row
+from dejima.rules.datalog.implication import is_contradictory
 from dejima.rules.datalog.joins import GetLookup, JoinPlan
 from dejima.rules.datalog.lookups import (
     Context,
@@ -15,18 +17,31 @@ from dejima.rules.datalog.lookups import (
 )
 from dejima.rules.datalog.program import Atom, Expression, Program, Rule
 from dejima.rules.datalog.sources import Indexes, SourceTable
+from dejima.rules.putbacks.form import create_rejection
 from dejima.rules.rows import build_index_getter
 
 _AGGREGATES: dict[str, Callable[[list[Any]], Any]] = {"MAX": max, "MIN": min, "SUM": sum, "AVG": fmean}
 
 
-def _compute_aggregate(function: str, column: Iterable[Any]) -> Any:
+def _compute_aggregate(function: str, column: Iterable[Any], rejects_overflow: bool) -> Any:
     values = [value for value in column if value is not None]
-    return len(values) if function == "COUNT" else _AGGREGATES[function](values) if values else None
+    try:
+        result = len(values) if function == "COUNT" else _AGGREGATES[function](values) if values else None
+    except OverflowError:
+        result = math.inf
+    if rejects_overflow and values and function in ("SUM", "AVG") and _is_overflow(result):
+        raise create_rejection("invalid_value", f"{function} in a Datalog rule overflows 64 bits")
+    return result
+
+
+def _is_overflow(number: Any) -> bool:
+    return not (-(2**63) <= number < 2**63 if isinstance(number, int) else math.isfinite(number))
 
 
 class State:
     """The sources have their stored rows, and the view is get of them."""
+
+    _rejects_overflow = True
 
     def __init__(self, program: Program, sources: dict[str, SourceTable]) -> None:
         self.program = program
@@ -38,7 +53,12 @@ class State:
         self, rule: Rule, inputs: Sequence[Expression], outputs: Indexes, satisfied_atom: Atom | None = None
     ) -> JoinPlan:
         nodes = build_index_getter(outputs)(rule.head.arguments)
-        return JoinPlan(rule.body, inputs, nodes, self.get_lookup, self._view_dependents, satisfied_atom)
+        null_matching = self._view_dependents if self._matches_null(rule) else set()
+        return JoinPlan(rule.body, inputs, nodes, self.get_lookup, null_matching, satisfied_atom)
+
+    def _matches_null(self, _rule: Rule, /) -> bool:
+        """Return whether `not view(...)` finds a row with NULL, which would otherwise count as deleted."""
+        return True
 
     def list_other_columns(self, predicate: str, columns: Indexes = ()) -> Indexes:
         return tuple(index for index in range(len(self.program.types[predicate])) if index not in columns)
@@ -90,7 +110,7 @@ class State:
                 (
                     *group,
                     *(
-                        _compute_aggregate(name, (row[i] for row in rows))
+                        _compute_aggregate(name, (row[i] for row in rows), self._rejects_overflow)
                         for name, i in aggregation.functions
                     ),
                 )
@@ -99,3 +119,13 @@ class State:
             return dict.fromkeys(get_outputs(row) for row in results if get_bound(row) == values)
 
         return members._replace(find_rows=find_rows)
+
+
+class ResultState(State):
+    """The stored rows after a transaction, as constraints read them."""
+
+    def _matches_null(self, rule: Rule, /) -> bool:
+        """NULL joins nothing, except in a rule that detects a requested change."""
+        return any(atom.is_negated and atom.predicate in self._view_dependents for atom in rule.atoms) and (
+            rule.head.predicate[0] in "+-" or is_contradictory(rule.body, self.program)
+        )
