@@ -331,6 +331,21 @@ def reserve_tables(database, verdict):
     return database.run_job(jobs.ReserveTables(list(verdict.unmanaged_oids), verdict.logged_sql))
 
 
+@pytest.mark.xfail(strict=True, reason="these connections have no tcp_user_timeout")
+def test_server_would_end_the_silent_connections_of_a_migration(create_members):
+    member, _ = create_members("postgres")
+    member.execute_directly("""CREATE FUNCTION require_timeout(value int) RETURNS int IMMUTABLE AS $$
+        BEGIN ASSERT current_setting('tcp_user_timeout')::int > 0; RETURN value; END $$ LANGUAGE plpgsql""")
+
+    verdict = member.check_script(
+        "CREATE INDEX ON staging (require_timeout(rank)); UPDATE driver SET rank = 0"
+    )
+
+    assert verdict.refusal == ""
+    with open_running_database(member) as database:
+        assert reserve_tables(database, verdict) == ""
+
+
 @pytest.mark.parametrize("dialect", ["sqlite", "postgres"])
 def test_unmanaged_rows_stay_as_checked_until_the_apply(create_members, dialect):
     member, _ = create_members(dialect)

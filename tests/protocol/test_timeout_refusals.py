@@ -1,0 +1,31 @@
+"""A write that times out behind another is `unavailable` only during a fault."""
+
+import pytest
+
+from dejima.config.model import Settings
+from dejima.protocol.messages import Decision, Vote
+from dejima.simulation.actions import UpdateItem
+from dejima.transactions import Status
+from tests.protocol.scenarios import LayoutScenario
+
+
+@pytest.mark.parametrize(
+    ("crashed_nodes", "expected_status"),
+    [
+        pytest.param(
+            (), Status.OVERLOADED, marks=pytest.mark.xfail(strict=True, reason="only its age counts")
+        ),
+        (("w1", "w2"), Status.UNAVAILABLE),
+        (("a", "w1", "w2"), Status.UNAVAILABLE),
+    ],
+)
+def test_status_of_a_timeout_behind_a_voted_attempt(crashed_nodes, expected_status):
+    scenario = LayoutScenario("ab:0 bc:0", settings=Settings(pipelining=False))
+    scenario.hold_messages(Decision)
+    scenario.submit_transaction("a", UpdateItem(0))
+    scenario.wait_for_message(Vote, sender="c")
+    waiting_write = scenario.submit_transaction("b", UpdateItem(0), timeout_seconds=1.5)
+    for name in crashed_nodes:
+        scenario.nodes[name].crash()
+
+    assert scenario.wait_for_status(waiting_write) is expected_status, waiting_write.replies[-1].outcome
