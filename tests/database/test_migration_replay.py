@@ -331,7 +331,6 @@ def reserve_tables(database, verdict):
     return database.run_job(jobs.ReserveTables(list(verdict.unmanaged_oids), verdict.logged_sql))
 
 
-@pytest.mark.xfail(strict=True, reason="these connections have no tcp_user_timeout")
 def test_server_would_end_the_silent_connections_of_a_migration(create_members):
     member, _ = create_members("postgres")
     member.execute_directly("""CREATE FUNCTION require_timeout(value int) RETURNS int IMMUTABLE AS $$

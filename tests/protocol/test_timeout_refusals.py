@@ -12,9 +12,7 @@ from tests.protocol.scenarios import LayoutScenario
 @pytest.mark.parametrize(
     ("crashed_nodes", "expected_status"),
     [
-        pytest.param(
-            (), Status.OVERLOADED, marks=pytest.mark.xfail(strict=True, reason="only its age counts")
-        ),
+        ((), Status.OVERLOADED),
         (("w1", "w2"), Status.UNAVAILABLE),
         (("a", "w1", "w2"), Status.UNAVAILABLE),
     ],

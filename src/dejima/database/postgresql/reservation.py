@@ -9,6 +9,7 @@ import psycopg
 from dejima.config.model import PeerConfig
 from dejima.database.migration_sources import check_sources
 from dejima.database.postgresql.connection import Connection, Session
+from dejima.database.postgresql.installation import LOCK_HOLDER_SETTINGS
 from dejima.database.postgresql.scans import execute_trial_run
 from dejima.database.postgresql.schema import MemberSchema
 from dejima.errors import ConfigurationError, DejimaError
@@ -40,7 +41,7 @@ def reserve_tables(url: str, config: PeerConfig, table_oids: list[int], script: 
     `config` manages stay unlocked, because the peer adds their guards before the apply.
     """
     with ExitStack() as cleanup:
-        connection = Connection(url)
+        connection = Connection(url, LOCK_HOLDER_SETTINGS)
         cleanup.callback(connection.close)
         try:
             with connection.open_session() as session:

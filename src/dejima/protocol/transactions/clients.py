@@ -133,6 +133,8 @@ class ClientRequests:
         transaction.waiters = [waiter for waiter in transaction.waiters if waiter[0] > now]
 
     def _find_unresolved_holder(self, participation: ParticipantState) -> Refusal | None:
+        if not self._detector.unreachable:  # The holder is only slow.
+            return None
         for holder in (*participation.blockers, *participation.predecessors):
             if (
                 isinstance(holder, ParticipantState)
