@@ -5,7 +5,6 @@ import pytest
 UPDATE = "UPDATE forward_item SET {} FROM (SELECT 21 AS n UNION ALL SELECT 22) AS source WHERE id = 1"
 
 
-@pytest.mark.xfail(strict=True, reason="the row is duplicated, or the error names another cause")
 @pytest.mark.parametrize("peer", "ab")
 def test_update_with_several_matches_per_row_is_refused(cluster, peer):
     for assignment in ("id = n", "value = n"):
