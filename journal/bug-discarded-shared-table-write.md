@@ -13,7 +13,7 @@ for any statement of a session, while only one path took the notices.
 
 **Fix.** The trigger fails in a read-only transaction, and unless `dejima.view_target` names its table. Only the function that takes
 the notices sets that, for the duration of one statement. The peer also refuses a read-only write that matches no row, or whose view
-does not exist yet.
+does not exist yet. A trial takes the notices of every statement, and refuses those of any table but its target.
 
 **Cost.** One more round trip per statement that writes a shared table by its name on the SQL port. Unmeasured.
 

@@ -70,7 +70,6 @@ def test_write_by_a_function_is_refused(cluster, connect, sql):
     assert get_values(cluster) == (0, 0, 0)
 
 
-@pytest.mark.xfail(strict=True, reason="the write is applied to another table")
 @pytest.mark.parametrize("result", [0, 5])
 def test_write_by_a_function_is_refused_over_http(cluster, result):
     sql = f"UPDATE back_item SET value = 1 WHERE id = 2 AND (SELECT update_shared_table()) = {result}"

@@ -83,8 +83,9 @@ class Backend(Protocol):
         """Run a prepared rule statement, or the SQL of a lookup for the lock planner."""
 
     def execute_client_statement(
-        self, statement: Any, parameters: dict[str, Any]
-    ) -> tuple[StatementResult, list[ViewWrite]]: ...
+        self, statement: Any, parameters: dict[str, Any], target: str | None
+    ) -> tuple[StatementResult, list[ViewWrite]]:
+        """Also return the writes to `target`. The statement's code may write no other shared table."""
 
     def run_deferred_triggers(self) -> None:
         """Fire the triggers that wait for the commit. Replay would not fire them."""

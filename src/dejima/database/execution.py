@@ -199,7 +199,7 @@ class SqlExecutor:
                 template.plan = self._compile_statement(
                     template.sql,
                     backend.prepare_client_statement,
-                    backend.execute_client_statement,
+                    partial(backend.execute_client_statement, target=template.target),
                     run_analysis,
                 )
         except StatementError as error:
@@ -218,7 +218,7 @@ class SqlExecutor:
             if outcome is None:
                 reads = lock_plan.read_plan
                 (reads.add_range_locks if _allows_spans.get() else reads.add_locks)(parameters, locks)
-                outcome = backend.execute_client_statement(prepared, parameters)
+                outcome = backend.execute_client_statement(prepared, parameters, template.target)
         except StepError:
             _plan_failure(lock_plan)
             lock_plan.add_failure_locks(parameters, locks)

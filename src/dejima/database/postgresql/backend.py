@@ -277,7 +277,7 @@ class PostgresqlBackend:
             return
 
     def execute_client_statement(
-        self, statement: Query, parameters: dict[str, Any]
+        self, statement: Query, parameters: dict[str, Any], target: str | None
     ) -> tuple[StatementResult, list[ViewWrite]]:
         state = _get_state()
         state.remaining_statement_count -= 1
@@ -291,7 +291,9 @@ class PostgresqlBackend:
             raise
         except StorageError as error:
             raise self._translate_error(error, is_client_sql=True) from None
-        return build_result(command, rows, row_count), view_writes
+        if any(name != target for name, _, _ in view_writes):
+            raise build_view_write_error()
+        return build_result(command, rows, row_count), [write[1:] for write in view_writes]
 
     def set_memory_limit(self, max_bytes: int) -> None:
         self._pool.max_transaction_bytes = max_bytes

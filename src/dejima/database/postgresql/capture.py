@@ -7,7 +7,7 @@ from itertools import compress, count, islice
 
 from psycopg import pq
 
-from dejima.database.backend import Operation, ViewWrite
+from dejima.database.backend import Operation
 from dejima.database.chunks import MAX_UNPACKED_COUNT, ChunkList, OperationLog
 from dejima.database.memory import MemoryBudget
 from dejima.database.postgresql.notifications import parse_trace
@@ -305,7 +305,7 @@ class Capture:
             self._taken_count += len(operations)
             yield operations
 
-    def move_operations(self, operations: list[Operation]) -> list[ViewWrite]:
+    def move_operations(self, operations: list[Operation]) -> list[Operation]:
         """Append the statement's row operations to `operations`, and return its writes to shared tables."""
         if not (self.count_rows() or self.is_over_limit):
             return []
@@ -318,7 +318,7 @@ class Capture:
             operations += self._decode_notices()
             self._taken_count = len(self._row_ids)
             return [
-                self._get_decoder(VIEW_NOTICE, view).decode_change(change)[1:]
+                self._get_decoder(VIEW_NOTICE, view).decode_change(change)
                 for view, _, change in self._view_notices
             ]
         finally:

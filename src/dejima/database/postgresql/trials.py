@@ -10,7 +10,7 @@ from psycopg import pq
 
 from dejima.changes import Row
 from dejima.database import refusals
-from dejima.database.backend import Operation, ViewWrite
+from dejima.database.backend import Operation
 from dejima.database.interface import Step
 from dejima.database.memory import MemoryBudget
 from dejima.database.postgresql.audit import ACTIVITY_SQL, Auditor, AuditScope
@@ -32,7 +32,7 @@ from dejima.database.postgresql.triggers import ANY_VIEW, CAPTURE_SETTINGS, VIEW
 from dejima.database.postgresql.values import encode_parameters
 from dejima.database.refusals import StepError
 
-QueryResult = tuple[Command, list[Row], int, list[ViewWrite]]
+QueryResult = tuple[Command, list[Row], int, list[Operation]]
 """The command, its rows, its row count and its writes to shared tables."""
 
 LOCK_TIMEOUT_SECONDS = 0.003

@@ -318,7 +318,7 @@ class SqliteBackend:
             raise translate_error(error, self.connection.filename, is_client_sql=is_client_sql) from None
 
     def execute_client_statement(
-        self, statement: InspectedStatement, parameters: dict[str, Any]
+        self, statement: InspectedStatement, parameters: dict[str, Any], target: str | None
     ) -> tuple[StatementResult, list[ViewWrite]]:
         view_writes: list[ViewWrite] = []
         self._view_writes = view_writes

@@ -574,7 +574,7 @@ class Transaction:
             await self._channel.run_in_lane(partial(add_operations, capture.take_packed_operations()))
         view_writes = capture.move_operations(operations)
         add_operations([operations] if operations else [])
-        return taken, view_writes
+        return taken, [write[1:] for write in view_writes]
 
     async def _collect_effects(
         self, statement: SessionStatement, query: PlannedQuery, locks: LockSet
