@@ -9,6 +9,8 @@ that table still got `database_busy`.
 
 **Fix.** `LOCK` sets it too, except in the mode `ACCESS SHARE` of `pg_dump`, which blocks no write.
 
+The connections that check a migration and reserve its tables had the same defect, and now have the writer's timeout.
+
 **Cost.** Such a transaction ends if its client leaves a long result unread for 60 s.
 
-**Test.** `tests/sessions/test_tcp_timeout.py`
+**Test.** `tests/sessions/test_tcp_timeout.py`, `test_server_would_end_the_silent_connections_of_a_migration`

@@ -333,7 +333,7 @@ def reserve_tables(database, verdict):
 
 def test_server_would_end_the_silent_connections_of_a_migration(create_members):
     member, _ = create_members("postgres")
-    member.execute_directly("""CREATE FUNCTION require_timeout(value int) RETURNS int IMMUTABLE AS $$
+    member.execute_directly("""CREATE FUNCTION require_timeout(value int8) RETURNS int8 IMMUTABLE AS $$
         BEGIN ASSERT current_setting('tcp_user_timeout')::int > 0; RETURN value; END $$ LANGUAGE plpgsql""")
 
     verdict = member.check_script(

@@ -211,7 +211,16 @@ class PeerAssembly:
             roster, clock, estimator, hot_keys, transactions, retries, coordinator, coalescer, runner
         )
         self._clients = clients = ClientRequests(
-            roster, clock, outbox, detector, locks, hot_keys, transactions, coordinator, digester
+            roster,
+            clock,
+            outbox,
+            detector,
+            locks,
+            hot_keys,
+            transactions,
+            coordinator,
+            digester,
+            self._consensus,
         )
         self._sessions = Sessions(roster, clock, outbox, jobs, history, locks, runner, order, clients)
         self._turns = TurnHost(roster, clock, outbox, detector, order)

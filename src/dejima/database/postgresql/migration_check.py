@@ -14,6 +14,7 @@ from dejima.database.migration_sources import build_source_marker
 from dejima.database.migration_steps import RecordedMigration, Recording
 from dejima.database.postgresql.connection import Connection, Session, build_call
 from dejima.database.postgresql.errors import ServerError, translate_error
+from dejima.database.postgresql.installation import LOCK_HOLDER_SETTINGS
 from dejima.database.postgresql.migration_locks import lock_altered_tables
 from dejima.database.postgresql.migration_recording import Recorder
 from dejima.database.postgresql.reservation import lock_tables, summarize_table
@@ -107,7 +108,7 @@ def _record_run(
 ) -> RecordedMigration:
     """`source_oids` are the `Recording.source_ids` of an earlier run. They are locked before this one."""
     script = config.migration_sql or ""
-    with closing(Connection(url)) as connection:
+    with closing(Connection(url, LOCK_HOLDER_SETTINGS)) as connection:
         with connection.open_session() as session:
             session.execute("BEGIN")
             session.execute(f"SET LOCAL lock_timeout = '{_GUARD_LOCK_TIMEOUT}'")

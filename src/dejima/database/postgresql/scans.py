@@ -9,6 +9,7 @@ import psycopg
 
 from dejima.changes import Row
 from dejima.database.postgresql.connection import Connection, Session, build_call
+from dejima.database.postgresql.installation import LOCK_HOLDER_SETTINGS
 from dejima.database.postgresql.migration_locks import lock_altered_tables
 from dejima.database.postgresql.queries import CREATE_VIEW_ANCHOR, OWN_SCHEMA, VIEW_ANCHOR
 from dejima.database.postgresql.triggers import REPLAY_SETTINGS
@@ -95,7 +96,7 @@ def open_scan_transaction(url: str, script: str = "") -> Iterator[Callable[[str]
         while rows := connection.execute_command(fetch_command)[0]:
             yield from rows
 
-    with closing(Connection(url)) as connection:
+    with closing(Connection(url, LOCK_HOLDER_SETTINGS if script else None)) as connection:
         with connection.open_session() as session:
             session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SET cursor_tuple_fraction = 1")
             if script:

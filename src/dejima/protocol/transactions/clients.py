@@ -8,6 +8,7 @@ from dejima.protocol.attempts.coordinator import Coordinator
 from dejima.protocol.attempts.coordinator_state import Failed
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.clock import Clock, get_size_allowance
+from dejima.protocol.decision.consensus import Consensus
 from dejima.protocol.interface import ReplyCallback
 from dejima.protocol.key_digests import KeyDigester
 from dejima.protocol.liveness import FailureDetector
@@ -32,6 +33,7 @@ class ClientRequests:
     _transactions: TransactionTable
     _coordinator: Coordinator
     _digester: KeyDigester
+    _consensus: Consensus
 
     def __post_init__(self) -> None:
         self._next_deadline = math.inf
@@ -132,13 +134,18 @@ class ClientRequests:
                 self._outbox.reply(reply, Outcome(Status.PENDING))
         transaction.waiters = [waiter for waiter in transaction.waiters if waiter[0] > now]
 
+    def _is_sealing(self, holder: ParticipantState) -> bool:
+        return (
+            holder.header.coordinator != self._roster.name and holder.attempt_id in self._consensus.instances
+        )
+
     def _find_unresolved_holder(self, participation: ParticipantState) -> Refusal | None:
-        if not self._detector.unreachable:  # The holder is only slow.
-            return None
+        """Without an unreachable node or a seal, an old holder is only slow."""
         for holder in (*participation.blockers, *participation.predecessors):
             if (
                 isinstance(holder, ParticipantState)
                 and holder.revisions
+                and (self._detector.unreachable or self._is_sealing(holder))
                 and self._clock.tick - holder.start_tick
                 >= self._detector.timeout_ticks + get_size_allowance(holder.cascade.get_row_count())
             ):
