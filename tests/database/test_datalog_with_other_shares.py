@@ -41,7 +41,7 @@ def get_refusal_code(member, inputs):
     return refusal and refusal.code
 
 
-@pytest.mark.xfail(strict=True, reason="request")
+@pytest.mark.xfail(strict=True, reason="a change that the view already shows is not checked")
 @in_both_orders
 @pytest.mark.parametrize("constraint", [DEPOT_CONSTRAINT, "_|_ :- v(I, Z, _), cab(I, Y, _), Z > Y + 5."])
 def test_request_is_checked_if_another_share_writes_it(open_member, define_cabs, constraint, order):
@@ -65,7 +65,6 @@ def test_request_may_refer_to_a_row_from_another_share(open_member, define_cabs,
     assert get_refusal_code(member, order([*build_inputs(3), ("areas", [("t", (3,), None, (3,))])])) is None
 
 
-@pytest.mark.xfail(strict=True, reason="exchange")
 @pytest.mark.parametrize("rules", ["", "_|_ :- area(1), not v(_, _, _)."], ids=["plain", "never_empty"])
 def test_rows_exchange_groups(open_member, define_cabs, rules):
     member = open_member(SCHEMA, *(define_cabs(f"g{zone}", rules, f"Z = {zone}") for zone in (1, 2)))

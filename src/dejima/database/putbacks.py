@@ -79,6 +79,20 @@ def _run_putback(
     protects_rows: bool = False,
 ) -> bool:
     """Run the putback for the changes that `view` does not show. Return False if that wrote nothing."""
+    pairs = _list_pending_changes(view, changes, trusts_before, protects_rows)
+    if not pairs:
+        return True
+    operation_count = len(executor.backend.operations)
+    if len(pairs) >= _MIN_BATCH_ROW_COUNT and view.putback.is_row_wise and not view.replacing_tables:
+        _apply_in_batches(view.prepared_putback, sorted(pairs, key=get_execution_rank), executor)
+    else:
+        view.prepared_putback.apply_changes(pairs, view.execute_putback)
+    return len(executor.backend.operations) > operation_count
+
+
+def _list_pending_changes(
+    view: SharedView, changes: list[RowChange], trusts_before: bool, protects_rows: bool
+) -> list[Change]:
     pairs, vacated_keys = [], set[Row]()
     for _, key, before, after in changes:
         current = before if trusts_before or key in vacated_keys else view.read_row(key)
@@ -91,14 +105,7 @@ def _run_putback(
                 raise _LostRowError(PUTBACK_MISMATCH, message, f"key={key!r:.200}")
         if current != after:
             pairs.append(view.format_change((current, after)))
-    if not pairs:
-        return True
-    operation_count = len(executor.backend.operations)
-    if len(pairs) >= _MIN_BATCH_ROW_COUNT and view.putback.is_row_wise and not view.replacing_tables:
-        _apply_in_batches(view.prepared_putback, sorted(pairs, key=get_execution_rank), executor)
-    else:
-        view.prepared_putback.apply_changes(pairs, view.execute_putback)
-    return len(executor.backend.operations) > operation_count
+    return pairs
 
 
 def _apply_in_batches(putback: Putback, changes: Sequence[Change], executor: SqlExecutor) -> None:
@@ -254,6 +261,9 @@ def _run_with_retries(
     duplicates = blocked.by_error_code.get("unique_violation", [])
     if len(duplicates) > 1 and sum(_release_values(*item, executor) for item in enumerate(duplicates)):
         blocked = _run_until_blocked(blocked.requests, executor, protects_rows)
+    duplicates = blocked.by_error_code.get("unique_violation", [])
+    if len(duplicates) > 1 and sum(_release_keys(each, executor) for each in duplicates):
+        blocked = _run_until_blocked(blocked.requests, executor, protects_rows)
     if finished_ids := _run_exclusion_cycles(blocked, executor, protects_rows):
         remaining = [request for request in blocked.requests if id(request) not in finished_ids]
         blocked = _run_until_blocked(remaining, executor, protects_rows)
@@ -297,6 +307,30 @@ def _release_values(number: int, request: Request, executor: SqlExecutor) -> boo
             if not _is_order_dependent(error):
                 raise
     return False
+
+
+def _release_keys(request: Request, executor: SqlExecutor) -> bool:
+    """Run the deletions of a Datalog request first, unless that alters the writes of the request."""
+    view, changes = request
+    if not (program := view.prepared_putback.program):
+        return False
+    pairs = _list_pending_changes(view, changes, trusts_before=False, protects_rows=False)
+    if all(new for _, new in pairs):
+        return False
+    start, is_released = len(executor.backend.operations), False
+    executor.backend.push_savepoint()
+    try:
+        try:
+            is_released = program.apply_deletions(pairs, view.execute_putback)
+        except (StepError, RefusalError) as error:
+            if not _is_order_dependent(error):
+                _undo_operations(start, executor)
+                raise
+        if not is_released:
+            _undo_operations(start, executor)
+    finally:
+        executor.backend.pop_savepoint()
+    return is_released
 
 
 def _run_reference_cycles(requests: list[Request], violations: list[Request], executor: SqlExecutor) -> None:

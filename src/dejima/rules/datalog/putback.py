@@ -147,6 +147,29 @@ class DatalogPutback:
 
     def apply_changes(self, changes: Sequence[Change], execute: Execute, *, checks_view: bool = True) -> None:
         """`checks_view=False` omits the PutGet check, so that the caller can inspect a violation."""
+        for write in self._plan_writes(changes, execute, checks_view=checks_view):
+            write.execute_statement(execute)
+
+    def apply_deletions(self, changes: Sequence[Change], execute: Execute) -> bool:
+        """Apply only the deletions among `changes`, which releases their keys for other shares.
+
+        Return whether the others then complete the writes of the whole. If not, the caller must roll back.
+        """
+        expected = set(self._plan_writes(changes, execute))
+        deletions, others = [each for each in changes if not each[1]], [each for each in changes if each[1]]
+        writes = self._plan_writes(deletions, execute, checks_request=False)
+        for write in writes:
+            write.execute_statement(execute)
+        return expected == {*writes, *self._plan_writes(others, execute)}
+
+    def _plan_writes(
+        self,
+        changes: Sequence[Change],
+        execute: Execute,
+        *,
+        checks_view: bool = True,
+        checks_request: bool = True,
+    ) -> list[Write]:
         removed = {self._reorder_row(old): None for old, _ in changes if old}
         added = {self._reorder_row(new): None for _, new in changes if new}
         if any(None in row for row in added):
@@ -155,12 +178,12 @@ class DatalogPutback:
             del removed[row], added[row]
         updates = [(self._reorder_row(old), self._reorder_row(new)) for old, new in changes if old and new]
         context = Context(execute, {(self._view, True): added, (self._view, False): removed})
-        self._run_checks(self._request_checks, context)
+        if checks_request:
+            self._run_checks(self._request_checks, context)
         writes = [write for delta in self._deltas for write in delta.compute_writes(context, updates)]
         if checks_view:
             self._check_side_effects(context)
-        for write in self._sorter.sort_writes(writes):
-            write.execute_statement(execute)
+        return list(self._sorter.sort_writes(writes))
 
     def _check_side_effects(self, context: Context) -> None:
         """The caller checks that the view shows the requested changes. PutGet also forbids any other."""
