@@ -22,10 +22,14 @@ SECOND = (2, "of 2", 2)
 
 
 def run_after_backup(
-    statements, *, origin="a", row_count=2, shares=(RIDES,), earlier=(), schema="", policy=None
+    statements, *, origin="a", row_count=2, shares=(RIDES,), earlier=(), schema="", policy=None, source=None
 ):
-    """Return the scenario, and a backup of b that precedes `statements`, each of which is a transaction."""
+    """Return the scenario, and a backup of b that precedes `statements`, each of which is a transaction.
+
+    `source` replaces the schema and the shares of a.
+    """
     peers = dict.fromkeys("ab", (SCHEMA.format(row_count=row_count) + schema, *shares))
+    peers["a"] = source or peers["a"]
     if policy is not None:
         peers["b"] = (peers["b"][0], *(replace(share, policy=policy) for share in shares))
     scenario = create_rule_scenario(columns=COLUMN_NAMES, **peers)
