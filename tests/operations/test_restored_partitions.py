@@ -1,6 +1,8 @@
 """A restore repeats the changes of partitions that other connections made after the backup."""
 
 import os
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -202,3 +204,22 @@ def test_restore_creates_the_indexes_and_constraints_of_a_new_partition(start_me
     check_restore()
 
     assert cluster.query_database("a", DEFINITIONS_QUERY) == expected_definitions
+
+
+@pytest.mark.xfail(reason="The replay removes the row together with the partition")
+@pytest.mark.parametrize("sql", ["DROP TABLE trip_1", "ALTER TABLE trip DETACH PARTITION trip_1"])
+def test_restore_keeps_a_row_that_a_pending_write_stored_in_the_default_partition(start_member, sql):
+    cluster, check_restore = start_member()
+    cluster.pause_node("b")
+    with ThreadPoolExecutor() as executor, cluster.connect_database("a") as direct:
+        statements = "INSERT INTO trip VALUES (12, 0)", "INSERT INTO item (id) VALUES (12)"
+        write = executor.submit(cluster.commit_transaction, "a", *statements)
+        time.sleep(0.2)  # No interface shows that a has run its trial.
+        direct.execute(sql)
+        cluster.resume_node("b")
+        write.result()
+    cluster.commit_when_available("a", "INSERT INTO trip VALUES (98, 0)")
+
+    check_restore()
+
+    assert cluster.query_database("a", "SELECT id FROM other_trip ORDER BY id") == [(12,), (98,), (99,)]
