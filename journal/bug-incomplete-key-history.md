@@ -1,6 +1,7 @@
 # A resynchronization trusted an incomplete key history
 
 **Found by** a developer (a model), as a limit of the [key history](bug-resynchronization-replaces-updated-key.md).
+An independent tester (a model), operator's tools, found that the peer asked a late joiner although another member had the history.
 
 **Symptom.** A key changed after a backup, and its entry then expired, or the source joined later. The peer became ready, with the
 row's private data only in `replaced-rows.jsonl`, or attached to the next row with that key.

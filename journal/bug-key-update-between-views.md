@@ -1,6 +1,7 @@
 # A key update between two filtered views lost the receiver's private data
 
 **Found by** an independent tester (a model), cascades. It also occurs at 683fc72.
+An independent tester (a model), core, found it behind a relay, at a member without a filter or a policy (test case `merging_relay`).
 
 **Symptom.** Two shared tables show `WHERE y = 0` and `WHERE y = 1`, with `policy.delete = "remove"`. After `SET id = 9, y = 1`, the
 receiver's row had NULL in its private column, or the value of the key's previous row.

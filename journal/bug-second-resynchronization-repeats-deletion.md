@@ -1,6 +1,7 @@
 # A resynchronization repeated a deletion from before an earlier copy
 
 **Found by** a developer (a model), while fixing the [repeated key update](bug-second-resynchronization-repeats-key-update.md).
+An independent tester (a model), operator's tools, found that a key update from before the join gave a new row another's private data.
 
 **Symptom.** Key 1 was deleted, and the peer resynchronized. A new row got key 1, and after a new backup its key became 7. A second
 resynchronization left that row without its private data. So did a first one, if the deletion preceded the peer's join.
@@ -20,4 +21,4 @@ the last commits before a resynchronization, so a history also names the last 25
 **Cost.** One stored result per join, and up to 257 more per table in a resynchronization. Speed was not measured.
 
 **Tests.** `test_second_resynchronization_repeats_no_deletion_of_the_first` and
-`test_resynchronization_repeats_no_deletion_that_preceded_the_peers_join` in `tests/protocol/test_copy_key_updates.py`
+`test_resynchronization_repeats_no_deletion_that_preceded_the_peers_join`, and the same for a key update, in `tests/protocol/test_copy_key_updates.py`

@@ -183,6 +183,8 @@ def test_resynchronization_keeps_the_private_data_of_a_row_whose_key_changed(sta
     writes = [
         ("b", "UPDATE item SET id = 21, value = 5 WHERE id = 1"),
         ("a", "UPDATE item SET id = 22 WHERE id = 2"),
+        ("b", "INSERT INTO item VALUES (30, 0)"),
+        ("b", "UPDATE item SET id = 31 WHERE id = 30"),
     ]
     cluster = restore_labeled_items(start_alliance, tmp_path, writes)
 

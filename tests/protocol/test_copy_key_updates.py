@@ -315,3 +315,18 @@ def test_resynchronization_repeats_no_deletion_that_preceded_the_peers_join():
     scenario.wait_until(lambda: peer.has_state("ready"), timeout=60.0)
 
     assert scenario.select_rows("a", RIDES_SQL) == [SECOND, (7, "of 1", 1)]
+
+
+def test_resynchronization_repeats_no_key_update_that_preceded_the_peers_join():
+    scenario = create_join_scenario()
+    peer = scenario.nodes["a"]
+    commit_writes(scenario, change_key(1, 7), "DELETE FROM ride WHERE id = 7", insert_ride(1))
+    set_ride_members(scenario, "abc")
+    backup = peer.create_backup()
+    commit_writes(scenario, insert_ride(7))
+
+    peer.restore_database_and_log(backup)
+    peer.resynchronize()
+    scenario.wait_until(lambda: peer.has_state("ready"), timeout=60.0)
+
+    assert scenario.select_rows("a", RIDES_SQL) == [(1, "of 1", 1), SECOND, (7, None, None)]

@@ -27,7 +27,6 @@ def update_ride(key, assignments):
     return f"UPDATE ride SET {assignments} WHERE id = {key}"
 
 
-@pytest.mark.xfail(strict=True, reason="The plan follows a row only inside one view")
 @pytest.mark.parametrize(
     ("shares", "statements"),
     [
@@ -64,7 +63,6 @@ def test_no_row_changes_until_the_operator_repeats_the_key_update(shares, statem
     ],
 )
 @pytest.mark.parametrize("shares", [[RIDES, *DRIVER_SHARES], [*DRIVER_SHARES, RIDES]])
-@pytest.mark.xfail(reason="A filtered view that is copied first inserts the row")
 def test_unfiltered_view_follows_a_row_between_filtered_views(shares, statements):
     rides = resynchronize_peer(*run_after_backup(statements, origin="b", shares=shares))
 

@@ -10,7 +10,7 @@ from typing import Protocol, runtime_checkable
 from msgspec import Struct, msgpack
 
 from dejima.changes import Row, RowChange, is_key_update_marker
-from dejima.database.reuse_markers import is_reuse_marker
+from dejima.database.reuse_markers import get_old_key, is_reuse_marker
 
 ENTRY_PREFIX = b"\xc1"
 """MessagePack never uses this byte, so no result of a client begins with it."""
@@ -31,12 +31,15 @@ class KeyChanges(Struct, array_like=True):
     deletions: list[Row] = []
     """Includes the key of each row that one of `updates` replaced."""
     is_complete: bool = True
+    departures: list[Row] = []
+    """Those of `deletions` whose rows left the view in a key update."""
 
     def add_part(self, other: "KeyChanges") -> None:
         self.updates += other.updates
         self.deletions += other.deletions
+        self.departures += other.departures
         self.is_complete &= max(len(self.updates), len(self.deletions)) <= MAX_KEY_COUNT
-        del self.updates[MAX_KEY_COUNT:], self.deletions[MAX_KEY_COUNT:]
+        del self.updates[MAX_KEY_COUNT:], self.deletions[MAX_KEY_COUNT:], self.departures[MAX_KEY_COUNT:]
 
 
 _Items = list[tuple[str, KeyChanges]]
@@ -68,13 +71,17 @@ class SupportsKeyHistory(Protocol):
 def list_key_changes(group: str, changes: Sequence[RowChange]) -> list[KeyChanges]:
     by_table: dict[str, KeyChanges] = {}
     for change in changes:
-        if change[3] is None and (key := change[1]) and not is_reuse_marker(change):
+        if change[3] is None and (key := change[1]):
             found = by_table.get(change[0]) or by_table.setdefault(change[0], KeyChanges(group, change[0]))
-            if is_key_update_marker(change):
+            if is_reuse_marker(change):
+                found.departures.append(get_old_key(change))
+            elif is_key_update_marker(change):
                 found.updates.append((key[: len(key) // 2], key[len(key) // 2 :]))
             else:
                 found.deletions.append(key)
     for table, found in by_table.items():
+        if found.departures:
+            found.deletions = list(dict.fromkeys(found.deletions + found.departures))
         if new_keys := dict(found.updates):
             inserted_keys = {
                 key for name, key, before, after in changes if name == table and after and not before
@@ -137,6 +144,7 @@ def _collect_old_keys(items: _Items) -> set[Row]:
 def _reduce_history(history: _Items, reused_keys: set[Row], max_bytes: int) -> _Items:
     """Keep the last deletion of `reused_keys`, and all deletions of keys that occur in an update."""
     updated_keys = {key for _, changes in history for update in changes.updates for key in update}
+    updated_keys.update(key for _, changes in history for key in changes.departures)
     reduced: _Items = []
     for transaction_id, changes in reversed(history):
         changes.deletions = [key for key in changes.deletions if key in updated_keys or key in reused_keys]

@@ -18,6 +18,7 @@ from dejima.protocol.clock import Clock
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.locks import PEER_LOCK, LockOwner, LockTable
+from dejima.protocol.membership.base_rows import BaseRows
 from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT, KeyQueue
 from dejima.protocol.membership.key_updates import KeyUpdates, describe_key_update
 from dejima.protocol.membership.plan import PROPOSED_SUFFIX
@@ -61,7 +62,7 @@ class RowWriter:
         self.postponed_keys: list[TableKey] = []
         """Deletions to request again after all other keys."""
         self._ever_postponed_keys: set[TableKey] = set()
-        self.key_updates = KeyUpdates("")
+        self.key_updates = KeyUpdates("", BaseRows(self._tracker.scans, []))
         self.defers_deletions = False
         self.save_rows: Callable[[Operations], None] = lambda _: None
 
@@ -136,8 +137,8 @@ class RowWriter:
 
     def add_chunk(self, chunk: CopyChunk, tables: Container[str]) -> None:
         """Take the rows of `chunk`. Call `merge_chunks` before writing those of several chunks."""
-        reserved_keys = self.key_updates.reserved_keys
-        self.rows += [row for row in chunk.rows if row[0] in tables and row[:2] not in reserved_keys]
+        is_reserved = self.key_updates.is_reserved
+        self.rows += [row for row in chunk.rows if row[0] in tables and not is_reserved(*row[:2])]
 
     def merge_chunks(self) -> None:
         """Keep the last version of each of `rows`, and try to write them in one commit."""

@@ -15,6 +15,7 @@ from dejima.database.key_changes import (
     read_entry_timestamp,
 )
 from dejima.database.scans import TableKey
+from dejima.protocol.membership.base_rows import BaseRows
 from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT
 
 _MAX_LISTED_KEY_COUNT = 20
@@ -46,13 +47,16 @@ class _Lineages:
 class KeyUpdates:
     """The key updates that the resynchronization of one group has yet to repeat."""
 
-    def __init__(self, view: str) -> None:
+    def __init__(self, view: str, base_rows: BaseRows) -> None:
         self._view = view
+        self._base_rows = base_rows
+        self._untracked_keys: dict[str, list[Row]] = {}
+        """By table, the keys of the base rows that may have another key now, and were outside the view."""
         self.old_keys: dict[TableKey, Row] = {}
         """By current key."""
-        self.reserved_keys: set[TableKey] = set()
+        self._reserved_keys: set[TableKey] = set()
         """The old keys. No other change may touch their rows, even if the update is refused."""
-        self.ambiguities: list[str] = []
+        self._ambiguities: list[str] = []
         """Why a row could get the private data of another."""
         self.new_entries: list[tuple[str, bytes]] = []
         """Once the database has these, no later resynchronization repeats a commit of the key history."""
@@ -77,11 +81,33 @@ class KeyUpdates:
                     continue
                 yield from self._plan_table(table, table_changes, set(reused_keys))
                 if table in uncovered_tables:
-                    self.ambiguities.append(
+                    self._ambiguities.append(
                         f"{self._view}_{table} has changed, and no member remembers which keys were updated "
                         "or deleted in all of that time"
                     )
         self.is_planned = True
+
+    def list_ambiguities(self) -> list[str]:
+        """Call this once all groups are planned, because another view may follow a row throughout."""
+        ambiguities, base_rows = self._ambiguities.copy(), self._base_rows
+        for table, candidates in self._untracked_keys.items():
+            view = self._view, table
+            if keys := [
+                key for key in candidates if base_rows.get_row_id(view, key) not in base_rows.moved_ids
+            ]:
+                ambiguities.append(
+                    f"{len(keys)} rows may have changed their keys and also left or entered "
+                    f"{self._view}_{table}, among them those that have key {_format_keys(keys)} here"
+                )
+        return ambiguities
+
+    def is_reserved(self, table: str, key: Row) -> bool:
+        """Return whether a key update of any group must precede the copy of the row with `key`."""
+        if (table, key) in self._reserved_keys:
+            return True
+        if (table, key) in self.old_keys or not self._base_rows.reserved_ids:
+            return False
+        return self._base_rows.get_row_id((self._view, table), key) in self._base_rows.reserved_ids
 
     def _list_missing_items(self, history: KeyHistory) -> Procedure[list[tuple[str, KeyChanges]]]:
         """Return the items of `history` whose commits the database lacks, and set `new_entries`."""
@@ -107,6 +133,13 @@ class KeyUpdates:
         for changes in history:
             lineages.add_changes(changes)
         own_rows = yield from self._read_rows(table, list(lineages.first_rows | lineages.keys_by_row))
+        updated_keys = dict.fromkeys(
+            key for each in history for key in (*dict(each.updates), *each.departures)
+        )
+        hidden_keys = [key for key in updated_keys if key not in own_rows]
+        self._untracked_keys[table] = yield from self._base_rows.select_stored_keys(
+            (self._view, table), hidden_keys
+        )
         ambiguous_keys: list[Row] = []
         for key in filter(own_rows.__contains__, lineages.first_rows):
             keys = lineages.first_rows[key]
@@ -117,21 +150,28 @@ class KeyUpdates:
                     and (yield from self._deletes_base_row((table, key, own_rows[key], None)))
                 ):
                     ambiguous_keys.append(key)
+                elif key in updated_keys and (
+                    self._base_rows.has_other_view((self._view, table))
+                    or not (yield from self._deletes_base_row((table, key, own_rows[key], None)))
+                ):
+                    self._untracked_keys[table].append(key)
             elif keys[-1] == key:
                 continue
             elif not later_keys:
                 self.old_keys[table, keys[-1]] = key
-                self.reserved_keys.add((table, key))
+                self._reserved_keys.add((table, key))
+                row_ids = [self._base_rows.get_row_id((self._view, table), each) for each in (key, keys[-1])]
+                self._base_rows.moved_ids.add(row_ids[0])
+                self._base_rows.reserved_ids.update(row_ids)
             elif any(lineages.first_rows.get(each, keys) is not keys for each in later_keys):
                 ambiguous_keys.append(key)
         if ambiguous_keys:
-            listed_keys = ", ".join(str(list(key)) for key in ambiguous_keys[:_MAX_LISTED_KEY_COUNT])
-            self.ambiguities.append(
+            self._ambiguities.append(
                 f"{len(ambiguous_keys)} rows of {self._view}_{table} now conflict with the keys of others, "
-                f"among them those that have key {listed_keys} here"
+                f"among them those that have key {_format_keys(ambiguous_keys)} here"
             )
         elif not all(changes.is_complete for changes in history):
-            self.ambiguities.append(
+            self._ambiguities.append(
                 f"too many keys of {self._view}_{table} were updated or deleted to follow each row"
             )
         if not all(changes.is_complete for changes in history):
@@ -165,9 +205,17 @@ class KeyUpdates:
 
     def finish_updates(self, keys: Iterable[TableKey]) -> None:
         """Release the old keys of the current `keys`."""
-        for key in keys:
-            if key in self.old_keys:
-                self.reserved_keys.discard((key[0], self.old_keys.pop(key)))
+        for table, key in keys:
+            if old_key := self.old_keys.pop((table, key), None):
+                self._reserved_keys.discard((table, old_key))
+                for each in key, old_key:
+                    self._base_rows.reserved_ids.discard(
+                        self._base_rows.get_row_id((self._view, table), each)
+                    )
+
+
+def _format_keys(keys: list[Row]) -> str:
+    return ", ".join(str(list(key)) for key in keys[:_MAX_LISTED_KEY_COUNT])
 
 
 def describe_key_update(view: str, changes: list[RowChange]) -> str:

@@ -7,7 +7,7 @@ cannot change, except by attempts that its neighbours already know, so a copy re
 from collections.abc import Callable
 from dataclasses import dataclass
 from enum import Enum, auto
-from functools import partial
+from functools import cached_property, partial
 
 from msgspec.structs import replace
 
@@ -20,6 +20,7 @@ from dejima.protocol.decision.delivery import Delivery
 from dejima.protocol.decision.fencing import Fencing
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.liveness import FailureDetector
+from dejima.protocol.membership.base_rows import BaseRows
 from dejima.protocol.membership.copy_receiver import CopyReceiver, Receivers
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT
@@ -101,6 +102,15 @@ class Resynchronizer:
         self.save_rows: Callable[[Operations], None] = lambda _: None
         """Receives the operations of each commit before it is logged."""
 
+    @cached_property
+    def _base_rows(self) -> BaseRows:
+        views = [
+            (name, table)
+            for name in self._list_groups()
+            for table in self._groups.records[name].definition.tables
+        ]
+        return BaseRows(self._tracker.scans, views)
+
     def advance_repair(self) -> bool:
         """Return True when the peer has finished and is registered."""
         fencing = self._fencing
@@ -114,7 +124,9 @@ class Resynchronizer:
         if self._remaining_groups:
             self._copy_group(self._remaining_groups)
             return False
-        ambiguities = "; ".join(each for plan in self._key_updates.values() for each in plan.ambiguities)
+        ambiguities = "; ".join(
+            each for plan in self._key_updates.values() for each in plan.list_ambiguities()
+        )
         if ambiguities and not fencing.matches_keys:
             fencing.fence_peer(
                 f"resynchronization refused: since the backup, {ambiguities}. Private data could go "
@@ -249,7 +261,7 @@ class Resynchronizer:
                 self._end_pass(name, receiver)
                 return False
             has_gap = is_late or 0 < commit_time < history.read_time - retention_seconds
-            plan = self._key_updates[name] = KeyUpdates(name)
+            plan = self._key_updates[name] = KeyUpdates(name, self._base_rows)
             self._jobs.run_procedure(plan.plan_updates(history, changed_tables if has_gap else ()))
         return plan.is_planned
 
