@@ -18,7 +18,5 @@ not report to the peer.
 **Cost.** The peer's disk holds the compressed log for the retention, and one of its threads compresses each segment. A mirror's disk
 that is too small for the retention now fills up and stops writes, where it formerly made backups unusable.
 
-**Limit.** Rebuilding both copies, one after the other and without a new backup, still loses both archives.
-
 **Tests.** `tests/operations/test_archives.py`. It replaces `test_backup_is_refused_after_low_disk_space_deleted_its_segments`,
 which required the deletion, and checks the same refusal after the loss of both archives.

@@ -13,5 +13,3 @@ commits of another history. Only retention, a resynchronization and an uninstall
 **Cost.** A replay decodes each segment twice. The mirror protocol has one more request.
 
 **Test.** `test_backup_is_replayed_after_a_rolling_restart`, `tests/storage/test_merged_log.py`
-
-**Limit.** A returning copy does not fetch the segments that were archived while it was down, so those have fewer copies.

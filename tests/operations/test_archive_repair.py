@@ -12,7 +12,6 @@ from tests.support.deployments import allocate_address
 from tests.support.replicas import REPLICAS, create_replicated_alliance, find_primary, wait_until_in_sync
 from tests.support.storage import list_storage_parts
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no archive is repaired")
 INSERT_NOTE = "INSERT INTO note VALUES (1, 'acknowledged')"
 
 

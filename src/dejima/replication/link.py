@@ -57,6 +57,9 @@ class LogLink(ABC):
     @abstractmethod
     def _handle_failure(self, cause: str) -> None: ...
 
+    def get_address(self) -> str:
+        return self._client.get_address()
+
     def start_round(self, frame: LogFrame | None) -> None:
         """Send `frame` at once. A ping waits for the end of the event loop's pass, which may add a frame."""
         if frame is None:

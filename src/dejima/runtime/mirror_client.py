@@ -56,6 +56,9 @@ class RemoteMirror:
     def is_connected(self) -> bool:
         return self._socket is not None
 
+    def get_address(self) -> str:
+        return self._address
+
     def connect(self) -> None:
         self.close()
         with self._translate_errors():

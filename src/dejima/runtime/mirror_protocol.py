@@ -106,6 +106,33 @@ class EraseArchive(_Request, tag=16):
         mirror.erase_archive()
 
 
+class DescribeArchive(_Request, tag=17):
+    def execute(self, mirror: DirectoryMirror) -> dict[int, int]:
+        return mirror.archive.get_added_times()
+
+
+class FetchArchivedChunk(_Request, tag=18):
+    """Unlike `ReadArchivedChunk`, it may run while segments expire."""
+
+    first_sequence: int
+    offset: int
+
+    def execute(self, mirror: DirectoryMirror) -> bytes:
+        return mirror.archive.read_chunk(self.first_sequence, self.offset)
+
+
+class StoreArchivedChunk(_Request, tag=19):
+    first_sequence: int
+    added_time: int
+    offset: int
+    chunk: bytes
+
+    def execute(self, mirror: DirectoryMirror) -> bool:
+        return mirror.archive.receive_chunk(self.first_sequence, self.added_time, self.offset, self.chunk)
+
+
+ArchiveRequest = DescribeArchive | FetchArchivedChunk | StoreArchivedChunk
+"""Any connection may send these. They run on another thread."""
 MirrorRequest = (
     WriteFrames
     | DescribeLog
@@ -121,6 +148,7 @@ MirrorRequest = (
     | EraseArchive
     | ListArchivedSegments
     | ReadArchivedChunk
+    | ArchiveRequest
 )
 
 

@@ -3,7 +3,8 @@
 import asyncio
 import logging
 from concurrent.futures import Future
-from typing import Any
+from functools import partial
+from typing import Any, cast
 
 from msgspec import msgpack
 
@@ -11,6 +12,7 @@ from dejima.protocol.interface import ProtocolViolationError
 from dejima.runtime.connection import Connection
 from dejima.runtime.framing import MIRROR_GREETING, decode_payload
 from dejima.runtime.mirror_protocol import (
+    ArchiveRequest,
     BeginSnapshotUpload,
     InstallStagedSnapshot,
     MirrorRequest,
@@ -21,6 +23,13 @@ from dejima.runtime.tls import TlsIdentity
 from dejima.storage.mirror import CompactionError, DirectoryMirror
 
 logger = logging.getLogger(__name__)
+
+
+def _send_result(connection: Connection, result: asyncio.Future[Any]) -> None:
+    if error := result.exception():
+        connection.abort(str(error))
+    else:
+        connection.send_frame(msgpack.encode(result.result()))
 
 
 class MirrorServer:
@@ -51,7 +60,13 @@ class MirrorServer:
         self._connection, self._request_chunks = connection, []
 
     def handle_frame(self, connection: Connection, payload: bytes) -> None:
-        self._handle_request(connection, decode_payload(self._decoder.decode, payload))
+        request = decode_payload(self._decoder.decode, payload)
+        if isinstance(request, ArchiveRequest):
+            mirror = cast(DirectoryMirror, self._mirror)
+            result = asyncio.get_running_loop().run_in_executor(None, request.execute, mirror)
+            result.add_done_callback(partial(_send_result, connection))
+        else:
+            self._handle_request(connection, request)
 
     def _handle_request(self, connection: Connection, request: Any) -> None:
         if connection is not self._connection or self._failure.done():
@@ -133,15 +148,11 @@ class DirectoryMirrorServer(MirrorServer):
         return super()._handle_request(connection, request)
 
     def _handle_upload(self, connection: Connection, request: Any) -> None:
-        def send_reply(installation: asyncio.Future[None]) -> None:
-            if error := installation.exception():
-                connection.abort(str(error))
-            else:
-                connection.send_frame(msgpack.encode(None))
-
         if isinstance(request, InstallStagedSnapshot):
             self._installation = self._directory.start_installation()
-            return asyncio.wrap_future(self._installation).add_done_callback(send_reply)
+            return asyncio.wrap_future(self._installation).add_done_callback(
+                partial(_send_result, connection)
+            )
         if not isinstance(request, StageSnapshotChunk):
             raise ProtocolViolationError("this connection only stores a snapshot")
         try:

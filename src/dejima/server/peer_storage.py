@@ -24,6 +24,7 @@ from dejima.errors import ConfigurationError, DatabaseUnavailableError, LogGapEr
 from dejima.protocol.records import LogHeader, Record
 from dejima.protocol.recovery import RecoveredState
 from dejima.protocol.upgrade import upgrade_peer_state
+from dejima.replication.archive_repair import MAX_REPAIR_INTERVAL_SECONDS, RemoteArchive, exchange_segments
 from dejima.replication.mirror_link import MirrorReplicator
 from dejima.replication.primary import Primary
 from dejima.replication.replicator import Replicator
@@ -96,13 +97,14 @@ class PeerStorage:
         self.managed_database.on_tables_logged = lambda: self._update_header(self.managed_database.adapter)
         # One closed segment is enough to have a segment in common with a mirror that missed a checkpoint.
         retained_count = RETAINED_SEGMENT_COUNT_WITHOUT_SNAPSHOT if launch.mirror == NO_MIRROR else 1
+        # Only a SQLite member's mirror has a snapshot, which a rebuild stores again.
+        self._archives_segments = launch.mirror == NO_MIRROR or self._database_path is None
         with ExitStack() as resources:
             self.local = LogDirectory(
                 Path(launch.data_directory),
                 get_directory_owner(launch),
                 retained_count,
-                # Only a SQLite member's mirror has a snapshot, which a rebuild stores again.
-                archives_segments=launch.mirror == NO_MIRROR or self._database_path is None,
+                archives_segments=self._archives_segments,
             )
             resources.callback(self.local.close)
             if self._database_path is not None and self._database_path.parent.is_dir():
@@ -272,6 +274,25 @@ class PeerStorage:
                 refresher.refresh_after_direct_ddl(self.managed_database),
                 refresher.refresh_once_per_retention(),
             )
+
+    async def repair_archives(
+        self, replicator: Replicator[Any] | None, read_time: Callable[[], float]
+    ) -> None:
+        """A log copy lacks the segments that were archived before its rebuild, or while it was down."""
+        retention, archive = self._launch.retention, self.local.archive
+
+        def get_expiry_time() -> float:
+            return read_time() - retention.log_seconds
+
+        while self._archives_segments:
+            await asyncio.sleep(min(retention.sweep_seconds, MAX_REPAIR_INTERVAL_SECONDS))
+            if isinstance(self.mirror, DirectoryMirror):
+                await exchange_segments(archive, self.mirror.archive, get_expiry_time)
+            for link in replicator.links if replicator else ():
+                if link.is_streaming:
+                    remote = RemoteArchive(link.get_address(), self._identity, Path())
+                    with closing(remote), suppress(MirrorUnavailableError):  # The link reports that.
+                        await exchange_segments(archive, remote, get_expiry_time)
 
     async def start_writer(self, recovery: Recovery, replicator: Replicator[Any] | None = None) -> LogWriter:
         """Begin a timeline in the log and then in the database, whose state thus stays one of the log."""

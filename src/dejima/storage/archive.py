@@ -6,6 +6,7 @@ import shutil
 import zlib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 from dejima.storage.files import replace_file
@@ -30,6 +31,7 @@ class SegmentArchive:
         self._executor = ThreadPoolExecutor(1, "log-archive")
         self._error: OSError | None = None
         self._is_short_of_space = False
+        self._received_data = bytearray()
 
     def add_segment(self, path: Path, byte_count: int, now: float, on_added: Callable[[], None]) -> None:
         """Store the first `byte_count` bytes of the segment at `path`. After a failure, calls do nothing."""
@@ -46,6 +48,24 @@ class SegmentArchive:
 
     def get_segment_path(self, first_sequence: int) -> Path:
         return self._paths[first_sequence]
+
+    def get_added_times(self) -> dict[int, int]:
+        """Return the start of each segment's retention, by its first sequence number."""
+        return dict(map(_parse_name, list(self._paths.values())))
+
+    def read_chunk(self, first_sequence: int, offset: int) -> bytes:
+        """Return b"" at the end of the compressed file, and if that has expired or cannot be read."""
+        with suppress(KeyError, OSError), self._paths[first_sequence].open("rb") as file:
+            file.seek(offset)
+            return file.read(_READ_BYTES)
+        return b""
+
+    def receive_chunk(self, first_sequence: int, added_time: int, offset: int, chunk: bytes) -> bool:
+        """Take a result of another archive's `read_chunk`. The empty one adds the segment, if it is intact.
+
+        Return False if the disk cannot take it. That must not stop the log.
+        """
+        return self._executor.submit(self._receive_chunk, first_sequence, added_time, offset, chunk).result()
 
     def check_failure(self) -> None:
         """Raise the `OSError` of an earlier call."""
@@ -73,6 +93,27 @@ class SegmentArchive:
         replace_file(self._staging_path, archived_path)
         on_added()
         self._check_free_space()
+
+    def _receive_chunk(self, first_sequence: int, added_time: int, offset: int, chunk: bytes) -> bool:
+        self._check_free_space()
+        if self._is_short_of_space:
+            return False
+        self._received_data[offset:] = chunk
+        if chunk or not offset or first_sequence in self._paths:
+            return True
+        data, self._received_data = bytes(self._received_data), bytearray()
+        path = self._directory / f"{first_sequence:020}-{added_time}.gz"
+        try:
+            decode_archived_segment(data, str(path))
+            self._staging_path.write_bytes(data)
+            replace_file(self._staging_path, path)
+        except CorruptLogError:
+            return True  # The other segments may be intact.
+        except OSError:
+            self._staging_path.unlink(missing_ok=True)
+            return False
+        self._paths[first_sequence] = path
+        return True
 
     def _check_free_space(self) -> None:
         was_short = self._is_short_of_space
