@@ -1,0 +1,86 @@
+"""The replay onto a PostgreSQL dump stops at direct DDL that the dump lacks, and at no other difference."""
+
+import pytest
+
+from dejima.errors import DejimaError
+from tests.support.alliances import create_note_alliance
+from tests.support.clusters import run_command
+from tests.support.storage import list_storage_parts
+
+FUNCTION_SQL = "CREATE OR REPLACE FUNCTION check_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN {}; END';"
+VIEW_SQL = "CREATE OR REPLACE VIEW visible AS SELECT id, value FROM item WHERE {};"
+SCHEMA = f"""CREATE TABLE driver (id int PRIMARY KEY, name varchar(9), CONSTRAINT small_id CHECK (id < 99));
+{FUNCTION_SQL.format("RETURN new")} {VIEW_SQL.format("id < 999")}
+CREATE TRIGGER check_update BEFORE UPDATE ON driver FOR EACH ROW EXECUTE FUNCTION check_row();"""
+# A dump changes the casts of these lists, and the parentheses around BETWEEN.
+CHANGES = f"""CREATE UNIQUE INDEX ON driver (name) WHERE name IN ('a', 'b');
+ALTER TABLE driver DROP CONSTRAINT small_id, ALTER name SET NOT NULL,
+    ADD CHECK (id BETWEEN 0 AND 9 AND name IN ('a', 'b'));
+CREATE TRIGGER check_delete AFTER DELETE ON driver FOR EACH ROW EXECUTE FUNCTION check_row();
+{FUNCTION_SQL.format("RETURN old")} {VIEW_SQL.format("id::varchar NOT IN ('98', '99')")}"""
+INSTRUCTIONS = [
+    "add to table driver: CREATE UNIQUE INDEX ON public.driver",
+    "add to table driver: CHECK",
+    "add to table driver: name NOT NULL",
+    "add to table driver: CREATE TRIGGER check_delete",
+    "remove from table driver: CHECK ((id < 99))",
+    "run: CREATE OR REPLACE FUNCTION public.check_row",
+    "run: CREATE OR REPLACE VIEW public.visible",
+]
+INSERT_DRIVER = "INSERT INTO driver VALUES (1, 'a')"
+
+
+@pytest.fixture
+def cluster(start_alliance):
+    alliance = create_note_alliance("ab", database="postgresql", managed_tables="all")
+    alliance.schemas["a"] += SCHEMA
+    alliance.get_share("a", "ab")["view"] = "SELECT id, value FROM visible"
+    return start_alliance(alliance)
+
+
+def run_migration(cluster, sql):
+    (cluster.directory / "peers/a/migration.sql").write_text(sql)
+    run_command("reconfigure", cluster.directory).check_returncode()
+
+
+@pytest.mark.xfail(strict=True, reason="only columns are compared")
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_replay_stops_until_direct_ddl_is_repeated(cluster, tmp_path, is_stopped):
+    database = list_storage_parts(cluster, "a")["database"]
+    dump = database.save_copy(tmp_path / "dump")
+    if is_stopped:
+        cluster.stop_node("a")
+    with cluster.connect_database("a") as direct:
+        direct.execute(CHANGES)
+    if is_stopped:
+        cluster.start_node("a")
+    else:
+        run_migration(cluster, "ALTER TABLE note ADD title text")
+    cluster.commit_when_available("a", INSERT_DRIVER)
+    cluster.stop_node("a")
+
+    database.restore_copy(dump)
+    with pytest.raises(DejimaError) as error:
+        cluster.start_node("a")
+    assert [each for each in INSTRUCTIONS if each not in str(error.value)] == []
+    with cluster.connect_database("a") as direct:
+        direct.execute(CHANGES)
+    cluster.start_node("a")
+
+    assert cluster.query_rows("a", "SELECT name FROM driver") == [("a",)]
+
+
+def test_dumps_before_and_after_a_migration_need_no_operator(cluster, tmp_path):
+    database = list_storage_parts(cluster, "a")["database"]
+    dumps = [database.save_copy(tmp_path / "before")]
+    run_migration(cluster, CHANGES)
+    dumps.append(database.save_copy(tmp_path / "after"))
+    cluster.commit_when_available("a", INSERT_DRIVER)
+
+    for note_id, dump in enumerate(dumps * 2):  # Each start logs the text of its own database.
+        cluster.stop_node("a")
+        database.restore_copy(dump)
+        cluster.start_node("a")
+        cluster.commit_when_available("a", f"INSERT INTO note (id) VALUES ({note_id})")
+
+    assert cluster.query_rows("a", "SELECT count(*) FROM driver, note") == [(4,)]
