@@ -43,7 +43,6 @@ def run_migration(cluster, sql):
     run_command("reconfigure", cluster.directory).check_returncode()
 
 
-@pytest.mark.xfail(strict=True, reason="only columns are compared")
 @pytest.mark.parametrize("is_stopped", [False, True])
 def test_replay_stops_until_direct_ddl_is_repeated(cluster, tmp_path, is_stopped):
     database = list_storage_parts(cluster, "a")["database"]

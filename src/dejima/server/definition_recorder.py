@@ -5,6 +5,7 @@ from contextlib import suppress
 
 from dejima.database import waiting
 from dejima.database.sqlite.store import BlockedWriteError
+from dejima.errors import StorageError
 from dejima.server.peer_storage import PeerStorage
 from dejima.storage.log import Log
 from dejima.storage.table_definitions import record_definitions, write_definitions
@@ -23,12 +24,16 @@ class DefinitionRecorder:
         version = database.adapter, database.adapter.get_outside_version(), table_names
         if version == self._version or database.adapter.get_problem() or self._has_queued_migration():
             return
-        with suppress(BlockedWriteError):  # The next call tries again.
+        is_sqlite = database.adapter.get_catalog().dialect == "sqlite"
+        with suppress(BlockedWriteError if is_sqlite else StorageError):  # The next call tries again.
             history = record_definitions(storage.history, database, self._table_names, table_names)
             if history != storage.history:
                 # Before the log, or a start would take a later offline change for one that a backup lacks.
                 write_definitions(database, history)
-                waiting.run_in_thread(database.sync_commits)
+                if is_sqlite:
+                    waiting.run_in_thread(database.sync_commits)
+                else:
+                    database.sync_commits()
                 if self._has_queued_migration():
                     return
                 storage.history = history

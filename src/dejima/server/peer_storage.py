@@ -305,10 +305,9 @@ class PeerStorage:
                 tables = list_altered_tables(state.header.table_versions, self._table_versions)
                 positions = self.history.schema_positions | dict.fromkeys(tables, state.position)
                 self.history = replace(self.history, schema_positions=positions)
-            if self._database_path is not None:
-                old_names = state.header.table_versions if state.header else ()
-                self.history = record_definitions(self.history, database, old_names, self._table_versions)
-            else:
+            old_names = state.header.table_versions if state.header else ()
+            self.history = record_definitions(self.history, database, old_names, self._table_versions)
+            if self._database_path is None:
                 from dejima.database.postgresql.server_selection import record_server
 
                 self.history = record_server(self.history, self._get_connection())

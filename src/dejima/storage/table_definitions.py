@@ -2,16 +2,22 @@
 
 import zlib
 from collections.abc import Collection, Mapping
-from typing import Protocol, cast
+from typing import TYPE_CHECKING, Protocol, cast
 
 from msgspec import msgpack
 from msgspec.structs import replace
 
 from dejima.database.interface import CommitStore
+from dejima.database.managed import ManagedDatabase
+from dejima.database.postgresql.definitions import Definitions, list_instructions
 from dejima.database.timelines import TimelineHistory, read_history
 from dejima.sql.catalog import Table
 from dejima.sql.text import quote_name, quote_names
 from dejima.sql.tokens import split_words
+
+if TYPE_CHECKING:
+    from dejima.database.postgresql.database import PostgresqlDatabase
+    from dejima.database.postgresql.schema import MemberSchema
 
 MAX_DROPPED_VIEW_COUNT = 1024
 """Later histories keep their names, because a replay skips each header that no commit follows."""
@@ -32,7 +38,27 @@ def record_definitions(
     history: TimelineHistory, database: CommitStore, old_names: Collection[str], new_names: Collection[str]
 ) -> TimelineHistory:
     """Add the definitions of `database`. The names are the logged tables before and after the change."""
-    old = _decode_definitions(history)
+    old, schema = _decode_definitions(history), _get_postgresql_schema(database)
+    new: Definitions = (
+        schema.select_logged_definitions(new_names)
+        if schema
+        else _collect_sqlite_definitions(database, old, old_names, new_names)
+    )
+    if new == old:
+        return history
+    encoded = zlib.compress(msgpack.encode(new))
+    return replace(history, definitions=encoded, definitions_version=history.definitions_version + 1)
+
+
+def _get_postgresql_schema(database: CommitStore) -> "MemberSchema | None":
+    if isinstance(database, ManagedDatabase) and database.adapter.get_catalog().dialect == "postgres":
+        return cast("PostgresqlDatabase", database.adapter).schema
+    return None
+
+
+def _collect_sqlite_definitions(
+    database: CommitStore, old: _Definitions, old_names: Collection[str], new_names: Collection[str]
+) -> _Definitions:
     removed_names = {*old_names, *(name for name, each in old.items() if each is None)}
     tables = database.list_tables()
     new: _Definitions = dict.fromkeys(sorted(removed_names.difference(table.name for table in tables)))
@@ -40,11 +66,7 @@ def record_definitions(
     views = {_VIEW_PREFIX + name: statements for name, statements in database.list_view_definitions().items()}
     dropped_keys = [key for key in old if key.startswith(_VIEW_PREFIX) and key not in views]
     new |= {key: [] for key in dropped_keys[-MAX_DROPPED_VIEW_COUNT:]}
-    new |= views
-    if new == old:
-        return history
-    encoded = zlib.compress(msgpack.encode(new))
-    return replace(history, definitions=encoded, definitions_version=history.definitions_version + 1)
+    return new | views
 
 
 def list_missing_changes(
@@ -54,6 +76,8 @@ def list_missing_changes(
     if new_history.definitions_version <= old_history.definitions_version:
         return []
     old, new = _decode_definitions(old_history), _decode_definitions(new_history)
+    if schema := _get_postgresql_schema(database):
+        return list(list_instructions(schema.definitions, old, new))
     changes = []
     for table in database.list_tables():
         if (name := table.name) not in new or (name, new[name]) in old.items():

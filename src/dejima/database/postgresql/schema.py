@@ -2,7 +2,7 @@
 
 import secrets
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from types import SimpleNamespace
 from typing import Any
 
@@ -13,6 +13,7 @@ from dejima.config.model import PeerConfig
 from dejima.database.postgresql import queries
 from dejima.database.postgresql.checks import can_become_false
 from dejima.database.postgresql.connection import Session
+from dejima.database.postgresql.definitions import VIEW_PREFIX, read_definitions
 from dejima.database.postgresql.functions import AccessGraph
 from dejima.database.postgresql.origin import KEY_LENGTH, read_origin_readers
 from dejima.database.postgresql.tables import StoredTable
@@ -91,6 +92,9 @@ class MemberSchema:
             [sql for share in config.shares for sql in list_view_queries(share)]
         )
         """The relations that the views of shares name, also through other views."""
+        self.definitions = read_definitions(
+            session, {oid: name for oid, name in self._names.items() if oid in roots or name in self._views}
+        )
         deferrable = ", ".join(row.sql_name for oid in roots for row in constraints[oid] if row.condeferrable)
         self.deferred_sql = f"SET CONSTRAINTS {deferrable} IMMEDIATE" if deferrable else ""
         """Runs the deferred checks and triggers of managed tables, but not those of the capture."""
@@ -116,6 +120,12 @@ class MemberSchema:
                 if self._graph.may_notify_uncaptured(function_names)
             ),
         )
+
+    def select_logged_definitions(self, logged_tables: Collection[str]) -> dict[str, list[str]]:
+        """Omit the other tables, and the views that no share reads."""
+        omitted = set(self._names.values()).difference(logged_tables)
+        omitted.update(VIEW_PREFIX + name for name in self._views.keys() - self.shared_names)
+        return {key: statements for key, statements in self.definitions.items() if key not in omitted}
 
     def _find_view_relations(self, view_queries: list[str]) -> set[str]:
         found: set[str] = set()

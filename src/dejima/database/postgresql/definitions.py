@@ -1,0 +1,65 @@
+"""The definitions that direct DDL can change, and that a restored dump must have before later commits."""
+
+import re
+from collections.abc import Iterable, Iterator, Mapping
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from dejima.database.postgresql.connection import Session
+
+VIEW_PREFIX = "dejima_code view "
+_CODE_PREFIX = "dejima_code "
+"""Precedes the key of a view or a trigger function, whose one statement replaces it."""
+
+_DEFINITIONS_SQL = rf"""WITH relation (oid, name) AS (
+    SELECT * FROM unnest(%(oids)s::oid[], %(names)s::text[])
+), own_trigger AS (
+    SELECT name, t.oid, tgfoid FROM relation r JOIN pg_trigger t ON tgrelid = r.oid
+    WHERE NOT tgisinternal AND tgname !~ '^dejima_')
+SELECT name, pg_get_triggerdef(oid) AS sql FROM own_trigger
+UNION SELECT '{_CODE_PREFIX}' || tgfoid::regprocedure, pg_get_functiondef(tgfoid) FROM own_trigger
+UNION SELECT name, pg_get_constraintdef(c.oid) FROM relation r JOIN pg_constraint c ON conrelid = r.oid
+WHERE contype IN ('c', 'f', 'p', 'u', 'x') AND conparentid = 0
+UNION SELECT name, quote_ident(attname) || ' NOT NULL' FROM relation JOIN pg_attribute ON attrelid = oid
+WHERE attnum > 0 AND attnotnull
+UNION SELECT name,
+    regexp_replace(pg_get_indexdef(indexrelid), 'INDEX (\w+|("[^"]*")+) ON( ONLY)?', 'INDEX ON')
+FROM relation JOIN pg_index ON indrelid = oid WHERE indisunique AND indisvalid AND NOT EXISTS (
+    SELECT FROM pg_constraint WHERE conindid = indexrelid AND contype IN ('p', 'u'))
+UNION SELECT '{VIEW_PREFIX}' || name,
+    concat('CREATE OR REPLACE VIEW ', oid::regclass, ' AS', pg_get_viewdef(oid))
+FROM relation JOIN pg_class USING (oid) WHERE relkind = 'v'"""
+_UNSTABLE_TEXT_PATTERN = re.compile(
+    r"""('[^']*')|::(?:text|bpchar|character\ varying|numeric|double\ precision|bigint|integer)
+    |(?:\b[a-z_]\w*|"[^"]*")\.|\ AS\ (?:\w+|"[^"]*")|\ NOT\ VALID$|[][()\s]""",
+    re.VERBOSE,
+)
+"""A literal, or what a dump or a newer server may print differently: casts, qualifiers, aliases, grouping."""
+
+Definitions = Mapping[str, list[str] | None]
+
+
+def read_definitions(session: "Session", names_by_oid: Mapping[int, str]) -> dict[str, list[str]]:
+    """Return the SQL of the constraints and triggers by relation, and that of views and trigger functions."""
+    definitions: dict[str, list[str]] = {name: [] for name in names_by_oid.values()}
+    parameters = {"oids": list(names_by_oid), "names": list(names_by_oid.values())}
+    with session.transaction(force_rollback=True):
+        session.execute("SET LOCAL search_path = ''; SET LOCAL TimeZone = 'UTC'")
+        for name, sql in sorted(session.execute(_DEFINITIONS_SQL, parameters)):
+            definitions.setdefault(name, []).append(sql)
+    return definitions
+
+
+def list_instructions(actual: Definitions, old: Definitions, new: Definitions) -> Iterator[str]:
+    """Yield each change from `old` to `new` that `actual` lacks. Earlier releases recorded no `old`."""
+    for name in sorted(actual.keys() & new.keys()) if old else ():
+        present, previous, expected = (_index_by_text(each.get(name) or ()) for each in (actual, old, new))
+        is_code = name.startswith(_CODE_PREFIX)
+        for text in sorted(expected.keys() - previous.keys() - present.keys()):
+            yield f"run: {expected[text]}" if is_code else f"add to table {name}: {expected[text]}"
+        for text in () if is_code else sorted((previous.keys() - expected.keys()) & present.keys()):
+            yield f"remove from table {name}: {present[text]}"
+
+
+def _index_by_text(statements: Iterable[str]) -> dict[str, str]:
+    return {_UNSTABLE_TEXT_PATTERN.sub(r"\1", sql): sql for sql in statements}
