@@ -5,7 +5,8 @@ Found by reading the manual's limits. `tests/operations/test_known_losses.py` ha
 ## The unmanaged rows of a transaction, after a PostgreSQL restore
 
 The peer no longer commits the managed half by itself: see [bug-restore-replays-half-a-transaction.md](bug-restore-replays-half-a-transaction.md),
-which also shows why no log can restore the other half.
+which also shows why no log can restore the other half. Unmanaged tables are promised to be absent from the log. Two runs that differ
+only in an unmanaged value then leave the same dump and the same log, so no replay can give each run its own value.
 
 ## Direct SQLite commits, after a failover
 
@@ -24,6 +25,13 @@ Each way out removes a documented function:
 So the takeover cannot have the commit, and what remains is not to destroy it. The returning primary did destroy
 [rows of a full-text index](bug-former-primary-overwrites-index-rows.md), which is fixed. A replica that is already a standby
 [keeps its direct writes too](bug-standby-overwrites-direct-writes.md).
+
+## Direct SQLite DDL, after a disk loss
+
+The same argument holds. SQLite runs no trigger for DDL, and acknowledges it to the application alone. The test runs it while the
+peer is dead, so the log and the mirror are the same with and without it. No stored object can refuse `CREATE VIEW` either. Only the
+window can shrink: a running peer now [logs a new view](bug-restore-omits-direct-views.md) within about a second, without waiting
+for the copy of the file.
 
 ## A private write, after database, log and mirror are rolled back
 

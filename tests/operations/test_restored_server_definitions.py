@@ -83,3 +83,24 @@ def test_dumps_before_and_after_a_migration_need_no_operator(cluster, tmp_path):
         cluster.commit_when_available("a", f"INSERT INTO note (id) VALUES ({note_id})")
 
     assert cluster.query_rows("a", "SELECT count(*) FROM driver, note") == [(4,)]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a root's definitions are compared")
+def test_replay_stops_at_a_later_constraint_of_a_partition(cluster, tmp_path):
+    run_migration(
+        cluster,
+        "CREATE TABLE trip (id int PRIMARY KEY, fare int) PARTITION BY RANGE (id);"
+        "CREATE TABLE trip_1 PARTITION OF trip DEFAULT",
+    )
+    cluster.stop_node("a")
+    database = list_storage_parts(cluster, "a")["database"]
+    dump = database.save_copy(tmp_path / "dump")
+    with cluster.connect_database("a") as direct:
+        direct.execute("CREATE UNIQUE INDEX ON trip_1 (fare)")
+    cluster.start_node("a")
+    cluster.commit_when_available("a", INSERT_DRIVER)
+    cluster.stop_node("a")
+
+    database.restore_copy(dump)
+    with pytest.raises(DejimaError, match="trip_1"):
+        cluster.start_node("a")

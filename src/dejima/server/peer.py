@@ -118,7 +118,7 @@ async def start_peer(
     if mirror_replicator := storage.start_mirror_link(process.report_failure):
         resources.push_async_callback(mirror_replicator.close)
     writer = await storage.start_writer(recovery, primary or mirror_replicator)
-    if get_sqlite_path(launch.database_url) and not recovery.state.is_log_stale:
+    if not recovery.state.is_log_stale:
         recorder = DefinitionRecorder(storage, writer.log, peer.has_queued_migration)
         managed_database.on_schema_checked = recorder.record_changes
         resources.callback(setattr, managed_database, "on_schema_checked", lambda: None)
@@ -140,6 +140,8 @@ async def start_peer(
     sweeps = run_sweeps(launch, driver, recovery.clock.read_time, service.is_ready)
     resources.callback(asyncio.create_task(sweeps).cancel)
     resources.callback(asyncio.create_task(storage.refresh_snapshots()).cancel)
+    repairs = storage.repair_archives(primary or mirror_replicator, recovery.clock.read_time)
+    resources.callback(asyncio.create_task(repairs).cancel)
     monitor = CopyMonitor(launch, peer, managed_database, service, driver, stamp)
     resources.callback(asyncio.create_task(monitor.watch_copies()).cancel)
     storage.open_listeners.append(service.defer_reads)
