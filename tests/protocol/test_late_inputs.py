@@ -162,3 +162,80 @@ def test_input_for_another_row_does_not_end_the_wait():
         e=(schema, direct, second, flags),
     )
     check_secret_is_withheld(scenario, row_ids=(1, 2))
+
+
+@pytest.mark.xfail(strict=True, reason="a row that another input changed counts as received")
+def test_wide_input_for_another_row_does_not_end_the_wait():
+    """As above, but the table with the flag also shows the secret."""
+    schema = SCHEMA + "INSERT INTO item VALUES (2, 0, 1);"
+    notes, rows = share_columns("ab", "secret"), share_columns("be", "secret", "is_public")
+    direct = share_columns("ae", "secret", "is_public", "id = 2")
+    first, second = (share_columns(group, "secret", "is_public", "id = 1") for group in ("ad", "de"))
+    scenario = create_rule_scenario(
+        columns=("id", "value", "flag"),
+        a=(schema, notes, direct, first),
+        b=(schema, notes, rows, share_columns("out", "secret", condition="is_public = 1")),
+        c=(schema, share_columns("out", "secret")),
+        d=(schema, first, second),
+        e=(schema, direct, second, rows),
+    )
+    check_secret_is_withheld(scenario, row_ids=(1, 2))
+
+
+@pytest.mark.xfail(strict=True, reason="a column of the input counts as final in all rows")
+@pytest.mark.parametrize("has_one_input_group", [False, True])
+@pytest.mark.parametrize(
+    "view",
+    [
+        "SELECT item.id, item.secret AS value, 0 AS flag FROM item "
+        "JOIN item AS parent ON parent.id = item.parent_id WHERE parent.is_public = 1",
+        "SELECT id, secret AS value, 0 AS flag FROM item "
+        "WHERE parent_id IN (SELECT id FROM item AS parent WHERE parent.is_public = 1)",
+        "SELECT owner AS id, sum(secret) AS value, 0 AS flag FROM item "
+        "GROUP BY owner HAVING max(is_public) = 1",
+    ],
+    ids=["join", "subquery", "aggregate"],
+)
+def test_hiding_row_of_the_same_table_is_awaited(view, has_one_input_group):
+    """Row 2 decides whether b shows the secret of row 1, and arrives later, through d."""
+    schema = f"""{SCHEMA} INSERT INTO item VALUES (2, 0, 1);
+        ALTER TABLE item ADD parent_id INTEGER; UPDATE item SET parent_id = 2 WHERE id = 1;
+        ALTER TABLE item ADD owner INTEGER NOT NULL DEFAULT 1;
+        CREATE INDEX item_parent ON item (parent_id); CREATE INDEX item_owner ON item (owner);"""
+    output = Share("out", "entry", view, on_insert="reject", on_update="reject", on_delete="reject")
+    direct = share_columns("ae", "secret", "is_public", "id = 1")
+    first, second = (share_columns(group, "secret", "is_public", "id = 2") for group in ("ad", "de"))
+    rows = share_columns("be", "secret", "is_public")
+    scenario = create_rule_scenario(
+        columns=("id", "value", "flag"),
+        a=(schema, direct, first),
+        b=(schema, rows, output) if has_one_input_group else (schema, direct, second, output),
+        c=(SCHEMA, share_columns("out", "secret")),
+        d=(schema, first, second),
+        **({"e": (schema, direct, second, rows)} if has_one_input_group else {}),
+    )
+    check_secret_is_withheld(scenario)
+
+
+@pytest.mark.xfail(strict=True, reason="the release order follows the distance through all groups")
+@pytest.mark.parametrize("is_filter_at_b", [True, False])
+def test_unrelated_group_does_not_reverse_the_release_order(is_filter_at_b):
+    """The flag takes the path a, d, f, g, b. Peer d awaits e, which shares another table with b."""
+    schema = SCHEMA + HIDDEN_COLUMN + "CREATE TABLE other (id INTEGER PRIMARY KEY, value INT, flag INT);"
+    notes, unrelated = share_columns("ab", "secret"), Share("be", "entry", "SELECT * FROM other")
+    flags = {group: share_columns(group, "is_public") for group in ("ad", "df", "fg", "bg")}
+    states = [share_columns(group, "is_hidden") for group in ("ae", "de")]
+    output = share_columns("out", "secret", condition="is_public = 1")
+    wide_share = share_columns("bh", "secret", "is_public")
+    scenario = create_rule_scenario(
+        columns=("id", "value", "flag"),
+        a=(schema, notes, flags["ad"], states[0]),
+        b=(schema, notes, flags["bg"], unrelated, output if is_filter_at_b else wide_share),
+        c=(schema, share_columns("out", "secret")),
+        d=(schema, flags["ad"], states[1], share_columns("df", "is_public", condition="is_hidden = 0")),
+        e=(schema, *states, unrelated),
+        f=(schema, flags["df"], flags["fg"]),
+        g=(schema, flags["fg"], flags["bg"]),
+        **({} if is_filter_at_b else {"h": (schema, wide_share, output)}),
+    )
+    check_secret_is_withheld(scenario)
