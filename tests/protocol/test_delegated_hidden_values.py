@@ -20,7 +20,6 @@ def list_messages_with_secret(scenario, receiver):
     ]
 
 
-@pytest.mark.xfail(strict=True, reason="a relay delegates before the hiding input can arrive")
 @pytest.mark.parametrize("is_flag_withheld", [False, True])
 @pytest.mark.parametrize("is_filter_at_b", [True, False])
 def test_relay_keeps_a_delegated_value_that_another_input_hides(is_filter_at_b, is_flag_withheld):

@@ -164,7 +164,6 @@ def test_input_for_another_row_does_not_end_the_wait():
     check_secret_is_withheld(scenario, row_ids=(1, 2))
 
 
-@pytest.mark.xfail(strict=True, reason="a row that another input changed counts as received")
 def test_wide_input_for_another_row_does_not_end_the_wait():
     """As above, but the table with the flag also shows the secret."""
     schema = SCHEMA + "INSERT INTO item VALUES (2, 0, 1);"
@@ -182,7 +181,6 @@ def test_wide_input_for_another_row_does_not_end_the_wait():
     check_secret_is_withheld(scenario, row_ids=(1, 2))
 
 
-@pytest.mark.xfail(strict=True, reason="a column of the input counts as final in all rows")
 @pytest.mark.parametrize("has_one_input_group", [False, True])
 @pytest.mark.parametrize(
     "view",
@@ -217,7 +215,6 @@ def test_hiding_row_of_the_same_table_is_awaited(view, has_one_input_group):
     check_secret_is_withheld(scenario)
 
 
-@pytest.mark.xfail(strict=True, reason="the release order follows the distance through all groups")
 @pytest.mark.parametrize("is_filter_at_b", [True, False])
 def test_unrelated_group_does_not_reverse_the_release_order(is_filter_at_b):
     """The flag takes the path a, d, f, g, b. Peer d awaits e, which shares another table with b."""

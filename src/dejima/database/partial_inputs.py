@@ -1,14 +1,18 @@
 """Finds the groups whose input, if it is still to come, could hide a row that a step would send."""
 
+from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from functools import cache, lru_cache, partial
 
 from msgspec import structs
 
+from dejima.changes import Row
 from dejima.database.backend import Operation
+from dejima.database.key_updates import Request
 from dejima.database.projections import ViewChanges
 from dejima.database.shares import SharedView
 from dejima.rules.putbacks.effects import list_written_cells
+from dejima.rules.views.plan import ViewPlan
 from dejima.rules.views.visibility import Cell, list_hiding_cells, list_shown_cells
 from dejima.sql.catalog import Catalog
 
@@ -16,11 +20,12 @@ _WRITER_CACHE_SIZE = 65_536
 
 
 class PartialInputAnalysis:
-    """An input carries the final value of each column that its view shows. Any other may still change."""
+    """In the rows of an input, each column that its view shows is final. Any other value may still change."""
 
     def __init__(self, views: Collection[SharedView], catalog: Catalog) -> None:
         self._shown_cells = {view: list_shown_cells(view.plan) for view in views}
         self._hiding_cells = {view: frozenset(list_hiding_cells(view.plan, catalog)) for view in views}
+        self._multirow_tables = {view: _find_multirow_tables(view.plan) for view in views}
         self._written_tables: dict[SharedView, set[str]] = {view: set() for view in views}
         self._writers: dict[Cell, set[SharedView]] = {}
         for view in views if len(views) > 1 else ():
@@ -28,13 +33,36 @@ class PartialInputAnalysis:
                 self._writers.setdefault(cell, set()).add(view)
                 self._written_tables[view].add(cell[0])
         self._get_writers = lru_cache(_WRITER_CACHE_SIZE)(self._find_writers)
+        self._get_other_row_writers = lru_cache(_WRITER_CACHE_SIZE)(self._find_other_row_writers)
         self._catalog = catalog
         self._get_claimed_cells = cache(partial(_list_claimed_cells, catalog=catalog))
 
     def find_hiding_groups(self, source: SharedView, target: SharedView) -> frozenset[str]:
         """Return the groups whose input `target` may need after a change that arrives through `source`."""
         writers, siblings = self._get_writers(source, target, frozenset())
+        writers |= self._get_other_row_writers(source, target, True)
         return frozenset(each.group for each in writers | siblings)
+
+    def _find_other_row_writers(
+        self, source: SharedView, target: SharedView, includes_outputs: bool
+    ) -> frozenset[SharedView]:
+        """Return the views, `source` included, that can hide a row of `target` by writing another base row.
+
+        With `includes_outputs`, also those that can change a column that `target` shows of such a row.
+        """
+        if not self._may_change(source, target):
+            return frozenset()
+        cells = self._hiding_cells[target].union(target.plan.output_columns if includes_outputs else ())
+        return frozenset(
+            writer
+            for cell in cells
+            if cell[0] in self._multirow_tables[target]
+            for writer in self._writers.get(cell, ())
+            if writer is not target
+        )
+
+    def _may_change(self, source: SharedView, target: SharedView) -> bool:
+        return source is not target and not target.base_tables.isdisjoint(self._written_tables[source])
 
     def _find_writers(
         self, source: SharedView, target: SharedView, updated_cells: frozenset[Cell] | None
@@ -44,7 +72,7 @@ class PartialInputAnalysis:
         Unless `updated_cells` is None, also those that can change any other column that `target` shows.
         A receiver could filter on it.
         """
-        if source is target or target.base_tables.isdisjoint(self._written_tables[source]):
+        if not self._may_change(source, target):
             return frozenset(), frozenset()
         writers, siblings = set(), set()
         is_settled = self._are_siblings(source, target)  # Another sibling could only contradict it.
@@ -73,40 +101,41 @@ class PartialInputAnalysis:
         )
 
     def find_awaited_groups(
-        self, sources: Sequence[SharedView], changes: ViewChanges
+        self, requests: Sequence[Request], changes: ViewChanges
     ) -> dict[str, tuple[str, ...]] | None:
-        """Return `Accepted.awaited_groups` for a step that has input for `sources` and makes `changes`."""
-        source_groups = {each.group for each in sources}
+        """Return `Accepted.awaited_groups` for a step that has the input `requests` and makes `changes`."""
+        source_groups = {source.group for source, _ in requests}
         return _collect_groups(
             (target, writer)
-            for target, writer in self._iterate_missing_inputs(sources, changes, None)
+            for target, writer in self._iterate_missing_inputs(requests, changes, None)
             if writer.group not in source_groups
         )
 
     def find_completing_groups(
-        self, sources: Sequence[SharedView], changes: ViewChanges, operations: Sequence[Operation]
+        self, requests: Sequence[Request], changes: ViewChanges, operations: Sequence[Operation]
     ) -> dict[str, tuple[str, ...]] | None:
         """Like `find_awaited_groups`, for `Accepted.completing_groups`."""
-        if not any(self._iterate_missing_inputs(sources, changes, frozenset())):
+        if not any(self._iterate_missing_inputs(requests, changes, frozenset())):
             return None
         updated_cells = _find_updated_cells(operations, self._catalog)
-        return _collect_groups(self._iterate_missing_inputs(sources, changes, updated_cells))
+        return _collect_groups(self._iterate_missing_inputs(requests, changes, updated_cells))
 
     def _iterate_missing_inputs(
-        self, sources: Sequence[SharedView], changes: ViewChanges, updated_cells: frozenset[Cell] | None
+        self, requests: Sequence[Request], changes: ViewChanges, updated_cells: frozenset[Cell] | None
     ) -> Iterator[tuple[SharedView, SharedView]]:
-        """Yield each view of `changes` with each of its `_find_writers` that may have more input for it."""
+        """Yield each view of `changes` with each of its writers that may have more input for it."""
         for target in changes if self._writers else ():
-            for source in sources:
+            for source, _ in requests:
                 writers, siblings = self._get_writers(source, target, updated_cells)
+                other_row_writers = self._get_other_row_writers(source, target, updated_cells is not None)
                 for view in changes if siblings else ():
-                    if view in siblings and self._shows_unsettled_row(view, sources, changes):
+                    if view in siblings and self._shows_unsettled_row(view, requests, changes):
                         writers |= {view}
-                if writers and any(change[3] for change in changes[target]):
+                if (writers or other_row_writers) and any(change[3] for change in changes[target]):
                     yield from (
                         (target, writer)
-                        for writer in writers
-                        if not (writer in sources and _has_all_rows(writer, target, changes))
+                        for writer in writers | other_row_writers
+                        if writer in other_row_writers or not _has_all_rows(requests, writer, target, changes)
                     )
 
     def find_all_hiding_groups(self, changes: ViewChanges) -> dict[str, tuple[str, ...]]:
@@ -120,19 +149,32 @@ class PartialInputAnalysis:
         return {group: tuple(sorted(writers - {group})) for group, writers in groups.items()}
 
     def _shows_unsettled_row(
-        self, view: SharedView, sources: Sequence[SharedView], changes: ViewChanges
+        self, view: SharedView, requests: Sequence[Request], changes: ViewChanges
     ) -> bool:
         """Return whether `view` already showed a changed row whose hiding columns no input carries."""
-        inputs = (changes.get(each, ()) for each in sources if self._are_siblings(each, view))
-        settled_keys = {change[1] for each in inputs for change in each}
+        settled_keys = _collect_keys(each for each in requests if self._are_siblings(each[0], view))
         return any(before and key not in settled_keys for _, key, before, _ in changes[view])
 
 
-def _has_all_rows(source: SharedView, target: SharedView, changes: ViewChanges) -> bool:
-    """Return whether the input of `source` has each row that `changes` insert or update in `target`."""
+def _find_multirow_tables(plan: ViewPlan) -> frozenset[str]:
+    """Return the tables of which several rows can decide one view row, as in a self-join or an aggregate."""
+    counters = [Counter(each.table for each in branch.join) for branch in plan.branches]
+    counters.append(Counter(each.table for each in plan.dependencies))
+    repeated = frozenset(table for counts in counters for table, count in counts.items() if count > 1)
+    return repeated.union(each.table for each in plan.dependencies if not each.identifying_columns)
+
+
+def _collect_keys(requests: Iterable[Request]) -> set[Row]:
+    return {change[1] for _, changes in requests for change in changes}
+
+
+def _has_all_rows(
+    requests: Sequence[Request], source: SharedView, target: SharedView, changes: ViewChanges
+) -> bool:
+    """Return whether the `requests` of `source` have each row that `changes` insert or update in `target`."""
     if source.plan.identifying_columns != target.plan.identifying_columns:
         return False
-    keys = {change[1] for change in changes.get(source, ())}
+    keys = _collect_keys(each for each in requests if each[0] is source)
     return all(key in keys for _, key, _, after in changes[target] if after)
 
 

@@ -8,6 +8,7 @@ from dejima.changes import Row, RowChange, RowUpdate
 from dejima.config.model import Share
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import MISPREDICTED
+from dejima.database.partial_inputs import PartialInputAnalysis
 from dejima.database.refusals import StepError
 from dejima.database.shares import SharedView, get_sql_name
 from dejima.rules.prediction.disclosure import DisclosureCheck
@@ -97,6 +98,7 @@ class Predictor:
         self._catalog = executor.backend.catalog
         self._views_by_sql_name = views
         self._views = {(view.group, view.table): view for view in views.values()}
+        self.partial_inputs = PartialInputAnalysis(views.values(), self._catalog)
         self._delegating_views: dict[str, list[SharedView]] = {}
         for share in shares:
             if share.delegate:
@@ -177,6 +179,8 @@ class Predictor:
         """Return the key and the update of a row of `target`, and whether `target` may hide that row."""
         if isinstance(source, tuple):
             view, text = source
+            if self.partial_inputs.find_hiding_groups(view, target):
+                raise UndefinedResultError  # Only an attempt can withhold the row until that input arrives.
             key = [("parameter", name) for name in view.shared_table.key]
             table, update = self._translate_putback(view, key, self._get_program(view, text).update)
         else:

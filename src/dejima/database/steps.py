@@ -30,7 +30,6 @@ from dejima.database.key_updates import (
     list_rule_changes,
     plan_key_updates,
 )
-from dejima.database.partial_inputs import PartialInputAnalysis
 from dejima.database.prediction import Predictor
 from dejima.database.projections import ViewChanges, add_group_changes
 from dejima.database.putbacks import check_net_changes, run_putbacks, write_shared_table
@@ -66,7 +65,7 @@ class StepRunner:
         self._evaluate_update = predictor.evaluate_update
         self._backend = executor.backend
         self.maintainer = ViewMaintainer(views.values(), executor, settings.max_transaction_bytes)
-        self.partial_inputs = PartialInputAnalysis(views.values(), executor.backend.catalog)
+        self.partial_inputs = predictor.partial_inputs
         self._side_effects = SideEffectAnalysis(peer, executor.backend.catalog, self.maintainer)
         self.totals = tuple(self.maintainer.totals.values())
         self._max_changed_rows = settings.max_changed_rows
@@ -188,10 +187,9 @@ class StepRunner:
                 result.awaited_groups = self.partial_inputs.find_all_hiding_groups(changes)
                 result.has_masks = any(may_mask_values(view.plan) for view in changes)
             else:
-                sources = [each[0] for each in requests]
-                result.awaited_groups = self.partial_inputs.find_awaited_groups(sources, changes)
+                result.awaited_groups = self.partial_inputs.find_awaited_groups(requests, changes)
                 result.completing_groups = self.partial_inputs.find_completing_groups(
-                    sources, changes, operations
+                    requests, changes, operations
                 )
         if markers:
             check_key_updates(requests, markers, changes, self.views.values())

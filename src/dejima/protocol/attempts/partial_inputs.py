@@ -10,6 +10,7 @@ from dejima.database.interface import Accepted
 from dejima.protocol.attempts.cascade import Results
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.membership.roster import Roster, compute_distances
+from dejima.protocol.messages import Header
 
 
 class PartialInputFilter:
@@ -17,7 +18,7 @@ class PartialInputFilter:
         self._roster = roster
         self._alliance = roster.alliance
         self._distances: dict[str, dict[str, int]] = {}
-        """By coordinator, the peers that its changes can reach without passing this one."""
+        """By coordinator or origin, the peers that its changes can reach without passing this one."""
 
     def remove_withheld(
         self, participation: ParticipantState, results: Results
@@ -28,9 +29,7 @@ class PartialInputFilter:
             if type(result) is Accepted and result.awaited_groups:
                 changes = result.changes.copy()
                 for group, awaited_groups in result.awaited_groups.items():
-                    if senders := self._list_possible_senders(
-                        participation.header.coordinator, awaited_groups
-                    ):
+                    if senders := self._list_possible_senders(participation.header, index, awaited_groups):
                         awaited_peers.update(senders)
                         changes.pop(group, None)
                 released = released | {index: structs.replace(result, changes=changes)}
@@ -53,7 +52,7 @@ class PartialInputFilter:
                 ):
                     if group in result.changes and not self._roster.alliance.groups.keys().isdisjoint(inputs):
                         completing_peers.update(
-                            self._list_possible_senders(participation.header.coordinator, inputs)
+                            self._list_possible_senders(participation.header, index, inputs)
                         )
                         changes.pop(group, None)
                 released = released | {index: structs.replace(result, changes=changes)}
@@ -87,18 +86,22 @@ class PartialInputFilter:
                 changes[group] = result.changes.get(group, [])
         return {0: structs.replace(result, changes=changes)}
 
-    def _list_possible_senders(self, coordinator: str, group_names: tuple[str, ...]) -> list[str]:
+    def _list_possible_senders(self, header: Header, index: int, group_names: tuple[str, ...]) -> list[str]:
+        """If step `index` is delegated, its changes start at its origin as well as at the coordinator."""
         alliance, name = self._roster.alliance, self._roster.name
         if alliance is not self._alliance:
             self._alliance, self._distances = alliance, {}
-        if coordinator not in self._distances:
-            groups = [Group(tuple(set(group.members) - {name}), {}) for group in alliance.groups.values()]
-            self._distances[coordinator] = compute_distances(groups, coordinator)
+        ticket = header.batch and header.batch.tickets.get(index)
+        starts = (header.coordinator, *(ticket[1] if ticket else ()))
+        for start in starts:
+            if start not in self._distances:
+                groups = [Group(tuple(set(group.members) - {name}), {}) for group in alliance.groups.values()]
+                self._distances[start] = compute_distances(groups, start)
         return [
             member
             for group in alliance.groups.keys() & group_names
             for member in alliance.groups[group].members
-            if member != name and member in self._distances[coordinator]
+            if member != name and any(member in self._distances[start] for start in starts)
         ]
 
 

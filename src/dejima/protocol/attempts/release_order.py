@@ -2,11 +2,21 @@
 
 import math
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from enum import IntEnum
 
 from dejima.config.model import Alliance, Group
 from dejima.protocol.membership.roster import compute_distances
 from dejima.protocol.messages import Header, Vote
+
+
+class _Risk(IntEnum):
+    """How the unsent changes of the other waiting peers can become a peer's input."""
+
+    NONE = 0
+    INDIRECT = 1
+    """Only through the coordinator or a waiting peer."""
+    DIRECT = 2
 
 
 @dataclass(eq=False)
@@ -14,49 +24,83 @@ class ReleaseOrder:
     _alliance: Alliance
     _header: Header
     _votes: Mapping[str, Vote]
+    _reachable_peers: dict[str, set[str]] = field(default_factory=dict, init=False)
 
     def select_deferring_peers(self, deferring: list[str]) -> list[str]:
         """Return those of `deferring` that are least likely to get input from another of them."""
+        risks = {peer: self._compute_risk(peer, deferring) for peer in deferring}
+        lowest_risk = min(risks.values())
         ranks = {
             peer: (self._compute_distance(peer, deferring), self._list_senders(peer) <= self._votes.keys())
             for peer in deferring
+            if risks[peer] is lowest_risk
         }
         distance, have_senders_voted = best_rank = max(ranks.values())
-        peers = [peer for peer in deferring if ranks[peer] == best_rank]
-        if distance and have_senders_voted:
-            return peers
-        return [min(peers, key=lambda peer: self._has_pending_input(peer, deferring))]
+        peers = [peer for peer in ranks if ranks[peer] == best_rank]
+        return peers if (distance or lowest_risk is _Risk.NONE) and have_senders_voted else peers[:1]
 
     def list_upstream_peers(self, waiting: list[str], deferring: list[str]) -> list[str]:
-        """Return the other `waiting` peers that can reach one of `deferring`, and that none can reach."""
+        """Return the other `waiting` peers that should send before those of `deferring`."""
+        if len(waiting) == len(deferring):
+            return []
+        risks = {peer: self._compute_risk(peer, waiting) for peer in waiting}
+        lowest_risk = min(risks.values())
+
+        def has_input_for_deferring(peer: str) -> bool:
+            return any(self._compute_risk(each, [peer]) > lowest_risk for each in deferring)
+
         return [
             peer
             for peer in waiting
             if peer not in deferring
-            and self._compute_distance(peer, waiting) == math.inf
-            and any(self._compute_distance(each, [peer]) < math.inf for each in deferring)
+            and (
+                (risks[peer] is lowest_risk and has_input_for_deferring(peer))
+                or self._is_upstream(peer, waiting, deferring)
+            )
         ]
+
+    def _is_upstream(self, peer: str, waiting: list[str], deferring: list[str]) -> bool:
+        """Return whether `peer` can reach one of `deferring`, and none of `waiting` can reach it."""
+        return self._compute_distance(peer, waiting) == math.inf and any(
+            self._compute_distance(each, [peer]) < math.inf for each in deferring
+        )
 
     def select_waiting_peer(self, waiting: list[str]) -> str:
         """Return the one of `waiting` that should stop withholding changes first."""
         hints = self._header.hints
 
-        def rank_peer(peer: str) -> tuple[int, float, bool]:
+        def rank_peer(peer: str) -> tuple[int, _Risk, float]:
             # A repeated hint shows that an earlier attempt released its peer too soon.
             repetition_count = max((hints.count(hint) for hint in hints if hint[0] == peer), default=0)
             if repetition_count > 1 and self._votes[peer].awaited_peers:
-                return 0, -math.inf, False  # It keeps its hints, and an earlier attempt released the rest.
-            return (
-                repetition_count,
-                -self._compute_distance(peer, waiting),
-                self._has_pending_input(peer, waiting),
-            )
+                # It keeps its hints, and an earlier attempt released the rest.
+                return 0, _Risk.NONE, -math.inf
+            return repetition_count, self._compute_risk(peer, waiting), -self._compute_distance(peer, waiting)
 
         return min(waiting, key=rank_peer)
 
     def _list_senders(self, peer: str) -> set[str]:
         vote = self._votes[peer]
         return {*vote.awaited_peers, *(vote.completing_peers or ())}
+
+    def _compute_risk(self, peer: str, others: Collection[str]) -> _Risk:
+        senders = self._list_senders(peer)
+        if not any(
+            (other in senders and peer in self._votes[other].pending_receivers)
+            or not senders.isdisjoint(self._find_reachable_peers(other))
+            for other in others
+            if other != peer
+        ):
+            return _Risk.NONE
+        return _Risk.DIRECT if self._has_pending_input(peer, others) else _Risk.INDIRECT
+
+    def _find_reachable_peers(self, peer: str) -> set[str]:
+        """Return the peers that the unsent changes of `peer` can reach without returning to it."""
+        if peer not in self._reachable_peers:
+            groups = [Group(tuple(set(each.members) - {peer}), {}) for each in self._alliance.groups.values()]
+            groups.append(Group((peer, *self._votes[peer].pending_receivers), {}))
+            self._reachable_peers[peer] = compute_distances(groups, peer).keys() - {peer}
+        return self._reachable_peers[peer]
 
     def _compute_distance(self, peer: str, others: Collection[str]) -> float:
         """Return the fewest hops from one of `others` to a neighbor whose input `peer` awaits.
