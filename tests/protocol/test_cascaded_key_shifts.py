@@ -1,0 +1,58 @@
+"""A key shift commits if it cascades into shared rows."""
+
+import pytest
+
+from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Share, SharedTable
+from dejima.simulation.database import ReusableDatabase
+from dejima.transactions import Status
+from tests.protocol.scenarios import Scenario, SqlAction
+
+SCHEMA = """CREATE TABLE ride (id BIGINT PRIMARY KEY, n BIGINT REFERENCES ride ON UPDATE CASCADE,
+    x INTEGER, secret INTEGER);
+CREATE TABLE leg (id BIGINT NOT NULL REFERENCES ride ON UPDATE CASCADE ON DELETE {on_delete},
+    n BIGINT NOT NULL, x INTEGER, secret INTEGER, PRIMARY KEY (id, n));
+INSERT INTO ride VALUES (1, NULL, 1, 1), (2, NULL, 2, 2), (3, NULL, 3, 3);
+INSERT INTO leg SELECT ride.id, other.id, ride.id, 10 * ride.id + other.id FROM ride, ride AS other
+    WHERE ride.id + other.id <> 5;"""
+KEYS = {"ride": ("id",), "leg": ("id", "n")}
+COLUMNS = dict.fromkeys(("id", "n", "x"), ColumnType.INTEGER)
+SHIFT = "UPDATE ride SET id = -id; UPDATE ride SET id = {} - id"
+DELETION = "DELETE FROM leg WHERE id = 1; DELETE FROM ride WHERE id = 1"
+
+
+def assert_peers_agree(sql, schema, tables=tuple(KEYS), amends=()):
+    """Commit `sql` at a, and compare all columns with those at b."""
+    names = {f"group{index}": table for index, table in enumerate(tables)}
+    groups = {name: Group(("a", "b"), {"entry": SharedTable(KEYS[names[name]], COLUMNS)}) for name in names}
+    alliance = Alliance("test", dict.fromkeys("ab", "main"), {"main": ("w1", "w2", "w3")}, groups)
+    databases = {}
+    for peer, columns in ("a", ()), ("b", amends):
+        shares = (
+            Share(name, "entry", f"SELECT id, n, x FROM {names[name]}", amends=columns) for name in names
+        )
+        databases[peer] = ReusableDatabase(alliance, PeerConfig(peer, "peer.toml", tuple(shares), schema))
+    scenario = Scenario(alliance, databases, "SELECT 1", 0, write_trace=None)
+
+    transaction = scenario.submit_transaction("a", *map(SqlAction, sql.split(";")))
+
+    assert scenario.wait_for_status(transaction) is Status.COMMITTED
+    scenario.heal_and_check()
+    for query in (f"SELECT * FROM {table} ORDER BY id, n" for table in tables):
+        assert scenario.select_rows("b", query) == scenario.select_rows("a", query)
+
+
+@pytest.mark.xfail(reason="The child's rows are moved twice, or before their parents")
+@pytest.mark.parametrize("amends", [(), ("x",)])
+@pytest.mark.parametrize("tables", [("ride", "leg"), ("leg", "ride")])
+@pytest.mark.parametrize("on_delete", ["CASCADE", "RESTRICT"])
+@pytest.mark.parametrize(
+    "sql",
+    [SHIFT.format(1), f"{DELETION}; {SHIFT.format(-1)}", f"{DELETION}; UPDATE ride SET id = 1 WHERE id = 2"],
+)
+def test_parent_and_child_keep_their_private_data(sql, on_delete, tables, amends):
+    assert_peers_agree(sql, SCHEMA.format(on_delete=on_delete), tables, amends)
+
+
+@pytest.mark.xfail(strict=True, reason="A later move cascades into the reference that an earlier one has set")
+def test_key_shift_of_rows_that_reference_each_other_commits():
+    assert_peers_agree(SHIFT.format(1), SCHEMA.format(on_delete="CASCADE") + "UPDATE ride SET n = 1;")
