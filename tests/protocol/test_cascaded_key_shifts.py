@@ -41,7 +41,6 @@ def assert_peers_agree(sql, schema, tables=tuple(KEYS), amends=()):
         assert scenario.select_rows("b", query) == scenario.select_rows("a", query)
 
 
-@pytest.mark.xfail(reason="The child's rows are moved twice, or before their parents")
 @pytest.mark.parametrize("amends", [(), ("x",)])
 @pytest.mark.parametrize("tables", [("ride", "leg"), ("leg", "ride")])
 @pytest.mark.parametrize("on_delete", ["CASCADE", "RESTRICT"])

@@ -73,6 +73,11 @@ def plan_key_updates(
         and has_key_shift(changes, markers[view])
         and not _has_cycle(view, markers)
     ]
+    child_views = [
+        view
+        for view, changes in requests
+        if has_key_shift(changes, markers.get(view, ())) and is_moved_by_cascade(view, markers)
+    ]
     for (view, changes), (_, row_changes) in pairs:
         remaining = row_changes
         if view not in markers and any(_has_other_key(view, other) for other in shifting_views):
@@ -86,6 +91,8 @@ def plan_key_updates(
                 remaining = [each for each in remaining if _get_keys(view, each) not in key_pairs]
             elif has_key_shift(changes, markers.get(view, ())):
                 remaining = []
+        if view in child_views:
+            remaining = [each for each in remaining if not each[3] and row_changes is not changes]
         if row_changes is not changes:
             planned.append((view, {_get_keys(view, each) for each in remaining}))
         elif view in markers or _has_cycle(view, markers):
@@ -98,7 +105,24 @@ def plan_key_updates(
     later_requests = [
         request for (request, whole), first in zip(pairs, first_requests, strict=True) if first != whole
     ]
+    first_requests.sort(
+        key=lambda request: request[0] not in child_views
+    )  # Their deletions use the old keys.
     return [request for request in first_requests if request[1]], later_requests
+
+
+def is_moved_by_cascade(view: SharedView, markers: Markers) -> bool:
+    """Return whether the key updates of its parents in `markers` account for all those of `view`."""
+    parents = (other for other in markers if not view.key_parent_tables.isdisjoint(other.plan.row_tables))
+    parent_pairs = {pair for other in parents for pair in _collect_value_pairs(markers[other])}
+    own_pairs = _collect_value_pairs(markers[view]) if parent_pairs else set()
+    return bool(own_pairs) and own_pairs <= parent_pairs
+
+
+def _collect_value_pairs(markers: list[RowChange]) -> set[tuple[object, object]]:
+    """Return the old and the new value of each key column that one of `markers` changes."""
+    pairs = (pair for keys in map_marked_keys(markers).items() for pair in zip(*keys, strict=True))
+    return {(old, new) for old, new in pairs if old != new}
 
 
 def _moves_departed_row(requests: list[Request], markers: Markers) -> bool:

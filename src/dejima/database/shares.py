@@ -72,6 +72,16 @@ class SharedView:
         return sorted(set(list_hiding_cells(self.plan, self._catalog)))
 
     @cached_property
+    def key_parent_tables(self) -> set[str]:
+        """The other tables whose key updates cascade into the key of this view."""
+        return {
+            foreign_key.parent_table
+            for table, column in self.plan.identifying_columns
+            for foreign_key in self._catalog.tables[table].foreign_keys
+            if foreign_key.on_update == "CASCADE" and column in foreign_key.columns
+        } - self.plan.row_tables
+
+    @cached_property
     def volatile_columns(self) -> dict[int, Volatility]:
         """By index, the columns in which a second run of a putback may store another value."""
         statements = [each.sql for each in (self.putback.on_insert or ()) + (self.putback.on_update or ())]

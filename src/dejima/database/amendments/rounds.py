@@ -33,6 +33,7 @@ from dejima.database.key_updates import (
     combine_key_updates,
     find_rotating_view,
     has_key_shift,
+    is_moved_by_cascade,
 )
 from dejima.database.projections import ViewChanges
 from dejima.database.putbacks import build_before_image_error, build_mismatch_error, run_putbacks
@@ -180,6 +181,7 @@ class RoundRunner:
         return max(
             views,
             key=lambda view: (
+                not is_moved_by_cascade(view, markers),
                 view.putback.updates_keys,
                 len(set(markers[view])),
                 bool(view.putback.amended_columns),
@@ -187,6 +189,24 @@ class RoundRunner:
             ),
             default=None,
         )
+
+    def _list_child_deletions(
+        self, parent: SharedView, writes: list[Write], markers: Markers
+    ) -> list[Request]:
+        """Return the deletions among `writes` that precede the cascades of the key shift of `parent`."""
+        requests: list[Request] = []
+        for view in markers:
+            if view.key_parent_tables & parent.plan.row_tables and is_moved_by_cascade(view, markers):
+                new_keys = map_marked_keys(markers[view])
+                targets = set(new_keys.values())
+                deletions: dict[Row, RowChange] = {
+                    row.key: (view.table, row.key, row.current, None)
+                    for row, version, indexes in writes
+                    if row.view is view and row.current and row.key not in new_keys
+                    if row.key in targets or not self._build_target(row, row.current, version, indexes)
+                }
+                requests.append((view, list(deletions.values())))
+        return requests
 
     def _apply_writes(self, writes: list[Write], author: str | None) -> None:
         """A row that arrives through several views waits for the first putback that may amend it."""
@@ -219,7 +239,10 @@ class RoundRunner:
             ]
             if requests:
                 earlier = self._backend.operations[self._start :]
-                run_putbacks(combine_key_updates(requests, markers), self._executor, earlier)
+                deletions = (
+                    self._list_child_deletions(shifting_view, writes, markers) if shifting_view else []
+                )
+                run_putbacks(deletions + combine_key_updates(requests, markers), self._executor, earlier)
                 self._backend.run_deferred_triggers()
                 self._follow_writes(author)
             for row, target in _interleave_events(targets):
