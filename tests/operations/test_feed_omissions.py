@@ -1,7 +1,6 @@
 """A cursor expires if rows of its tables change without events."""
 
 import httpx
-import pytest
 
 from tests.operations.test_migrated_clients import both_databases, run_migration
 from tests.operations.test_newly_managed_tables import execute_directly, reconfigure
@@ -30,7 +29,6 @@ def list_expired_selections(cluster, cursor, table):
     return list(filter(is_expired, [table, "item", ""]))
 
 
-@pytest.mark.xfail(strict=True)
 @both_databases
 def test_cursor_expires_after_an_unmanaged_period(start_alliance):
     alliance = create_note_alliance("ab")
@@ -42,7 +40,6 @@ def test_cursor_expires_after_an_unmanaged_period(start_alliance):
     assert list_expired_selections(cluster, cursor, "note") == ["note", ""]
 
 
-@pytest.mark.xfail(strict=True)
 @both_databases
 def test_cursor_expires_after_a_table_is_recreated(start_alliance):
     cluster = start_alliance(create_note_alliance("ab"))
@@ -58,7 +55,6 @@ def test_cursor_expires_after_a_table_is_recreated(start_alliance):
     assert list_expired_selections(cluster, cursors[2], "post") == []
 
 
-@pytest.mark.xfail(strict=True)
 def test_cursor_expires_if_a_direct_partition_change_has_rows(start_alliance):
     alliance = create_note_alliance("ab", database="postgresql", managed_tables=["trip"])
     alliance.schemas["a"] += SCHEMA

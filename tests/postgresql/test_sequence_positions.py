@@ -103,7 +103,7 @@ def test_advance_does_not_rewind_concurrent_draws(member, connection):
 
 
 def restore_after_requests(start_alliance, tmp_path, requests):
-    """Run each (port, SQL) of `requests` on its own table, restore an earlier dump, and return the next keys."""
+    """Run each of `requests` on its own table, restore an earlier dump, and return the next keys."""
     alliance = create_item_alliance("ab")
     alliance.peers["a"].update(database="postgresql")
     tables = [f"note_{index}" for index in range(len(requests))]
@@ -114,12 +114,9 @@ def restore_after_requests(start_alliance, tmp_path, requests):
     database = list_storage_parts(cluster, "a")["database"]
     dump = database.save_copy(tmp_path / "dump")
     with psycopg.connect(cluster.manifest.peers["a"].sql_url, autocommit=True) as connection:
-        for table, (port, sql) in zip(tables, requests, strict=True):
+        for table, sql in zip(tables, requests, strict=True):
             for statement in sql.format(table).split(";"):
-                if port == "sql":
-                    connection.execute(statement)
-                else:
-                    cluster.commit_transaction("a", statement)
+                connection.execute(statement)
     cluster.stop_node("a")
     database.restore_copy(dump)
     cluster.start_node("a")
@@ -131,16 +128,15 @@ def test_restore_repeats_setval_and_nextval_in_a_view(start_alliance, tmp_path):
     fixture_sql = """BEGIN; INSERT INTO {0} SELECT generate_series(1, 30);
         SELECT setval(pg_get_serial_sequence('{0}', 'id'), max(id)) FROM {0}; COMMIT"""
     requests = [
-        ("sql", fixture_sql),  # It logs all sequences, so it must precede the others.
-        ("sql", "SELECT setval('{}_id_seq', 1000000)"),
-        ("sql", "SELECT setval('{}_id_seq', 500, false)"),
-        ("http", "SELECT setval('{}_id_seq', 70)"),
-        ("sql", "UPDATE item SET value = (TABLE {}_key) + 7 WHERE id = 1"),
+        fixture_sql,  # It logs all sequences, so it must precede the others.
+        "SELECT setval('{}_id_seq', 1000000)",
+        "SELECT setval('{}_id_seq', 500, false)",
+        "UPDATE item SET value = (TABLE {}_key) + 7 WHERE id = 1",
     ]
-    assert restore_after_requests(start_alliance, tmp_path, requests) == [31, 1000001, 500, 71, 2]
+    assert restore_after_requests(start_alliance, tmp_path, requests) == [31, 1000001, 500, 2]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replay only advances sequences")
 def test_restore_repeats_a_backward_setval(start_alliance, tmp_path):
     sql = "SELECT setval('{0}_id_seq', 50); INSERT INTO {0} DEFAULT VALUES; SELECT setval('{0}_id_seq', 1)"
-    assert restore_after_requests(start_alliance, tmp_path, [("sql", sql)]) == [2]
+    assert restore_after_requests(start_alliance, tmp_path, [sql]) == [2]

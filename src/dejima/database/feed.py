@@ -78,6 +78,8 @@ def encode_batch(commits: Sequence[Commit]) -> tuple[bytes, int]:
 
 
 def _create_entry(commit: Commit) -> tuple[Any, ...]:
+    if commit.omitted_tables:
+        return {}, commit.get_wall_timestamp(), None, commit.omitted_tables
     if commit.migration:
         events = [each for each in commit.operations if each[1] or each[2]]
         omitted_tables = [name for name, old, new in commit.operations if not (old or new)]
@@ -119,12 +121,26 @@ def _iterate_encoded_operations(commit: Commit) -> Iterator[tuple[str, list[Raw]
 def add_feed_schema(encoded_schemas: bytes, position: int, tables: Iterable[Table]) -> bytes:
     """Return `encoded_schemas` with the `tables` that the commits before a migration at `position` have."""
     schemas = list_schemas(encoded_schemas, tables, position)
-    if len(schemas) > 1 and schemas[-2][1] and schemas[-2][1].items() <= schemas[-1][1].items():
+    if (
+        len(schemas) > 1
+        and schemas[-2][1]
+        and schemas[-2][1].items() <= schemas[-1][1].items()
+        and not _list_recreated_tables(schemas, len(schemas) - 2)
+    ):
         del schemas[-2]  # The later schema only has more tables, so it describes the same commits.
     while len(encoded := msgpack.encode(schemas)) > _MAX_SCHEMAS_BYTES and len(schemas) > _MIN_SCHEMA_COUNT:
         del schemas[0]
         schemas[0][1] = None  # Earlier cursors expire.
     return encoded
+
+
+def _list_recreated_tables(schemas: list[Any], index: int) -> set[str]:
+    """Return the tables that the migration at the end of `schemas[index]` adds under a former table's name.
+
+    The feed has no deletions for the rows of the former table.
+    """
+    added_tables = set(schemas[index + 1][1]).difference(schemas[index][1])
+    return {name for name in added_tables if any(name in (tables or ()) for _, tables in schemas[:index])}
 
 
 def decode_batches(
@@ -138,6 +154,7 @@ def decode_batches(
         message = f"table={min(unknown)!r} is not a managed base table"
         raise StepError("unknown_table", message, status=Status.INVALID)
     byte_count, first_position = 0, position
+    migration_indexes = {end: index for index, (end, names) in enumerate(schemas) if names is not None}
     for last_position, encoded in batches:
         columns = next(names for end, names in schemas if last_position < end)
         commits = _decode_entries(encoded)
@@ -148,12 +165,16 @@ def decode_batches(
         if tables:
             columns = {name: columns[name] for name in tables if name in columns}
         for entry in commits[skipped_count:]:
-            omitted_tables = entry.omitted_tables if isinstance(entry, _Entry) else ()
+            omitted_tables = set(entry.omitted_tables if isinstance(entry, _Entry) else ())
+            if position + 1 in migration_indexes:
+                omitted_tables |= _list_recreated_tables(schemas, migration_indexes[position + 1])
             if names := sorted(name for name in omitted_tables if name in tables or not tables):
                 if position > first_position:
                     return
-                message = f"the commit at position={position + 1} changes too much of {', '.join(names)}"
-                raise StepError("cursor_expired", f"{message} for the feed", status=Status.INVALID)
+                message = f"the commit at position={position + 1} replaces or changes too much of"
+                raise StepError(
+                    "cursor_expired", f"{message} {', '.join(names)} for the feed", status=Status.INVALID
+                )
             position += 1
             commit = _decode_entry(position, entry)
             transactions: dict[str, Any] = commit.transactions

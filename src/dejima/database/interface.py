@@ -185,6 +185,8 @@ class Commit(Struct, array_like=True, omit_defaults=True, gc=False):
     """How far `timestamp` is ahead of the wall clock of the commit's coordinator."""
     is_prepared: bool = False
     """Its session ran PREPARE TRANSACTION for rows of unmanaged tables, which `operations` lacks."""
+    omitted_tables: tuple[str, ...] = ()
+    """The tables whose rows `table_image` may change. Their earlier feed cursors expire."""
 
     def get_wall_timestamp(self) -> int:
         """Return the commit time that clients see, in microseconds since 1970, or 0 until decided."""

@@ -235,8 +235,8 @@ class ManagedDatabase:
         from dejima.database.postgresql import partition_images
 
         try:
-            image = waiting.run_in_thread(
-                partial(partition_images.create_image, self.pin_url(self.url), adapter.schema.tables)
+            return waiting.run_in_thread(
+                partial(partition_images.create_commit, self.pin_url(self.url), adapter.schema.tables)
             )
         except StorageError:
             return None
@@ -245,7 +245,6 @@ class ManagedDatabase:
                 f"another connection attached partitions, and {error}: detach them, and attach fewer rows"
             )
             return None
-        return Commit("", [], [], table_image=image) if image else None
 
     def _create_image_commit(self) -> Commit | None:
         if not (names := self._list_managed_tables() & read_unlogged_tables(self) if self.url else set()):
@@ -258,7 +257,7 @@ class ManagedDatabase:
             cause = f"the tables {sorted(names)} become managed, so their rows must be logged, but {error}"
             fix = "manage fewer tables at a time, or move rows out and insert them through the peer later"
             raise ConfigurationError(self.config.file, "managed_tables", cause, fix) from None
-        return Commit("", [], [], table_image=image)
+        return Commit("", [], [], table_image=image, omitted_tables=tuple(sorted(names)))
 
     def _list_managed_tables(self) -> set[str]:
         return set(self.adapter.get_catalog().management_reasons)

@@ -1,6 +1,7 @@
 """Logs the partitions that other connections have changed, and repeats those changes in a restored backup."""
 
 import re
+import zlib
 from collections.abc import Iterator, Mapping
 from contextlib import closing
 from uuid import uuid4
@@ -9,6 +10,7 @@ import psycopg
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
+from dejima.database.interface import Commit
 from dejima.database.postgresql import partition_layouts as layouts
 from dejima.database.postgresql.connection import Connection, Session
 from dejima.database.postgresql.partition_definitions import (
@@ -61,8 +63,8 @@ class PartitionChanges(Struct, array_like=True):
     additions: list[Addition]
 
 
-def create_image(url: str, tables: Mapping[str, StoredTable]) -> bytes:
-    """Return an encoded `TableImage`, or b"" if the log has every change.
+def create_commit(url: str, tables: Mapping[str, StoredTable]) -> Commit | None:
+    """Return a commit with a `TableImage`, or None if the log has every change.
 
     Raise `StorageError` if a later call may succeed, and `DejimaError` if the rows are too large.
     """
@@ -72,14 +74,15 @@ def create_image(url: str, tables: Mapping[str, StoredTable]) -> bytes:
             logged = layouts.read_logged_layout(session)
             layout = layouts.read_layout(session, logged.list_root_oids())
             if layout.list_versions() == logged.list_versions():
-                return b""
+                return None
             additions = _describe_additions(session, layout, logged)
-            sources = (
-                read_table(session, table, CHUNK_BYTES, f"tableoid = {node.oid} AND {addition.condition}")
+            scans = [
+                (table, f"tableoid = {node.oid} AND {addition.condition}")
                 for table in tables.values()
                 for node, addition in additions.items()
                 if node.root_oid == table.oid and not addition.partitioning_sql
-            )
+            ]
+            sources = (read_table(session, table, CHUNK_BYTES, condition) for table, condition in scans)
             parts, removals = compress_parts(sources), list(_list_removals(session, layout, logged))
             if layouts.read_layout(session, logged.list_root_oids()) != layout:
                 raise StorageError("the partitions changed while they were read")
@@ -87,7 +90,15 @@ def create_image(url: str, tables: Mapping[str, StoredTable]) -> bytes:
             session.execute(layouts.SET_METADATA_SQL, (_LAST_IMAGE_ID, changes.image_id))
     except psycopg.Error as error:
         raise StorageError(f"reading partitions failed with SQLSTATE {error.sqlstate}") from None
-    return msgpack.encode(TableImage([], parts, msgpack.encode(changes)))
+    changed_oids = {node.root_oid for node in logged.subtract_layout(layout)}
+    changed_oids.update(
+        table.oid
+        for (table, _), (_, chunks) in zip(scans, parts, strict=True)
+        if any(map(zlib.decompress, chunks))
+    )
+    image = msgpack.encode(TableImage([], parts, msgpack.encode(changes)))
+    names = tuple(table.name for table in tables.values() if table.oid in changed_oids)
+    return Commit("", [], [], table_image=image, omitted_tables=names)
 
 
 def encode_layout(image: TableImage) -> bytes:
