@@ -38,7 +38,6 @@ def reconnect_writer(member, connection):
     member.database.check_server()
 
 
-@pytest.mark.xfail(strict=True)
 @pytest.mark.parametrize("is_used", [False, True])
 def test_even_sequence_skips_only_even_keys(member, connection, is_used):
     connection.execute("ALTER SEQUENCE cab_id_seq INCREMENT BY 2 RESTART WITH 6")
@@ -49,7 +48,6 @@ def test_even_sequence_skips_only_even_keys(member, connection, is_used):
     assert [generate_key(member) for _ in range(70)] == list(range(10, 150, 2))
 
 
-@pytest.mark.xfail(strict=True)
 def test_reconnection_keeps_a_sequence_that_was_set_back(member, connection):
     member.commit_statements(INSERT.format(50), "DELETE FROM cab")
     connection.execute("SELECT setval('cab_id_seq', 1, false)")
@@ -72,13 +70,11 @@ def test_reconnection_restores_the_values_that_a_crash_can_lose(member, connecti
     assert generate_key(member) == 51
 
 
-@pytest.mark.xfail(strict=True)
 def test_duplicate_key_of_a_private_table_is_refused(member):
     member.commit_statements(INSERT.format(5), "INSERT INTO private_cab VALUES (1)")
     assert member.get_refusal("INSERT INTO private_cab DEFAULT VALUES").code == "unique_violation"
 
 
-@pytest.mark.xfail(strict=False)
 def test_advance_does_not_rewind_concurrent_draws(member, connection):
     keys, is_finished = [1], Event()
 

@@ -10,6 +10,7 @@ The sequence of a shared table's key also skips the keys that other members have
 import re
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager, suppress
+from functools import cache
 from typing import Any
 
 from dejima.database.backend import Operation
@@ -21,6 +22,7 @@ from dejima.database.postgresql.tables import StoredTable
 from dejima.errors import StorageError
 from dejima.sql.text import quote_name, quote_text
 from dejima.sql.tokens import split_words
+from dejima.transactions import Statement
 
 SEQUENCE_TABLE = "pg_catalog.pg_sequence"
 
@@ -42,19 +44,26 @@ WITH RECURSIVE taken(key, is_stored) AS (
         SELECT max(stored.{column})::bigint FROM {table} AS stored
         WHERE stored.{column} > taken.key
             AND stored.{column} <= least(taken.key::numeric + {distance}, {maximum})::bigint
-            AND (stored.{column}::numeric - {start}) % {step} = 0), true
+            AND (stored.{column}::numeric - taken.key) % {step} = 0), true
     FROM taken WHERE key IS NOT NULL)
 SELECT max(key) FILTER (WHERE is_stored), min(key) FROM taken"""
 """Returns the end of the run of keys that begins just ahead of the sequence, and its last value."""
 _NEXT_TAKEN_KEY_SQL = """SELECT min(stored.{column})::bigint FROM {table} AS stored
-WHERE stored.{column} > (SELECT {position}) AND (stored.{column}::numeric - {start}) % {step} = 0"""
+WHERE stored.{column} > (SELECT {position})
+    AND (stored.{column}::numeric - (SELECT {position})) % {step} = 0"""
 """Its snapshot precedes the read of the sequence, so the key is not one that the sequence has generated."""
-_POSITION_SQL = "CASE WHEN is_called THEN last_value ELSE last_value - 1 END FROM {}"
+_POSITION_SQL = "CASE WHEN is_called THEN last_value ELSE last_value - ({step}) END FROM {name}"
 """Unlike `pg_sequence_last_value`, it works for an unused sequence, but needs the SELECT privilege."""
 _DUPLICATE_KEY_PATTERN = re.compile(r'\("?([^()"]+)"?\)=\((-?[0-9]{1,19})\)')
+_RESTART_POSITION_SQL = """SELECT last_value - seqincrement FROM {} AS state
+JOIN pg_sequence ON seqrelid = state.tableoid
+WHERE NOT is_called AND last_value <> seqstart
+    AND last_value::numeric - seqincrement BETWEEN seqmin AND seqmax"""
+_NAMED_INDEXES_SQL = """SELECT relname::text, coalesce(pg_partition_root(indrelid)::oid, indrelid)::bigint
+FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indisunique AND strpos($1, relname::text) > 0"""
 _SEQUENCES_SQL = """
 SELECT format('%s.%I', relnamespace::regnamespace, relname), lower(relname),
-    seqstart, seqincrement, seqmax, seqmin, has_sequence_privilege(seqrelid, 'SELECT'),
+    seqstart, seqincrement, seqmax, seqmin, relpersistence = 'u', has_sequence_privilege(seqrelid, 'SELECT'),
     seqrelid::bigint, seqcycle
 FROM pg_sequence JOIN pg_class ON oid = seqrelid
 WHERE relpersistence <> 't' AND has_schema_privilege(relnamespace, 'USAGE')
@@ -64,16 +73,30 @@ WHERE oid >= 16384 AND pronamespace::regnamespace::text <> '{OWN_SCHEMA}'
 AND coalesce(pg_get_function_sqlbody(oid), prosrc) ~* 'nextval|setval' LIMIT 1"""
 _IS_SEQUENCE_SQL = "seqrelid = coalesce(to_regclass($1)::oid, $3::oid)"
 """The OID finds a sequence that another connection has renamed."""
-_ADVANCE_SQL = f"""SELECT setval(seqrelid, $2) FROM pg_sequence
-WHERE {_IS_SEQUENCE_SQL} AND CASE WHEN {_IS_SEQUENCE_SQL}
-THEN ($2::bigint - coalesce(pg_sequence_last_value(seqrelid), nextval(seqrelid))::numeric) * seqincrement > 0
-END"""
-"""After RESTART, a sequence has no last value, and only `nextval` shows its position."""
+_MAX_DRAW_COUNT = 100_000
+_ADVANCE_SQL = f"""WITH RECURSIVE drawn (oid, step, value) AS (
+    SELECT seqrelid, seqincrement, coalesce(pg_sequence_last_value(seqrelid), nextval(seqrelid))
+    FROM pg_sequence WHERE {_IS_SEQUENCE_SQL}
+    UNION ALL SELECT oid, step, CASE WHEN distance % step = 0 AND distance / step <= {_MAX_DRAW_COUNT}
+        THEN nextval(oid) ELSE setval(oid, $2) END
+    FROM drawn, LATERAL (SELECT $2::bigint - value::numeric) AS remaining (distance)
+    WHERE distance * step > 0)
+SELECT count(*) FROM drawn"""
+"""After RESTART, a sequence has no last value, and only `nextval` shows its position.
+
+It draws the values up to a near one, because `setval` would undo concurrent draws past that value.
+"""
 _ADVANCE_IN_CYCLE_SQL = f"""SELECT setval(seqrelid, $2)
 FROM pg_sequence WHERE {_IS_SEQUENCE_SQL} AND CASE WHEN {_IS_SEQUENCE_SQL} THEN coalesce(
     (pg_sequence_last_value(seqrelid)::numeric - $2::bigint) * sign(seqincrement::numeric)
     NOT BETWEEN 1 AND (seqmax::numeric - seqmin) / 2, true) END"""
 """A value is older only if it precedes the last one by less than half of the cycle, without a wraparound."""
+_LOG_PREFIX, _LOG_SUFFIX = "SELECT ", " AS dejima_logged_sequences"
+
+
+def build_log_statement(names: Iterable[str]) -> Statement:
+    """Return a query whose commit logs the sequences `names`, or all of them if `names` is empty."""
+    return Statement(_LOG_PREFIX + quote_text(" ".join(names)) + _LOG_SUFFIX)
 
 
 class SequenceTracker:
@@ -100,7 +123,10 @@ class SequenceTracker:
         self.logged_names = set(self._unqualified_names)
         """The sequences that something other than an INSERT into their own table may advance."""
         self._value_ranges: dict[str, tuple[int, int]] = {}
-        self._taken_ranges: dict[str, tuple[int, int]] = {}
+        """The values that were recorded since the start of the last apply, and all of `_unlogged_names`."""
+        self._unlogged_names = {row[0] for row in rows if row[6]}
+        self._values_by_position: list[tuple[int, list[tuple[str, int]]]] = []
+        """The values that were recorded before the apply of each position."""
         if not connection.fetch_rows(_CALLERS_SQL):
             self.logged_names.difference_update(*(table.sequences for table in tables.values()))
         self.logged_names.update(self._cycles)  # A long transaction's old value would look like a wraparound.
@@ -124,9 +150,8 @@ class SequenceTracker:
                         "column": quote_name(column.name),
                         "distance": _MAX_SKIPPED_VALUE_COUNT * values.step,
                         "maximum": values.stop - 1,
-                        "start": values.start,
                         "step": values.step,
-                        "position": _POSITION_SQL.format(name)
+                        "position": _POSITION_SQL.format(name=name, step=values.step)
                         if name in self._readable_names
                         else f"pg_sequence_last_value({self._oids[name]})",
                     }
@@ -136,6 +161,7 @@ class SequenceTracker:
     def list_key_sequences(self, sql: str, written_tables: Collection[str]) -> list[str]:
         """Return the sequences of shared keys that `sql` may advance, except those of `written_tables`."""
         names = self._list_drawn_sequences(sql)
+        self.logged_names.update(names)  # `sql` has the definitions of views, which `observe_sql` lacks.
         return [
             name
             for table in self._tables.values()
@@ -164,13 +190,19 @@ class SequenceTracker:
         logged_operations: list[Operation] | None = None if self.logged_names else []
         skipped_keys: list[Any] = []
         for step, result in pairs:
-            if not (isinstance(result, Accepted) and result.operations) or step.is_partial:
+            if not isinstance(result, Accepted) or step.is_partial or step.is_probe:
+                continue
+            if not result.operations:
+                if step.statements and (sql := step.statements[0].sql).endswith(_LOG_SUFFIX):
+                    with use_connection() as connection:
+                        result.operations = self._read_requested_operations(sql, connection)
+                    self.record_values(result.operations)
                 continue
             if logged_operations is None:
                 with use_connection() as connection:
-                    logged_operations = self._read_operations(connection)
+                    logged_operations = self._read_operations(connection, self.logged_names)
             skips = (
-                self._skip_incoming_keys(result.operations[len(result.client_operations) :])
+                self._skip_incoming_keys(result.operations[len(result.client_operations) :], use_connection)
                 if step.incoming and self._tables
                 else []
             )
@@ -224,16 +256,43 @@ class SequenceTracker:
             (name, sql) for name, (column, sql) in self._key_queries.items() if column == match[1]
         ):
             with suppress(StorageError), use_connection() as connection:
+                if self._is_index_of_other_table(name, detail[: match.start()], connection):
+                    continue
                 [(key, last_value)] = connection.fetch_rows(sql, name)
                 if key is not None:
                     self._advance_to_values(connection, [(name, key)])
                 may_be_generated |= last_value is not None and int(match[2]) <= last_value
         return may_be_generated
 
-    def _skip_incoming_keys(self, operations: Iterable[Any]) -> list[Operation]:
+    def _is_index_of_other_table(self, name: str, message: str, connection: Connection) -> bool:
+        """Return whether `message` names a unique index, and none of a table with the sequence `name`."""
+        table_oids = {
+            oid
+            for index_name, oid in connection.fetch_rows(_NAMED_INDEXES_SQL, message)
+            if re.search(rf"(?<!\w){re.escape(index_name)}(?!\w)", message)
+        }
+        own_oids = (table.oid for table in self._tables.values() if name in table.sequences)
+        return bool(table_oids) and table_oids.isdisjoint(own_oids)
+
+    def _skip_incoming_keys(
+        self, operations: Iterable[Any], use_connection: Callable[[], AbstractContextManager[Connection]]
+    ) -> list[Operation]:
         """Return operations that move sequences past keys that putbacks have inserted just ahead of them."""
+
+        @cache
+        def read_position(name: str) -> int:
+            oid, step = self._oids[name], self._generated_values[name].step
+            sql = (
+                _POSITION_SQL
+                if name in self._readable_names
+                else f"coalesce(pg_sequence_last_value({oid}), nextval({oid}))"
+            )
+            with use_connection() as connection:
+                [(current_name,)] = connection.fetch_rows("SELECT $1::oid::regclass::text", oid)
+                return int(connection.fetch_rows(f"SELECT {sql.format(name=current_name, step=step)}")[0][0])
+
         candidates = sorted(
-            (name, new[key_index], new[value_index] or self._generated_values[name].start - 1)
+            (name, new[key_index], read_position(name) if new[value_index] is None else new[value_index])
             for table_name, old, new in operations
             if old is None
             for name, key_index, value_index in self._key_columns.get(table_name, ())
@@ -241,11 +300,9 @@ class SequenceTracker:
         )
         last_values: dict[str, int] = {}
         for name, key, last_value in candidates:
-            values, distance = (
-                self._generated_values[name],
-                key - max(last_value, last_values.get(name, last_value)),
-            )
-            if key in values and 0 < distance <= _MAX_SKIPPED_VALUE_COUNT * values.step:
+            values = self._generated_values[name]
+            first_value = max(last_value, last_values.get(name, last_value)) + values.step
+            if key in range(first_value, values.stop, values.step)[:_MAX_SKIPPED_VALUE_COUNT]:
                 last_values[name] = key
         return [(SEQUENCE_TABLE, None, item) for item in last_values.items()]
 
@@ -265,11 +322,22 @@ class SequenceTracker:
             for table in (table for table in self._tables.values() if table.relation_name in words):
                 self.logged_names.update(self._unqualified_names.keys() & table.sequences)
 
-    def _read_operations(self, connection: Connection) -> list[Operation]:
-        """Return an operation for each used sequence of `logged_names`, under its old and its new name."""
-        rows = ", ".join(
-            f"({quote_text(name)}, {self._oids.get(name, 0)}::oid)" for name in sorted(self.logged_names)
-        )
+    def _read_requested_operations(self, sql: str, connection: Connection) -> list[Operation]:
+        """Return the operations for `build_log_statement`, also those of `setval` with `is_called` false."""
+        names = self._list_drawn_sequences(sql.removeprefix(_LOG_PREFIX).removesuffix(_LOG_SUFFIX))
+        operations = self._read_operations(connection, names)
+        used_names = dict(self._list_values(operations))
+        for name in sorted(self._readable_names.intersection(names).difference(used_names)):
+            with suppress(ServerError):  # Another connection has dropped, renamed or locked it.
+                rows = connection.fetch_rows(_RESTART_POSITION_SQL.format(name))
+                operations += [(SEQUENCE_TABLE, None, (name, value)) for (value,) in rows]
+        return operations
+
+    def _read_operations(self, connection: Connection, names: Collection[str]) -> list[Operation]:
+        """Return an operation for each used sequence of `names`, under its old and its new name."""
+        if not names:
+            return []
+        rows = ", ".join(f"({quote_text(name)}, {self._oids.get(name, 0)}::oid)" for name in sorted(names))
         sql = f"""SELECT alias, pg_sequence_last_value(oid) FROM (VALUES {rows}) AS logged (name, first_oid)
             JOIN pg_class ON oid = coalesce(to_regclass(name)::oid, first_oid), LATERAL (
                 SELECT name UNION SELECT format('%s.%I', relnamespace::regnamespace, relname)
@@ -308,12 +376,30 @@ class SequenceTracker:
 
     def take_new_values(self) -> list[Operation]:
         """Return operations that give another tracker the values recorded since the last call."""
-        changed = self._value_ranges.items() - self._taken_ranges.items()
-        self._taken_ranges.update(changed)
-        return [(SEQUENCE_TABLE, None, (name, value)) for name, values in changed for value in values]
+        values, self._value_ranges = self._list_recorded_values(), {}
+        return [(SEQUENCE_TABLE, None, each) for each in values]
 
-    def advance_sequences(self, connection: Connection) -> None:
-        self._advance_to_values(connection, self._list_recorded_values())
+    def begin_apply(self, stored_position: int, position: int) -> None:
+        """The server's WAL has the recorded values before the commit of `position`.
+
+        So a server that has `position` has lost none of them, and a lower value is due to `setval`.
+        """
+        self._values_by_position = [each for each in self._values_by_position if each[0] > stored_position]
+        if self._value_ranges and position > stored_position:
+            self._values_by_position.append((position, self._list_recorded_values()))
+            self._value_ranges = {
+                name: values for name, values in self._value_ranges.items() if name in self._unlogged_names
+            }
+
+    def advance_sequences(self, connection: Connection, stored_position: int) -> None:
+        """Restore the values that a server with `stored_position` may have lost in a crash."""
+        values = [
+            value
+            for position, each in self._values_by_position
+            if position > stored_position
+            for value in each
+        ]
+        self._advance_to_values(connection, values + self._list_recorded_values())
 
     def _advance_to_values(self, connection: Connection, last_values: Iterable[tuple[str, int]]) -> None:
         """Set each named sequence to its value in `last_values`, unless it is already past that value."""

@@ -171,6 +171,7 @@ class PostgresqlStore:
             return self._apply_separately(commits, position, now)
         for operations in _group_operations(commits) if self.is_recovering else ():
             self.reserve_keys(operations)
+        self.sequences.begin_apply(self._state.position, position)
         results = {_digest_key(key): result for commit in commits for key, result in commit.results}
         for digest in results:
             self.key_filter.add_digest(digest)
@@ -359,7 +360,7 @@ class PostgresqlStore:
             if _read_metadata(connection, TIMELINES) != self._timelines:
                 return None
             if (state := self._read_state(connection)) in (self._state, next_state):
-                self.sequences.advance_sequences(connection)
+                self.sequences.advance_sequences(connection, state.position)
                 connection.fetch_rows("SELECT pg_advisory_lock($1::bigint)", self.session_key)
                 connection.fetch_rows("SELECT pg_advisory_lock($1::bigint)", self.url.start_time)
                 connection.on_wait, self.connection = self.connection.on_wait, connection
