@@ -1,4 +1,4 @@
-"""Finds the functions, views and tables whose use may call `nextval` on the sequence of a shared key."""
+"""Finds the functions, views and tables whose use may call `nextval` on the sequence of another table."""
 
 from collections.abc import Callable, Collection, Iterable, Mapping, Set
 from typing import Any
@@ -13,9 +13,11 @@ _TABLE_CALLS_SQL = """SELECT relname, name, sequence_oid::bigint, coalesce(root,
     UNION ALL SELECT adrelid, relname, refobjid FROM pg_attrdef
     JOIN pg_depend ON (classid, objid) = ('pg_attrdef'::regclass, pg_attrdef.oid)
     JOIN pg_class ON (refclassid, refobjid) = ('pg_class'::regclass, pg_class.oid) AND relkind = 'S'
+    UNION ALL SELECT refobjid, relname, objid FROM pg_sequence JOIN pg_class ON oid = seqrelid
+    JOIN pg_depend ON (classid, objid, deptype) = ('pg_class'::regclass, seqrelid, 'i')
 ) AS calls (table_oid, name, sequence_oid), CAST(pg_partition_root(table_oid) AS oid) AS root, pg_class
 WHERE oid = ANY (ARRAY[table_oid, root]) AND relpersistence <> 't'"""
-"""The trigger functions of managed and unmanaged tables, and the sequences of their defaults."""
+"""The trigger functions of managed and unmanaged tables, and the sequences of defaults and identities."""
 _WRITE_WORDS = ("insert", "update", "delete", "merge")
 
 NameGraph = Mapping[str, set[str]]
@@ -55,9 +57,10 @@ class DrawSources:
         for table, name, sequence_oid, table_oid in self._rows:
             if sequence_oid is None:
                 calls.setdefault(table, set()).add(name)
-            elif sequence_oid in self._sequence_oids:
-                sequence_names.add(name)
-                if table_oid not in self._table_oids:  # A trigger checks the default of a shared table.
+            else:
+                sequence_names.add(name)  # A private table's sequence must be logged after a draw in a view.
+                # A trigger checks the default of a shared table.
+                if sequence_oid in self._sequence_oids and table_oid not in self._table_oids:
                     calls.setdefault(table, set()).add(name)
 
         def find_texts(names: Iterable[str], *, is_written: bool) -> dict[str, str]:

@@ -26,6 +26,7 @@ from dejima.api.postgres.relay.hot_rows import HotRowWriter
 from dejima.api.postgres.relay.indexes import capture_index_command
 from dejima.api.postgres.relay.pooled_settings import takes_snapshot
 from dejima.api.postgres.relay.prepared import Execution, Prepared, PreparedStatements
+from dejima.api.postgres.relay.set_sequences import SetSequenceLogger
 from dejima.api.postgres.relay.state import SessionState
 from dejima.api.postgres.relay.transaction import Transaction, refuse_shared_write
 from dejima.api.tokens import WRITE_ACCESS
@@ -76,6 +77,7 @@ class Dispatcher:
         """The statement of the last command may write."""
         self.statements = PreparedStatements(channel)
         self.committer = Committer(context, channel, state)
+        self.sequence_logger = SetSequenceLogger(context.service, channel)
         self._hot_rows = HotRowWriter(context.service, channel, state, self.statements, self.committer)
         self._context = context
         self._service = context.service
@@ -121,6 +123,13 @@ class Dispatcher:
             await self._check_partial_copy(transaction)
         if statement.execute_arguments is not None:
             statement = self.statements.resolve_execute(statement, state.database)
+        if (
+            statement.sequence_setter_names
+            and command.execution
+            and self._has_write_token
+            and not (statement.changes_schema or (transaction and transaction.migration))
+        ):
+            self.sequence_logger.add_statement(statement)
         next_keys, drawn_keys = dict[str, int](), state.database.drawn_keys
         if command.execution and self._has_write_token and (names := drawn_keys.list_sequences(statement)):
             next_keys = await self._find_next_stored_keys(names)

@@ -109,6 +109,7 @@ class PreparedStatements:
             runs_unknown_code=inner.runs_unknown_code or statement.runs_unknown_code,
             has_effect=inner.has_effect or statement.has_effect,
             may_notify=inner.may_notify or statement.may_notify,
+            sequence_setter_names=inner.sequence_setter_names | statement.sequence_setter_names,
             reads_sequence_value=inner.reads_sequence_value or statement.reads_sequence_value,
             needs_write_token=inner.needs_write_token or statement.needs_write_token,
             is_repeatable=inner.is_repeatable and statement.is_repeatable,

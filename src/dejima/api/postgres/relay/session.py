@@ -160,6 +160,8 @@ class RelaySession:
                 if backend.is_running or backend.is_closed:
                     await channel.wait_until_ready()
                 is_skipping = not await self._run_request(request) and not request.is_complete
+                if dispatcher.sequence_logger.pending_names and dispatcher.transaction is None:
+                    await dispatcher.sequence_logger.log_sequences()
                 transaction, channel.is_idle = dispatcher.transaction, True
                 if request.is_complete:
                     backend.output += _READY[wire.IDLE if transaction is None else backend.status]

@@ -160,6 +160,8 @@ class MemberNames:
         """Also those that lead to a command which is computed at run time."""
         self.sequence_reader_names = add_referrers({"currval", "lastval"}, [references])
         """The functions and views that may return the session's last value of a sequence."""
+        self.sequence_setter_names = add_referrers({"setval"}, [references])
+        """Those that lead to `setval`."""
         self.session_names = add_referrers(
             {*_SESSION_WORDS, *self.opaque_names, *dynamic_names}, self.references
         )

@@ -78,6 +78,8 @@ class SessionStatement(Struct):
     needs_write_token: bool = False
     may_notify: bool = False
     """It can reach a function, a view, a policy or a domain that may send a notification."""
+    sequence_setter_names: frozenset[str] = frozenset()
+    """Those of `names` that lead to `setval`."""
     reads_sequence_value: bool = False
     """It can reach `currval` or `lastval`, which return the result of an earlier write."""
     may_change_session: bool = False
@@ -273,6 +275,7 @@ class StatementClassifier:
         statement.may_notify = statement.kind is Kind.DATA and not names.isdisjoint(
             self._names.possible_notifier_names
         )
+        statement.sequence_setter_names = names & self._names.sequence_setter_names
         statement.reads_sequence_value = not names.isdisjoint(self._names.sequence_reader_names)
         statement.may_change_session = not names.isdisjoint(self._names.setter_names)
         if not names.isdisjoint(restricted_names := self._names.write_token_names):
