@@ -2,6 +2,7 @@
 
 import pytest
 
+from dejima.database.interface import Step
 from tests.database.members import define_share
 
 SCHEMA = """CREATE TABLE cab (id BIGINT PRIMARY KEY, zone BIGINT, seats BIGINT);
@@ -37,11 +38,12 @@ def build_inputs(zone, seat_count=4):
 
 
 def get_refusal_code(member, inputs):
-    refusal = member.run_incoming(*inputs).steps[0].refusal
+    incoming = list(inputs)
+    step = Step(incoming=incoming, joint_groups=tuple(group for group, _ in incoming))
+    refusal = member.run_steps([step]).steps[0].refusal
     return refusal and refusal.code
 
 
-@pytest.mark.xfail(strict=True, reason="a change that the view already shows is not checked")
 @in_both_orders
 @pytest.mark.parametrize("constraint", [DEPOT_CONSTRAINT, "_|_ :- v(I, Z, _), cab(I, Y, _), Z > Y + 5."])
 def test_request_is_checked_if_another_share_writes_it(open_member, define_cabs, constraint, order):

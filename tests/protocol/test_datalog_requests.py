@@ -26,7 +26,6 @@ def collect_statuses(scenario, values):
     return statuses
 
 
-@pytest.mark.xfail(strict=True, reason="a change that the view already shows is not checked")
 @pytest.mark.parametrize(
     "settings", [Settings(), Settings(large_transaction_rows=2, chunk_rows=2)], ids=["inline", "packed"]
 )

@@ -93,7 +93,10 @@ class ColumnCopyRunner:
         projections = self._runner.maintainer.get_complete_projections(table)
         if not projections or any(
             table in each.putback.constrained_tables
-            or ((each.preconditions or each.origin_checks) and table in each.base_tables)
+            or (
+                (each.preconditions or each.origin_checks or each.putback.has_request_constraints)
+                and table in each.base_tables
+            )
             for each in self._runner.views.values()
         ):
             return None

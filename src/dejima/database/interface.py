@@ -67,6 +67,8 @@ class Step(Struct, gc=False):
     """`incoming` is a subset of contradicting inputs, so none of its columns is known to be final."""
     replaced_keys: Sequence[tuple[str, Sequence[RowChange]]] = ()
     """The `Accepted.replaced_keys` that belong to `replay`."""
+    joint_groups: tuple[str, ...] = ()
+    """The groups of `incoming` whose sender sent changes for another group at the same time."""
 
 
 class Accepted(Struct, gc=False):
@@ -101,6 +103,8 @@ class Accepted(Struct, gc=False):
     """Like `awaited_groups`, for the tables whose missing input could hide or alter the changed rows."""
     key_changes: Sequence[KeyChanges] | None = None
     """Set for a large step, whose `changes` are packed and omit the incoming ones."""
+    constrained_groups: tuple[str, ...] = ()
+    """The groups with `Putback.has_request_constraints`, which may reject a request for one of `changes`."""
     refusal: ClassVar[None] = None
 
     def get_net_changes(self) -> dict[str, list[RowChange]]:

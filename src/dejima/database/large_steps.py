@@ -55,11 +55,13 @@ class TrialMerger(PackedEffects):
         super().__init__(settings)
         self.awaited_groups: dict[str, tuple[str, ...]] = {}
         self.completing_groups: dict[str, tuple[str, ...]] = {}
+        self.constrained_groups: tuple[str, ...] = ()
 
     def add_result(self, step: Step, result: Accepted, source_chunk: bytes = b"") -> None:
         """`source_chunk` is the packed form of `step`. An equal chunk of the result shares its memory."""
         self.known_chunks[source_chunk] = source_chunk
         self.add_step(step, result.operations, result.changes)
+        self.constrained_groups = self.constrained_groups or result.constrained_groups
         merge_side_effects(self.side_effects, (result.side_effects or {}).items())
         for merged, added in (
             (self.awaited_groups, result.awaited_groups),
@@ -79,6 +81,7 @@ class TrialMerger(PackedEffects):
         result = Accepted([], changes, results, [], tuple(self.operations.chunks), self.awaited_groups)
         result.side_effects, result.replaced_keys = self.side_effects or None, replaced_keys
         result.completing_groups, result.key_changes = self.completing_groups, list(self.key_changes.values())
+        result.constrained_groups = self.constrained_groups
         return Trial([result], locks)
 
     def _build_changes(self, chunks: ChunkList) -> list[RowChange]:
@@ -119,6 +122,7 @@ def run_large_step(database: Database, settings: Settings, job: RunLargeStep) ->
     incoming = [(group, expand_changes(changes, budget)) for group, changes in job.step.incoming]
     step = Step(job.step.replay, job.step.statements, incoming=incoming, origin=job.step.origin)
     step.side_effects, step.replaced_keys = job.step.side_effects, job.step.replaced_keys
+    step.joint_groups = job.step.joint_groups
     [trial] = database.run_trials([TrialRequest([step], connection_id=job.connection_id)])
     if isinstance(result := trial.steps[0], Refused):
         return trial

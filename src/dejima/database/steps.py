@@ -1,12 +1,11 @@
 """The meaning of a trial's steps, for every kind of database."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from itertools import accumulate
 
 from msgspec import msgpack, structs
 
 from dejima.changes import (
-    Row,
     RowChange,
     RowUpdate,
     SideEffects,
@@ -34,12 +33,13 @@ from dejima.database.prediction import Predictor
 from dejima.database.projections import ViewChanges, add_group_changes
 from dejima.database.putbacks import check_net_changes, run_putbacks, write_shared_table
 from dejima.database.refusals import StepError, build_row_limit_error
+from dejima.database.request_constraints import iterate_overlapped_requests
 from dejima.database.request_order import postpone_covered_requests
 from dejima.database.row_rules import RejectCheck
 from dejima.database.shares import SharedView
 from dejima.database.side_effects import SideEffectAnalysis, list_authored_changes
 from dejima.database.waiting import yield_if_due
-from dejima.rules.putbacks.form import RULE_REJECTED
+from dejima.rules.putbacks.form import RULE_REJECTED, Change
 from dejima.rules.views.visibility import may_mask_values
 from dejima.transactions import RefusalError, Statement, StatementResult, Status
 
@@ -59,6 +59,9 @@ class StepRunner:
         self._peer = peer
         self._views_by_sql_name = views
         self._constrained_views = [view for view in views.values() if view.putback.constrained_tables]
+        checked_views = [view for view in views.values() if view.putback.has_request_constraints]
+        self._constrained_groups = tuple(view.group for view in checked_views)
+        self._request_programs = [view.putback.program for view in checked_views if view.putback.program]
         self._has_preconditions = any(view.preconditions for view in views.values())
         self._uses_origin = bool(executor.backend.origin_readers)
         self._executor = executor
@@ -121,7 +124,9 @@ class StepRunner:
                 view.lock_row(change[1])
 
     def _execute_step(self, step: Step, start: int, requests: list[Request]) -> Accepted:
-        result = Accepted([], {})
+        result = Accepted([], {}, constrained_groups=self._constrained_groups)
+        for program in self._request_programs:
+            program.start_step()
         backend, executor = self._backend, self._executor
         echo = self._find_echo(step, step.expected) if step.expected else []
         expected_changes = echo or (self._evaluate_update(step.expected) if step.expected else [])
@@ -193,6 +198,8 @@ class StepRunner:
                 )
         if markers:
             check_key_updates(requests, markers, changes, self.views.values())
+        if self._request_programs and len(requests) > 1:
+            self._check_overlapped_requests(step, requests, operations[len(result.client_operations) :])
         for view in self._constrained_views:
             self._check_rule_constraints(view, operations)
         effects: SideEffects = {}
@@ -375,14 +382,27 @@ class StepRunner:
         except KeyError:
             raise StepError("unknown_share", f"this member has no share for {group}.{table}") from None
 
+    def _check_overlapped_requests(
+        self, step: Step, requests: list[Request], operations: list[Operation]
+    ) -> None:
+        for view, rows_by_key in iterate_overlapped_requests(requests, step.joint_groups):
+            base_changes = self._collect_base_changes(operations, self._backend.catalog.tables)
+            if base_changes and view.putback.program:
+                view.putback.program.check_request(rows_by_key, base_changes, self._executor.execute_rule)
+
     def _check_rule_constraints(self, view: SharedView, operations: list[Operation]) -> None:
-        base_changes: dict[str, list[tuple[Row | None, Row | None]]] = {}
+        if base_changes := self._collect_base_changes(operations, view.putback.constrained_tables):
+            view.putback.check_constraints(base_changes, self._executor.execute_rule)
+
+    def _collect_base_changes(
+        self, operations: list[Operation], tables: Container[str]
+    ) -> dict[str, list[Change]]:
+        base_changes: dict[str, list[Change]] = {}
         for table, old, new in operations:
-            if table in view.putback.constrained_tables:
+            if table in tables:
                 width = len(self._backend.catalog.tables[table].columns)
                 base_changes.setdefault(table, []).append((old and old[:width], new and new[:width]))
-        if base_changes:
-            view.putback.check_constraints(base_changes, self._executor.execute_rule)
+        return base_changes
 
 
 def _is_large(operations: list[Operation], changes: ViewChanges, row_limit: int) -> bool:

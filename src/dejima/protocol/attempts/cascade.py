@@ -4,6 +4,7 @@ The peer votes yes only while its net change of every group equals what that gro
 checksums agree have seen the same deltas, so their copies change identically.
 """
 
+from collections import Counter
 from collections.abc import Container, Iterable, Iterator
 from typing import NamedTuple
 
@@ -17,7 +18,7 @@ from dejima.changes import (
 )
 from dejima.database.amendments.versions import EARLY_ROUND, has_amendment
 from dejima.database.chunks import expand_changes, get_chunks
-from dejima.database.interface import Step, StepResult
+from dejima.database.interface import Accepted, Step, StepResult
 from dejima.database.memory import MemoryBudget
 from dejima.database.refusals import StepError
 from dejima.protocol.messages import Delta, RoundGrant
@@ -75,6 +76,7 @@ class Cascade:
     """A large transaction's changes stay packed, as one entry per delta, while they have a single cause."""
 
     __slots__ = (
+        "_constrained_groups",
         "_inputs",
         "_propagated_changes",
         "_received",
@@ -103,6 +105,7 @@ class Cascade:
         """By step index, those of the inputs."""
         self.is_packed = False
         self.may_stay_packed = True
+        self._constrained_groups: tuple[str, ...] = ()
         self._inputs: list[_Input] = []
         self._received: set[tuple[str, int]] = set()
         self._propagated_changes: set[tuple[str, int, RowChange]] = set()
@@ -150,7 +153,7 @@ class Cascade:
 
         Changes that their group knows are no input. The deltas after a packed input stay pending until this
         peer has sent its own, which in a cycle usually equal them. Packed changes that would expand past
-        `max_bytes` set `size_error` instead.
+        `max_bytes` set `size_error` instead. The exception to the first rule is `_needs_request_check`.
         """
         input_count = len(self._inputs)
         if self.is_packed and not self.may_stay_packed:
@@ -161,7 +164,7 @@ class Cascade:
                 return True
         while self.pending_deltas and not (self.is_packed and len(self._inputs) > input_count):
             delta = self.pending_deltas.pop(0)
-            steps = delta.steps
+            steps, needs_check = delta.steps, self._needs_request_check(delta)
             if self.is_packed or (len(steps) == 1 and get_chunks(steps.get(0, ()))):
                 try:
                     steps = self._match_packing(delta, MemoryBudget(max_bytes))
@@ -172,7 +175,7 @@ class Cascade:
             new_steps: StepChanges = {}
             for index, changes in steps.items():
                 for change in changes:
-                    if (entry := (group, index, change)) not in propagated:
+                    if (entry := (group, index, change)) not in propagated or needs_check:
                         propagated.add(entry)
                         new_steps.setdefault(index, []).append(change)
                 if index in new_steps:
@@ -183,13 +186,21 @@ class Cascade:
                     merge_side_effects(self.side_effects.setdefault(index, {}), [(effect, keys)])
         return len(self._inputs) > input_count
 
+    def _needs_request_check(self, delta: Delta) -> bool:
+        """Return whether Datalog constraints must see `delta`, which was sent with an earlier input."""
+        return (
+            delta.group in self._constrained_groups
+            and any(tags[0] == delta.tag for _, _, tags in self._inputs)
+            and not any(output.tag in delta.ancestors for output in self.outputs)
+        )
+
     def _match_packing(self, delta: Delta, budget: MemoryBudget) -> StepChanges:
         """Return the steps of `delta`. If it is a second cause, expand them and all earlier entries."""
         if self.may_stay_packed and not (self._inputs or self.outputs):
             self.is_packed = True
             return delta.steps
         entries = ((delta.group, index, change) for index in delta.steps for change in delta.steps[index])
-        if self._propagated_changes.issuperset(entries):
+        if self._propagated_changes.issuperset(entries) and not self._needs_request_check(delta):
             return delta.steps
         if self.is_packed:
             self._expand_entries(budget)
@@ -224,6 +235,11 @@ class Cascade:
                     steps[index] = Step(
                         incoming=[(group, changes)], side_effects=self.side_effects.get(index)
                     )
+        if len(self._inputs) > 1:
+            tag_counts = Counter(tags[0] for _, _, tags in self._inputs)
+            joint_groups = tuple(group for group, _, tags in self._inputs if tag_counts[tags[0]] > 1)
+            for step in steps.values():
+                step.joint_groups = joint_groups
         for index, step in steps.items() if self.outputs or self.granted_rounds else ():
             step.granted_round = self.granted_rounds.get(index, 0)
             if step.granted_round or has_amendment(step.incoming):
@@ -262,6 +278,8 @@ class Cascade:
         told = self._propagated_changes
         groups: dict[str, StepChanges] = {}
         for index, result in results.items():
+            if type(result) is Accepted and result.constrained_groups:
+                self._constrained_groups = result.constrained_groups
             for group, changes in result.changes.items():
                 for change in changes:
                     if (entry := (group, index, change)) not in told:

@@ -1,6 +1,6 @@
 """Evaluates predicates on a hypothetical state, and computes how they differ from the stored one."""
 
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from functools import cache
 from typing import NamedTuple
 
@@ -15,7 +15,10 @@ from dejima.rules.datalog.lookups import (
 from dejima.rules.datalog.program import Rule
 from dejima.rules.datalog.sources import Indexes
 from dejima.rules.datalog.states import ResultState, State
+from dejima.rules.putbacks.form import Execute
 from dejima.rules.rows import build_index_getter
+
+RowCounts = dict[str, Mapping[Row, int]]
 
 
 class Difference(NamedTuple):
@@ -150,8 +153,17 @@ class Overlay(State):
         return Difference(_memoize_rows(list_rows), own.reads | opposite.reads)
 
 
+def create_previous_context(row_counts: RowCounts, execute: Execute) -> Context:
+    """Return a context in which `PreviousState` reverts `row_counts`."""
+    context = Context(execute, {}, row_counts=row_counts)
+    for name, counts in row_counts.items():
+        context.patches[name, True] = [row for row, count in counts.items() if count < 0]
+        context.patches[name, False] = [row for row, count in counts.items() if count > 0]
+    return context
+
+
 class PreviousState(Overlay, ResultState):
-    """The sources before the executed changes that `Context.row_counts` and `Context.patches` describe."""
+    """The sources before changes that the database has already executed."""
 
     _rejects_overflow = False  # A transaction may correct a stored overflow.
 

@@ -11,9 +11,16 @@ from dejima.changes import Row
 from dejima.config.model import SharedTable
 from dejima.rules.datalog.implication import is_contradictory
 from dejima.rules.datalog.lookups import Context, TableRead, has_rows
-from dejima.rules.datalog.overlays import Difference, Overlay, PreviousState
+from dejima.rules.datalog.overlays import (
+    Difference,
+    Overlay,
+    PreviousState,
+    RowCounts,
+    create_previous_context,
+)
 from dejima.rules.datalog.pairing import RowPairer
 from dejima.rules.datalog.program import Program, Rule
+from dejima.rules.datalog.request_checks import RequestChecker, list_request_constraints
 from dejima.rules.datalog.sources import Indexes, SourceTable
 from dejima.rules.datalog.states import ResultState, State
 from dejima.rules.datalog.writes import Write, WriteSorter
@@ -26,6 +33,7 @@ from dejima.rules.putbacks.form import (
     create_rejection,
 )
 from dejima.rules.rows import build_getter
+from dejima.transactions import RefusalError
 
 
 class _SourceDelta:
@@ -106,6 +114,9 @@ class DatalogPutback:
             for rule in constraints
             if not is_contradictory(rule.body, program)
         ]
+        rules = list_request_constraints(program)
+        self.has_request_constraints = bool(rules)
+        self._checker = RequestChecker(rules, previous, self._view_key, empty_predicates) if rules else None
         self._view_checks = [
             (
                 is_added,
@@ -180,6 +191,8 @@ class DatalogPutback:
         context = Context(execute, {(self._view, True): added, (self._view, False): removed})
         if checks_request:
             self._run_checks(self._request_checks, context)
+            if self._checker:
+                self._checker.accepted_request = set(removed), set(added)
         writes = [write for delta in self._deltas for write in delta.compute_writes(context, updates)]
         if checks_view:
             self._check_side_effects(context)
@@ -196,7 +209,28 @@ class DatalogPutback:
 
     def check_constraints(self, base_changes: Mapping[str, Sequence[Change]], execute: Execute) -> None:
         """The database holds the new state, so the overlay is the old one."""
-        context = Context(execute, {})
+        context = create_previous_context(self._count_rows(base_changes, execute), execute)
+        self._run_checks(self._result_checks, context)
+
+    def start_step(self) -> None:
+        if self._checker:
+            self._checker.accepted_request = None
+
+    def check_request(
+        self,
+        rows_by_key: Mapping[Row, Row | None],
+        base_changes: Mapping[str, Sequence[Change]],
+        execute: Execute,
+    ) -> None:
+        """Check the request for `rows_by_key`, after any putbacks have executed it as `base_changes`."""
+        assert self._checker
+        rows = {key: row and self._reorder_row(row) for key, row in rows_by_key.items()}
+        changes = {name: base_changes[name] for name in self._sources if name in base_changes}
+        if rule := self._checker.find_violation(rows, self._count_rows(changes, execute), execute):
+            raise self._create_violation_error(rule)
+
+    def _count_rows(self, base_changes: Mapping[str, Sequence[Change]], execute: Execute) -> RowCounts:
+        row_counts: RowCounts = {}
         for name, changes in base_changes.items():
             source, image_counts, counts = self._sources[name], Counter[Row](), Counter[Row]()
             for change in changes:
@@ -206,15 +240,14 @@ class DatalogPutback:
             for values, count in image_counts.items():
                 if count:
                     counts[source.convert_image(values, execute)] += count
-            context.row_counts[name] = counts
-            context.patches[name, True] = [row for row, count in counts.items() if count < 0]
-            context.patches[name, False] = [row for row, count in counts.items() if count > 0]
-        self._run_checks(self._result_checks, context)
+            row_counts[name] = counts
+        return row_counts
 
     def _run_checks(self, checks: list[tuple[Rule, Difference]], context: Context) -> None:
         for rule, violations in checks:
             if violations.get_rows(context):
-                message = (
-                    f"{self._table_name}: the change violates the constraint on line {rule.head.position[0]}"
-                )
-                raise create_rejection(RULE_REJECTED, message)
+                raise self._create_violation_error(rule)
+
+    def _create_violation_error(self, rule: Rule) -> RefusalError:
+        message = f"{self._table_name}: the change violates the constraint on line {rule.head.position[0]}"
+        return create_rejection(RULE_REJECTED, message)

@@ -87,7 +87,19 @@ class DeltaProgram(Protocol):
     @property
     def constrained_tables(self) -> frozenset[str]: ...
 
+    @property
+    def has_request_constraints(self) -> bool: ...
+
     def list_statements(self) -> list[RuleStatement]: ...
+
+    def start_step(self) -> None: ...
+
+    def check_request(
+        self,
+        rows_by_key: Mapping[Row, Row | None],
+        base_changes: Mapping[str, Sequence[Change]],
+        execute: Execute,
+    ) -> None: ...
 
     def apply_changes(self, changes: Sequence[Change], execute: Execute) -> None: ...
 
@@ -133,6 +145,11 @@ class Putback(Struct, frozen=True):
     def constrained_tables(self) -> frozenset[str]:
         """The base tables whose changes must be passed to `check_constraints`."""
         return frozenset() if self.program is None else self.program.constrained_tables
+
+    @property
+    def has_request_constraints(self) -> bool:
+        """Whether a request can violate a Datalog constraint that its result satisfies."""
+        return self.program is not None and self.program.has_request_constraints
 
     @property
     def is_row_wise(self) -> bool:
