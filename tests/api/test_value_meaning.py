@@ -1,6 +1,7 @@
 """Values and portals behave at a SQLite member as at a PostgreSQL member, which runs the same tests."""
 
 import math
+from contextlib import suppress
 from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
 from urllib.parse import urlsplit
@@ -301,6 +302,15 @@ def test_upsert_of_a_computed_or_repeated_time_key_is_refused(connection, rows):
     connection.execute("INSERT INTO slot VALUES (1, '09:30', 0)")
     with pytest.raises(psycopg.NotSupportedError, match="'09:30' and '09:30:00'"):
         connection.execute(f"INSERT INTO slot VALUES {rows} ON CONFLICT DO NOTHING", [time(9, 30)])
+    assert connection.execute("SELECT * FROM slot").rowcount == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an upsert is refused")
+@pytest.mark.parametrize("url", ["a"], indirect=True)
+def test_insert_does_not_duplicate_a_computed_time_key(connection):
+    connection.execute("INSERT INTO slot VALUES (1, '09:30', 0)")
+    with suppress(psycopg.NotSupportedError, psycopg.IntegrityError):
+        connection.execute("INSERT INTO slot VALUES (0 + 1, %s, 0)", [time(9, 30)])
     assert connection.execute("SELECT * FROM slot").rowcount == 1
 
 

@@ -85,7 +85,9 @@ def test_check_without_a_script_takes_no_write_lock(database_url):
             writer.execute(
                 "CREATE SEQUENCE ids; CREATE FUNCTION reset_ids() RETURNS int RETURN setval('ids', 1)"
             )
-        writer.execute("BEGIN IMMEDIATE" if path else "BEGIN; SELECT nextval('ids')")
+        writer.execute(
+            "BEGIN IMMEDIATE" if path else "BEGIN; LOCK item IN ROW EXCLUSIVE MODE; SELECT nextval('ids')"
+        )
 
         verdict = pool.submit(next, check_migration(database_url, ALLIANCE, replace(config, shares=()), []))
 

@@ -89,12 +89,13 @@ def run_checked_trial(database, view, transactions, base=()):
             build_step(*writes),
         )
     trial = database.run_trial(steps, base)
-    for probe, step in zip(trial.steps[::2], trial.steps[1::2], strict=True):
-        check_step(probe, step)
+    key_column = next((name for name in "xy" if f"{name} AS id" in view), "id")
+    for writes, probe, step in zip(transactions, trial.steps[::2], trial.steps[1::2], strict=True):
+        check_step(probe, step, may_update_key=any(f"SET {key_column} =" in each.sql for each in writes))
     return trial
 
 
-def check_step(probe, step):
+def check_step(probe, step, *, may_update_key):
     if probe.refusal:
         assert step.refusal.code == probe.refusal.code == "unique_violation"
         return
@@ -105,7 +106,8 @@ def check_step(probe, step):
     changes = [("t", key, before.get(key), after.get(key)) for key in sorted(before | after)]
     assert step.refusal is None
     actual = filterfalse(is_key_update_marker, step.changes.get("g", []))
-    marked_keys = collect_marked_keys(step.changes.get("g", []))  # These have a change even for equal rows.
+    # The keys of a key update have a change even for equal rows.
+    marked_keys = collect_marked_keys(step.changes.get("g", [])) if may_update_key else ()
     assert sorted(actual) == [each for each in changes if each[2] != each[3] or each[1] in marked_keys]
 
 

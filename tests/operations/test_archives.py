@@ -19,6 +19,8 @@ get_usage = shutil.disk_usage
 shutil.disk_usage = lambda path: get_usage(path)._replace(free=0)
 """
 """A sitecustomize.py with which nodes see no free disk space."""
+WITHOUT_ARCHIVE_REPAIR = pytest.mark.usefixtures("low_disk_space")
+"""A full disk receives no missing segment, so the replay must read the other copy."""
 ON_EACH_KIND_OF_MIRROR = pytest.mark.parametrize(
     ("postgresql_peers", "mirror"),
     [(("a",), "directory"), (("a",), "process"), ((), "none")],
@@ -82,6 +84,7 @@ def restore_and_list_notes(cluster, backup):
         ("directory", "log", True),
     ],
 )
+@WITHOUT_ARCHIVE_REPAIR
 def test_backup_is_replayed_after_one_log_copy_was_lost(
     start_alliance, tmp_path, postgresql_peers, mirror, lost_part, is_rebuilt
 ):

@@ -22,7 +22,16 @@ SECOND = (2, "of 2", 2)
 
 
 def run_after_backup(
-    statements, *, origin="a", row_count=2, shares=(RIDES,), earlier=(), schema="", policy=None, source=None
+    statements,
+    *,
+    origin="a",
+    row_count=2,
+    shares=(RIDES,),
+    earlier=(),
+    schema="",
+    policy=None,
+    source=None,
+    has_first_write=True,
 ):
     """Return the scenario, and a backup of b that precedes `statements`, each of which is a transaction.
 
@@ -39,7 +48,9 @@ def run_after_backup(
             transaction = scenario.submit_transaction(origin, *map(SqlAction, text.split(";")))
             assert scenario.wait_for_status(transaction) is Status.COMMITTED
 
-    commit_statements(["UPDATE ride SET parent_id = 1 WHERE id = 1", *earlier])
+    if has_first_write:
+        commit_statements(["UPDATE ride SET parent_id = 1 WHERE id = 1"])
+    commit_statements(earlier)
     backup = scenario.nodes["b"].create_backup()
     commit_statements(statements)
     return scenario, backup
@@ -157,8 +168,20 @@ def expire_key_history(scenario):
 
 
 @pytest.mark.parametrize("statements", [[change_key(1, 7)], [change_key(1, 7), insert_ride(1)]])
-def test_no_row_changes_after_an_expired_key_update_until_the_operator_accepts(statements):
-    scenario, backup = run_after_backup(statements)
+@pytest.mark.parametrize(
+    "has_first_write",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a database without a commit counts as recent"
+            ),
+        ),
+    ],
+)
+def test_no_row_changes_after_an_expired_key_update_until_the_operator_accepts(statements, has_first_write):
+    scenario, backup = run_after_backup(statements, has_first_write=has_first_write)
     expire_key_history(scenario)
 
     assert "--match-keys" in resynchronize_peer(scenario, backup)

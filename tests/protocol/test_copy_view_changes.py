@@ -69,6 +69,15 @@ def test_unfiltered_view_follows_a_row_between_filtered_views(shares, statements
     assert rides == [SECOND, (7, "of 1", 1)]
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="the receiver rejects it in some schedules")
+def test_key_update_between_filtered_views_commits_if_an_unfiltered_view_shows_it():
+    statements, shares = [update_ride(1, "id = 7, driver_id = 1")], [RIDES, *DRIVER_SHARES]
+
+    scenario, _ = run_after_backup(statements, origin="b", shares=shares, has_first_write=False)
+
+    assert scenario.select_rows("a", RIDES_SQL) == [SECOND, (7, "of 1", 1)]
+
+
 @pytest.mark.parametrize("shares", [ACTIVE_SHARES, DRIVER_SHARES])
 def test_key_updates_inside_a_filtered_view_need_no_operator(shares):
     statements = ["INSERT INTO ride (id, driver_id) VALUES (5, 0)", change_key(5, 6), change_key(1, 7)]

@@ -6,6 +6,7 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+from tests.operations.test_archives import WITHOUT_ARCHIVE_REPAIR, low_disk_space  # noqa: F401
 from tests.support.clusters import wait_until
 from tests.support.deployments import invoke_command
 from tests.support.replicas import REPLICAS, create_replicated_alliance, find_primary, wait_until_in_sync
@@ -69,6 +70,7 @@ def test_former_primary_keeps_the_direct_rows_that_it_had_not_copied(start_allia
     assert [path for path in directory.glob("*.replaced*") if b"not copied" in path.read_bytes()]
 
 
+@WITHOUT_ARCHIVE_REPAIR
 def test_rebuilt_replica_replays_a_backup_from_the_archive_of_another(
     start_alliance, postgresql_url, tmp_path
 ):
@@ -101,6 +103,7 @@ def test_rebuilt_replica_replays_a_backup_from_the_archive_of_another(
     assert cluster.query_rows(find_primary(cluster), SELECT_NOTES) == [("archived",)]
 
 
+@WITHOUT_ARCHIVE_REPAIR
 def test_backup_is_replayed_after_a_rolling_restart(start_alliance, postgresql_url, tmp_path):
     keys = {"database": postgresql_url, "feed_retention_seconds": 1, "min_log_copies": 1}
     cluster, replicas = start_alliance(create_replicated_alliance(1, **keys)), REPLICAS[:2]

@@ -77,8 +77,22 @@ def test_replicas_agree_although_a_restarted_witness_missed_the_last_change(repl
     run_schedule(inject_faults)
 
 
-@pytest.mark.parametrize("replica_name", ["primary", "other"])
-def test_replicas_agree_although_a_running_witness_missed_the_last_change(replica_name):
+@pytest.mark.parametrize(
+    ("replica_name", "is_idle"),
+    [
+        ("primary", False),
+        ("primary", True),
+        ("other", False),
+        pytest.param(
+            "other",
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="an idle primary starts no provisional election"
+            ),
+        ),
+    ],
+)
+def test_replicas_agree_although_a_running_witness_missed_the_last_change(replica_name, is_idle):
     def inject_faults(scenario):
         running_witness = list_witnesses(scenario.cluster, scenario.replica_set.name)[1]
         for replica in scenario.replica_set.replicas:
@@ -89,7 +103,8 @@ def test_replicas_agree_although_a_running_witness_missed_the_last_change(replic
         scenario.run_for(4.0)
         assert scenario.submit_write().status is Status.COMMITTED
         restart_standby_and_witness(scenario)
-        scenario.submit_write()  # An idle primary does not notice that it lacks a standby.
+        if not is_idle:
+            scenario.submit_write()
         scenario.run_for(2 * ELECTION_SECONDS)
         assert scenario.submit_write().status is Status.COMMITTED
 
