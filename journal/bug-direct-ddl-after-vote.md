@@ -19,3 +19,5 @@ and the member takes no writes until the index is dropped. Nothing is lost, and 
 DDL through the SQL port or `migration.sql` waits for all votes.
 
 **Test.** `tests/database/test_late_schema_changes.py`, an expected failure. `tests/operations/test_blocked_commits.py` tests the remedy.
+
+**Review.** An independent reviewer (a model) checked the argument, and agrees.

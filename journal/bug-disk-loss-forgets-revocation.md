@@ -17,3 +17,6 @@ keep it from learning the publication, and a new alliance from starting.
 **Cost.** While the latest publication lacks a raised generation, each announcement carries the earlier one.
 
 **Test.** `tests/operations/test_publication_recovery.py::test_revocation_reaches_a_node_that_lacks_its_publication`
+
+**Review.** An independent reviewer (a model) checked the argument, and agrees: an isolated empty node cannot tell that a publication
+exists.

@@ -16,3 +16,5 @@ runs for a standby's file and a mirror's snapshot.
 have the space, so that case stays an expected failure in `tests/database/test_known_storage.py`.
 
 **Test.** `tests/database/test_feed_space.py`
+
+**Review.** An independent reviewer (a model) checked the argument for PostgreSQL, and agrees.

@@ -28,3 +28,5 @@ makes a query return a further wrong row. After converting the member's text, `a
 
 **Test.** `test_column_whose_first_value_is_incoming_gets_the_members_format`, and an expected failure in
 `tests/database/test_known_storage.py`
+
+**Review.** An independent reviewer (a model) checked the argument, and agrees that no spelling suits every later query.

@@ -10,3 +10,6 @@ Found by reading the manual and the journal. The files `tests/*/test_known_*.py`
 | Every member learns a write's origin | `dejima_origin()` and `reject` rules depend on that name. |
 | A direct read of an old database lacks writes | No process of the peer runs between the restore and the read. A power loss alone no longer causes this: the simulated peer syncs its database before the reply. |
 | A split row gets `non_convergent` | The search is bounded ([hints.md](hints.md)). A row constraint now [keeps its code](bug-split-row-hides-constraint.md). About 50 random layouts had no valid write that was rejected. |
+
+**Review.** An independent reviewer (a model) checked the arguments, and agrees for two amenders, the row lock, the origin and the
+direct read.

@@ -58,3 +58,5 @@ would end direct reads whenever the peer is down. SQLite also has no hook for an
 
 The write is not lost: the next start replays it. A crash or power loss alone causes no such read, because the peer syncs the database
 before its reply. The test is in `tests/protocol/test_known_availability.py`.
+
+**Review.** An independent reviewer (a model) checked these arguments and agrees, for the private write only while no witness answers.

@@ -21,3 +21,5 @@ up to 3 s of lock timeouts, and its own duration.
 
 **Test.** `test_migration_does_not_deadlock_with_queries` and `test_deadlock_with_direct_queries_refuses_no_migration`, with an
 expected failure after it
+
+**Review.** An independent reviewer (a model) checked the argument, and agrees that the remaining deadlocks break no promise.

@@ -21,3 +21,5 @@ need triggers and privileges on tables that the peer promises to leave alone, an
 partial commits were accepted in advance. A log segment with such a commit is replayed one commit at a time.
 
 **Tests.** `tests/operations/test_mixed_restores.py`
+
+**Review.** An independent reviewer (a model) checked the argument against logging the rows, and agrees.

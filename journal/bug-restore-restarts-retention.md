@@ -15,3 +15,5 @@
 **Open.** A SQLite member's `.replaced` files keep the value for `log_retention_seconds` after the restore. They may be the only copy
 of direct writes, so an earlier deletion could lose data. No fix was tried.
 `test_replaced_file_loses_a_value_within_the_retention_after_its_erasure` is expected to fail.
+
+**Review.** An independent reviewer (a model) checked the argument, and agrees that an earlier deletion could lose direct writes.

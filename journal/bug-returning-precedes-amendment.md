@@ -24,3 +24,6 @@ manual promises, and the HTTP reply's `amendments` has the final one.
 **Cost.** None.
 
 **Test.** `tests/promises/test_amended_results.py` has the crash, and an expected failure for the SQL port.
+
+**Review.** An independent reviewer (a model) checked the argument, and agrees that a block cannot be fixed and that the result is the
+promised one.

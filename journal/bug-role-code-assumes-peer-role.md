@@ -22,3 +22,6 @@ needs the peer's privileges. Triggers run as the writer on any server.
 make it `SECURITY DEFINER`. Two catalog queries per connected role and periodic check.
 
 **Test.** `tests/sessions/test_rights.py`
+
+**Review.** An independent reviewer (a model) checked the argument, and agrees that what remains needs the administrator's explicit
+grant.

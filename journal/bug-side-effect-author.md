@@ -28,3 +28,5 @@ base rows, for which joins, aggregates and triggers on private tables leave no a
 **Cost.** None.
 
 **Test.** `tests/protocol/test_side_effect_authors.py`, `tests/promises/test_side_effect_authors.py`
+
+**Review.** An independent reviewer (a model) checked the argument, and agrees that the origin is the promised value.

@@ -12,3 +12,5 @@ timestamp and may have committed, so no later commit can be applied before it. A
 different orders. The refusal is the better outcome, since it holds no locks. Only deciding the older attempt can help.
 
 **Test.** `tests/protocol/test_known_stalls.py`, as an expected failure.
+
+**Review.** An independent reviewer (a model) checked the argument, and agrees that later commits cannot precede the undecided one.

@@ -17,3 +17,5 @@ refusal stays. The upgrade has a step instead: finish such retries first.
 **Not attempted.** A one-shot transaction at a PostgreSQL member would need the whole translation and result encoding of 0.1.0.
 
 **Test.** `tests/operations/test_upgraded_keys.py`: an expected failure, and the case that the attempt broke.
+
+**Review.** An independent reviewer (a model) checked the argument, and agrees for transaction blocks.

@@ -40,3 +40,6 @@ of 14 ms, and later ones about 1 ms. Keyset pagination over non-canonical UUIDs 
 
 **Test.** `tests/api/test_value_meaning.py::test_uuid_has_one_spelling_in_parent_and_child` and the tests after it. Expected failures:
 `test_concurrent_upserts_store_a_new_time_key_once`, and `tests/database/test_known_storage.py::test_incoming_uuid_joins_an_upper_case_key`
+
+**Review.** An independent reviewer (a model) checked the arguments, and agrees only for a child without a foreign key and for an
+incoming UUID.

@@ -63,7 +63,6 @@ At b37afbe, 20 minutes of the recovery generator passed 17 of 18 seeds. Seed 9 s
 ## Changes from b37afbe to 372b430
 
 An independent tester (a model), cascades, read the changed tests and oracles. No seed, numeric timeout or load rate was eased.
-Nobody else has reviewed the corrections.
 
 | Change | Verdict | Correction |
 |---|---|---|
@@ -74,4 +73,25 @@ Nobody else has reviewed the corrections.
 | Two expected failures of privilege escalation were deleted | Weaker | Both are back in `test_rights.py`, for trusted roles. |
 | `test_recovery.py` checked key updates only with `--match-keys` | Weaker | The default command has its test again. |
 | The retry of `key_history_unknown`, the wait for a joiner's refusal in `test_pending_changes.py`, redrawn writes in the differential generator | Accepted | |
+| All other changes | As strict, or stricter | |
+
+## Changes from 372b430 to 474f7ac
+
+An independent reviewer (a model) read each commit's changes of existing tests, oracles and simulator checks, including the corrections
+above. No seed or timeout was eased. Nobody else has reviewed these corrections.
+
+| Change | Verdict | Correction |
+|---|---|---|
+| `run_after_backup` commits a write before the backup | Weaker: it hid two bugs | Expected failures: a database without a commit loses private data after an expired key update, and a key update that a third view shows is rejected in some schedules. |
+| `test_provisional_primary.py` got an unchecked write | Weaker | The idle cases are back, one as an expected failure. |
+| `test_copy_retention.py` lost a backward jump after the file's creation | Weaker | It is back as an expected failure. |
+| `check_step` in `test_view_deltas.py` accepted an unchanged row at any key that the product marked | Weaker | The transaction must update a key column. |
+| The archive repair could fill the gaps of three restore tests | Weaker | They run without free disk space, which disables it. |
+| `test_migration.py` replaced a table lock by a sequence lock | Weaker | It holds both. |
+| Five sequence tests expect 40001 first, and an extension's operator locks its own table | Accepted: recorded costs of fixes | |
+| A computed upsert key, EUC_JP text in DDL and an expired key history expect a refusal | Accepted: nothing changes | An `INSERT` without `ON CONFLICT` has its own expected failure. |
+| Stalls 40 ms apart may cause `queue_full` | Accepted: the member runs for 8% of the time, and `overloaded` is documented | |
+| `setval` over HTTP, and `ALTER TABLE` with pending trigger events, were removed | The old cases were wrong: the API and PostgreSQL refuse them | |
+| The tests and the reference model of amended `RETURNING` and of side-effect authors were reverted | Accepted: they check the promised behavior | |
+| A UUID child without a foreign key became an expected failure | Accepted: the assertion is kept | |
 | All other changes | As strict, or stricter | |
