@@ -12,12 +12,13 @@ from pathlib import Path
 import pytest
 
 from dejima.client import Client
+from dejima.errors import DejimaError
 from dejima.tools.cluster import stop_cluster
 from tests.support.alliances import create_note_alliance
 from tests.support.clusters import RunningCluster, wait_until
 from tests.support.deployments import allocate_address, invoke_command
 from tests.support.replicas import REPLICAS, find_primary, wait_until_in_sync
-from tests.support.storage import PostgresqlPart
+from tests.support.storage import PostgresqlPart, list_storage_parts
 
 INCREMENT = "UPDATE item SET value = value + 1 WHERE id = {}"
 RETURNING_INCREMENT = INCREMENT.format("1 RETURNING value")
@@ -169,3 +170,31 @@ def test_standbys_of_the_release_take_over_after_a_kill(run_release, request, da
 
     cluster.kill_node(primary)
     data.check_replica(find_primary(cluster, [name for name in REPLICAS if name != primary]))
+
+
+@pytest.mark.xfail(strict=True, reason="The release stored no key history")
+@pytest.mark.parametrize("run_release", ["683fc72"], indirect=True)
+def test_resynchronization_of_a_backup_of_the_release_needs_match_keys(run_release, request, tmp_path):
+    alliance = create_note_alliance("ab", mirror="none")
+    alliance.schemas["a"] += "ALTER TABLE item ADD label TEXT; UPDATE item SET label = 'of ' || id;"
+    directory = alliance.write_directory(tmp_path / "alliance")
+    request.addfinalizer(lambda: stop_cluster(directory, signal.SIGKILL))
+    run_release("cluster", "up", directory)
+    cluster = RunningCluster(directory)
+    cluster.commit_transaction("a", INCREMENT.format(1))
+    run_release("peer", "backup", directory, "a", tmp_path / "backup")
+    cluster.commit_transaction("a", "UPDATE item SET id = 21 WHERE id = 1")
+    cluster.stop_all_nodes()
+    cluster.start_all_nodes()
+    cluster.kill_node("a")
+    invoke_command("peer", "restore", directory, "a", tmp_path / "backup")
+    list_storage_parts(cluster, "a")["log"].restore_copy(None)
+    with pytest.raises(DejimaError, match="a is fenced"):
+        cluster.start_node("a")
+    cluster.stop_node("a")
+
+    invoke_command("peer", "resynchronize", directory, "a")
+
+    with pytest.raises(DejimaError, match=r"no member remembers.*--match-keys"):
+        cluster.start_node("a")
+    assert cluster.query_database("a", "SELECT id FROM item WHERE label = 'of 1'") == [(1,)]
