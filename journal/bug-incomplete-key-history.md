@@ -16,15 +16,20 @@ That needed the true time of the last commit. It was computed with the clock off
 reported `fenced` moved it to the present, and `dejima peer resynchronize` printed too short an interval of lost writes. The database
 now keeps the offset of its last commit, and the time of its first start in case it has none.
 
+Earlier releases stored no key history, and all members upgrade together. So the database also keeps its position at the upgrade,
+and no history covers a backup without a later commit.
+
 **Alternatives.** Entries that never expire would break the deadline of an erasure. Requiring an entry for each row that the source lacks
 needs no clock, but misses a reused key.
 
 **Limit.** The check compares two machines' system times, so it is only as exact as they are. It does not know that
-`idempotency_retention_seconds` was raised after an expiry, or that a neighbor ran a release without a key history after the backup.
+`idempotency_retention_seconds` was raised after an expiry. A source that stored the time of its last expired entry would settle that,
+and the case of the idle peer below. That has not been tried. Both have expected failures in `tests/protocol/test_known_key_history_limits.py`.
 
 **Cost.** Such a backup needs `--match-keys` even if no key has changed, also if it is recent but its peer had been idle. The peer waits
 for an unreachable member that may have the whole history. The stored timelines and the log's identity have optional new fields.
 Speed was not measured.
 
-**Tests.** `tests/protocol/test_copy_key_updates.py`, `tests/operations/test_recovery.py`. The former expected failure required the private
+**Tests.** `tests/protocol/test_copy_key_updates.py`, `tests/operations/test_recovery.py`, `tests/operations/test_upgrade.py`.
+The former expected failure required the private
 data under the new key, which no member knows. Its replacement requires the refusal and unchanged rows.

@@ -172,7 +172,6 @@ def test_standbys_of_the_release_take_over_after_a_kill(run_release, request, da
     data.check_replica(find_primary(cluster, [name for name in REPLICAS if name != primary]))
 
 
-@pytest.mark.xfail(strict=True, reason="The release stored no key history")
 @pytest.mark.parametrize("run_release", ["683fc72"], indirect=True)
 def test_resynchronization_of_a_backup_of_the_release_needs_match_keys(run_release, request, tmp_path):
     alliance = create_note_alliance("ab", mirror="none")

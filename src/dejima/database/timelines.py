@@ -42,6 +42,8 @@ class TimelineHistory(Struct, frozen=True, array_like=True):
     """The PostgreSQL server on which the last timeline began."""
     server_lineage: str = ""
     """Its physical copies have the same value, and a restored dump has another."""
+    upgrade_position: int = -1
+    """The last position under a release without a key history, if one has used the database."""
 
     def find_timeline(self, position: int) -> int | None:
         """Return the id of the timeline that has `position`, or None if it is no longer known."""
@@ -57,8 +59,10 @@ class TimelineHistory(Struct, frozen=True, array_like=True):
         """Return the history in which the commits after `position` have a new, random timeline."""
         timelines = [entry for entry in self.timelines if entry[0] <= position]
         timelines.append((position + 1, secrets.randbits(64)))
+        is_upgrade = not self.first_start_time and (position > 0 or len(self.timelines) > 1)
         return replace(
             self,
+            upgrade_position=position if is_upgrade else self.upgrade_position,
             timelines=tuple(timelines[-MAX_TIMELINE_COUNT:]),
             earlier_clock_offset=self.get_clock_offset(position),
             first_start_time=self.first_start_time or time.time(),

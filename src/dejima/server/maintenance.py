@@ -44,6 +44,8 @@ from dejima.storage.replay import ColumnChangeError, read_current_records
 from dejima.storage.segments import CorruptLogError
 from dejima.storage.unmanaged_tables import has_unmanaged_tables
 
+_TIME_BEFORE_KEY_HISTORIES = 1.0
+"""Dates a backup from before the upgrade, whose later key updates no member has stored. 0.0 means unknown."""
 MIN_POSITION_GAP = 10**10
 MAX_COMMITS_PER_SECOND = 10**5
 """A resynchronization skips every position that may have been used, because a cursor may lack a timeline."""
@@ -113,7 +115,9 @@ def prepare_resynchronization(
                 next_position,
                 may_lose_keys=may_lose_keys or is_complete,
                 matches_keys=matches_keys or is_complete,
-                last_commit_time=last_commit_time or history.first_start_time,
+                last_commit_time=_TIME_BEFORE_KEY_HISTORIES
+                if position <= storage.history.upgrade_position
+                else last_commit_time or history.first_start_time,
                 position_key=state.identity.position_key,
             ),
             *state.key_digests.values(),
