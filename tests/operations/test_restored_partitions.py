@@ -59,11 +59,11 @@ WHERE table_schema = 'public' ORDER BY 1"""
 def start_member(start_alliance, tmp_path):
     """A function that returns the cluster, and a function that restores a's first backup and compares it."""
 
-    def start_cluster(**peer_keys):
+    def start_cluster(schema=SCHEMA, **peer_keys):
         alliance = create_note_alliance(
             "ab", database="postgresql", **{"managed_tables": ["trip"]} | peer_keys
         )
-        alliance.schemas["a"] += SCHEMA
+        alliance.schemas["a"] += schema
         cluster = start_alliance(alliance)
         database = list_storage_parts(cluster, "a")["database"]
         dump = database.save_copy(tmp_path / "dump")
@@ -206,7 +206,6 @@ def test_restore_creates_the_indexes_and_constraints_of_a_new_partition(start_me
     assert cluster.query_database("a", DEFINITIONS_QUERY) == expected_definitions
 
 
-@pytest.mark.xfail(reason="The replay removes the row together with the partition")
 @pytest.mark.parametrize("sql", ["DROP TABLE trip_1", "ALTER TABLE trip DETACH PARTITION trip_1"])
 def test_restore_keeps_a_row_that_a_pending_write_stored_in_the_default_partition(start_member, sql):
     cluster, check_restore = start_member()
@@ -223,3 +222,18 @@ def test_restore_keeps_a_row_that_a_pending_write_stored_in_the_default_partitio
     check_restore()
 
     assert cluster.query_database("a", "SELECT id FROM other_trip ORDER BY id") == [(12,), (98,), (99,)]
+
+
+def test_writes_continue_after_the_removal_of_a_bound_with_a_renamed_enum_label(start_member):
+    cluster, _ = start_member("""CREATE TYPE zone AS ENUM ('east', 'west');
+        CREATE TABLE trip (id zone PRIMARY KEY, fare int) PARTITION BY LIST (id);
+        CREATE TABLE trip_1 PARTITION OF trip FOR VALUES IN ('east');
+        CREATE TABLE other_trip PARTITION OF trip DEFAULT;""")
+    cluster.stop_node("a")
+    with cluster.connect_database("a") as direct:
+        direct.execute("ALTER TYPE zone RENAME VALUE 'east' TO 'north'; DROP TABLE trip_1")
+    cluster.start_node("a")
+
+    cluster.commit_when_available("a", "INSERT INTO trip VALUES ('north', 0)")
+
+    assert cluster.query_database("a", QUERY) == [("other_trip", "north", 0)]

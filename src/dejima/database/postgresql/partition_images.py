@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from dejima.database.interface import Commit
 from dejima.database.postgresql import partition_layouts as layouts
 from dejima.database.postgresql.connection import Connection, Session
+from dejima.database.postgresql.default_partitions import build_rerouting_conditions
 from dejima.database.postgresql.partition_definitions import (
     Definition,
     build_statement,
@@ -49,7 +50,7 @@ class Removal(Struct, array_like=True):
 class Addition(Struct, array_like=True):
     key: NodeKey
     condition: str
-    """Selects the rows of the root that belong in the partition."""
+    """Selects the rows of the root that belong in a new partition, or that a DEFAULT one has taken over."""
     partitioning_sql: str
     definitions: list[Definition] = []
 
@@ -109,11 +110,17 @@ def encode_layout(image: TableImage) -> bytes:
 def _describe_additions(session: Session, layout: Layout, logged: Layout) -> dict[Node, Addition]:
     names = {str(node.oid): quote_text(node.sql_name) for node in layout.nodes}
     new_nodes, additions = set(layout.subtract_layout(logged)), {}
+    rerouting_conditions = build_rerouting_conditions(session, layout, logged)
     for key, node in layout.index_nodes().items():
-        if node in new_nodes:
+        if node in new_nodes or node in rerouting_conditions:
             [(condition, partitioning_sql)] = session.execute(_DEFINITION_SQL, {"oid": node.oid})
             condition = _HASHED_PARENT_PATTERN.sub(lambda match: f"{names[match[1]]}::regclass", condition)
-            additions[node] = Addition(key, condition, partitioning_sql, read_definitions(session, node.oid))
+            if node in new_nodes:
+                additions[node] = Addition(
+                    key, condition, partitioning_sql, read_definitions(session, node.oid)
+                )
+            else:
+                additions[node] = Addition(key, f"({condition}) AND ({rerouting_conditions[node]})", "")
     return additions
 
 
