@@ -85,6 +85,48 @@ def test_dumps_before_and_after_a_migration_need_no_operator(cluster, tmp_path):
     assert cluster.query_rows("a", "SELECT count(*) FROM driver, note") == [(4,)]
 
 
+@pytest.mark.xfail(reason="the log has no trace of an exchange or a default")
+@pytest.mark.parametrize(
+    ("sql", "expected_error"),
+    [
+        ("ALTER TABLE note RENAME TO old_note; CREATE TABLE note (LIKE old_note INCLUDING ALL)", "old_note"),
+        (
+            "ALTER TABLE note RENAME TO t; ALTER TABLE draft RENAME TO note; ALTER TABLE t RENAME TO draft",
+            None,
+        ),
+        ("ALTER TABLE note DROP body, ADD body text DEFAULT 'reset'", "body DEFAULT 'reset'"),
+    ],
+    ids=["rotation", "exchange", "default"],
+)
+def test_restore_keeps_a_direct_change_that_leaves_the_same_columns(cluster, tmp_path, sql, expected_error):
+    def run_as_owner():
+        with cluster.connect_database("a") as direct:
+            [owner] = direct.execute("SELECT tableowner FROM pg_tables WHERE tablename = 'item'").fetchone()
+            direct.execute(f"GRANT {owner} TO SESSION_USER; SET ROLE {owner}; {sql}")
+
+    run_migration(cluster, "CREATE TABLE draft (LIKE note INCLUDING ALL)")
+    cluster.commit_when_available(
+        "a", "INSERT INTO note VALUES (1, 'old')", "INSERT INTO draft VALUES (2, 'new')"
+    )
+    database = list_storage_parts(cluster, "a")["database"]
+    dump = database.save_copy(tmp_path / "dump")
+    cluster.stop_node("a")
+    run_as_owner()
+    cluster.start_node("a")
+    cluster.commit_when_available("a", INSERT_DRIVER)
+    expected_rows = cluster.query_rows("a", "SELECT * FROM note")
+    cluster.stop_node("a")
+
+    database.restore_copy(dump)
+    if expected_error:
+        with pytest.raises(DejimaError, match=expected_error):
+            cluster.start_node("a")
+        run_as_owner()
+    cluster.start_node("a")
+
+    assert cluster.query_rows("a", "SELECT * FROM note") == expected_rows
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a root's definitions are compared")
 def test_replay_stops_at_a_later_constraint_of_a_partition(cluster, tmp_path):
     run_migration(
