@@ -23,10 +23,7 @@ OFFLINE_STATEMENTS = [
     "CREATE UNIQUE INDEX by_name ON driver (name)",
     "CREATE TRIGGER keep_driver BEFORE DELETE ON driver BEGIN SELECT raise(ABORT, 'kept'); END",
     "DROP TRIGGER add_shift",
-    pytest.param(
-        "ALTER TABLE driver DROP name; ALTER TABLE driver ADD name TEXT DEFAULT ''",
-        marks=pytest.mark.xfail(strict=True, reason="defaults are not compared"),
-    ),
+    "ALTER TABLE driver DROP name; ALTER TABLE driver ADD name TEXT DEFAULT ''",
 ]
 DEFINITIONS_SQL = """SELECT sql FROM sqlite_schema
 WHERE name NOT GLOB 'dejima_*' AND name NOT GLOB 'sqlite_*' AND name <> 'by_body' ORDER BY name"""

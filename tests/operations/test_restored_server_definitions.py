@@ -85,7 +85,6 @@ def test_dumps_before_and_after_a_migration_need_no_operator(cluster, tmp_path):
     assert cluster.query_rows("a", "SELECT count(*) FROM driver, note") == [(4,)]
 
 
-@pytest.mark.xfail(reason="the log has no trace of an exchange or a default")
 @pytest.mark.parametrize(
     ("sql", "expected_error"),
     [
@@ -127,7 +126,6 @@ def test_restore_keeps_a_direct_change_that_leaves_the_same_columns(cluster, tmp
     assert cluster.query_rows("a", "SELECT * FROM note") == expected_rows
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a root's definitions are compared")
 def test_replay_stops_at_a_later_constraint_of_a_partition(cluster, tmp_path):
     run_migration(
         cluster,

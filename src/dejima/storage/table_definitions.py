@@ -141,6 +141,9 @@ def _list_definitions(table: Table) -> list[str]:
     definitions += [f"CHECK ({condition})" for condition in table.checks]
     definitions += [f"{quote_name(each.name)} NOT NULL" for each in table.columns if not each.is_nullable]
     definitions += [
+        f"{quote_name(each.name)} DEFAULT {each.default_sql}" for each in table.columns if each.default_sql
+    ]
+    definitions += [
         index.sql or f"UNIQUE ({quote_names(filter(None, index.columns))})"
         for index in table.indexes
         if index.is_unique

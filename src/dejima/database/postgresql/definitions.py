@@ -15,17 +15,21 @@ _DEFINITIONS_SQL = rf"""WITH relation (oid, name) AS (
     SELECT * FROM unnest(%(oids)s::oid[], %(names)s::text[])
 ), own_trigger AS (
     SELECT name, t.oid, tgfoid FROM relation r JOIN pg_trigger t ON tgrelid = r.oid
-    WHERE NOT tgisinternal AND tgname !~ '^dejima_')
+    WHERE NOT tgisinternal AND tgparentid = 0 AND tgname !~ '^dejima_')
 SELECT name, pg_get_triggerdef(oid) AS sql FROM own_trigger
 UNION SELECT '{_CODE_PREFIX}' || tgfoid::regprocedure, pg_get_functiondef(tgfoid) FROM own_trigger
 UNION SELECT name, pg_get_constraintdef(c.oid) FROM relation r JOIN pg_constraint c ON conrelid = r.oid
-WHERE contype IN ('c', 'f', 'p', 'u', 'x') AND conparentid = 0
+WHERE contype IN ('c', 'f', 'p', 'u', 'x') AND conparentid = 0 AND coninhcount = 0
 UNION SELECT name, quote_ident(attname) || ' NOT NULL' FROM relation JOIN pg_attribute ON attrelid = oid
 WHERE attnum > 0 AND attnotnull
+UNION SELECT name, concat(quote_ident(attname), ' DEFAULT ', pg_get_expr(adbin, adrelid))
+FROM relation r JOIN pg_attrdef ON adrelid = r.oid JOIN pg_attribute ON attrelid = r.oid AND attnum = adnum
+WHERE coalesce(pg_partition_root(r.oid), r.oid) = r.oid
 UNION SELECT name,
     regexp_replace(pg_get_indexdef(indexrelid), 'INDEX (\w+|("[^"]*")+) ON( ONLY)?', 'INDEX ON')
 FROM relation JOIN pg_index ON indrelid = oid WHERE indisunique AND indisvalid AND NOT EXISTS (
     SELECT FROM pg_constraint WHERE conindid = indexrelid AND contype IN ('p', 'u'))
+    AND indexrelid NOT IN (SELECT inhrelid FROM pg_inherits)
 UNION SELECT '{VIEW_PREFIX}' || name,
     concat('CREATE OR REPLACE VIEW ', oid::regclass, ' AS', pg_get_viewdef(oid))
 FROM relation JOIN pg_class USING (oid) WHERE relkind = 'v'"""

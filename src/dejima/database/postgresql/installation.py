@@ -24,6 +24,7 @@ from dejima.database.postgresql.schema import MemberSchema
 from dejima.database.postgresql.triggers import create_functions, install_triggers
 from dejima.database.unlogged_tables import UNLOGGED_TABLES, decode_names, encode_names
 from dejima.errors import ConfigurationError, DatabaseUnavailableError, DejimaError, FormatVersionError
+from dejima.sql.text import quote_text
 
 FORMAT_VERSION = 1
 WRITER_LOCK_KEY = int.from_bytes(b"deji")
@@ -53,10 +54,12 @@ CREATE TABLE {OWN_SCHEMA}.results (
 CREATE INDEX ON {OWN_SCHEMA}.results (stored_at);
 {_METADATA_SQL};
 INSERT INTO {OWN_SCHEMA}.metadata VALUES ('{INSTALLATION_ID}', uuid_send(gen_random_uuid()))"""
-_GUARDED_TABLES_SQL = f"""SELECT tgrelid FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
+_GUARDED_TABLES_SQL = f"""SELECT tgrelid, pg_get_triggerdef(pg_trigger.oid)
+FROM pg_trigger JOIN pg_proc ON pg_proc.oid = tgfoid
 JOIN pg_class ON pg_class.oid = tgrelid AND relkind <> 'v' AND NOT relispartition
-WHERE pronamespace = '{OWN_SCHEMA}'::regnamespace AND relnamespace <> pronamespace AND tgtype & 1 = 1"""
-"""Only row triggers count, because a detached partition keeps its statement triggers."""
+WHERE pronamespace = '{OWN_SCHEMA}'::regnamespace AND relnamespace <> pronamespace
+    AND tgtype = 9"""
+"""The row triggers that capture DELETE. A detached partition keeps its statement triggers."""
 _GRANTS_SQL = f"""SELECT format(CASE WHEN can_read
     THEN 'GRANT USAGE ON SCHEMA %%s TO %%I; GRANT SELECT ON ALL TABLES IN SCHEMA %%1$s TO %%I'
     ELSE 'REVOKE ALL ON SCHEMA %%s FROM %%I; REVOKE ALL ON ALL TABLES IN SCHEMA %%1$s FROM %%I' END,
@@ -147,12 +150,17 @@ def _try_install_triggers(session: Session, schema: MemberSchema, peer: str) -> 
 
 
 def _list_guarded_oids(session: Session) -> set[int]:
-    return {oid for (oid,) in session.execute(_GUARDED_TABLES_SQL)}
+    return {oid for oid, _ in session.execute(_GUARDED_TABLES_SQL)}
 
 
 def _record_unlogged_tables(session: Session, schema: MemberSchema) -> None:
-    guarded_oids = _list_guarded_oids(session)
-    if names := {name for name, table in schema.tables.items() if table.oid not in guarded_oids}:
+    """Those include renamed tables. A migration marks the ones that it has renamed as logged."""
+    trigger_sql = dict(list(session.execute(_GUARDED_TABLES_SQL)))
+    if names := {
+        name
+        for name, table in schema.tables.items()
+        if f"dejima_capture_row({quote_text(name)}::text" not in trigger_sql.get(table.oid, "")
+    }:
         delete_sql = f"DELETE FROM {OWN_SCHEMA}.metadata WHERE name = %s RETURNING value"
         for (encoded,) in session.execute(delete_sql, (UNLOGGED_TABLES,)):
             names |= decode_names(encoded)

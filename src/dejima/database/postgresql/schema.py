@@ -92,9 +92,10 @@ class MemberSchema:
             [sql for share in config.shares for sql in list_view_queries(share)]
         )
         """The relations that the views of shares name, also through other views."""
-        self.definitions = read_definitions(
-            session, {oid: name for oid, name in self._names.items() if oid in roots or name in self._views}
-        )
+        names = {oid: name for oid, name in self._names.items() if oid in roots or name in self._views}
+        # A table that becomes a partition gets another key, because its image has its definitions.
+        partition_names = {each.oid: f"{each.name} (a partition)" for each in self.guarded_relations}
+        self.definitions = read_definitions(session, partition_names | names)
         deferrable = ", ".join(row.sql_name for oid in roots for row in constraints[oid] if row.condeferrable)
         self.deferred_sql = f"SET CONSTRAINTS {deferrable} IMMEDIATE" if deferrable else ""
         """Runs the deferred checks and triggers of managed tables, but not those of the capture."""
