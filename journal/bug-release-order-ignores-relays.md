@@ -15,7 +15,8 @@ so that 60 of them take one round trip.
 Two peers that await each other have equal ranks. A vote therefore names the neighbors that its sender withholds a change from, and
 a peer that no such change can reach goes first.
 
-**Open.** If each withholds a change from the other, each change may hide the other's row, and one must be sent first.
+**Open.** If each withholds a change from the other, each change may hide the other's row, and one must be sent first. See
+[bug-mutual-withholding-releases-all-groups.md](bug-mutual-withholding-releases-all-groups.md).
 
 **Cost.** One search of the groups per waiting peer, if several wait.
 

@@ -100,15 +100,7 @@ def test_filter_at_the_next_member_on_a_conditionally_assigned_column():
     check_secret_is_withheld(scenario)
 
 
-@pytest.mark.parametrize(
-    "second_column",
-    [
-        "0",
-        pytest.param(
-            "secret", marks=pytest.mark.xfail(strict=True, reason="each withholds a change from the other")
-        ),
-    ],
-)
+@pytest.mark.parametrize("second_column", ["0", "secret"])
 def test_peers_that_await_each_other(second_column):
     schema = SCHEMA + HIDDEN_COLUMN
     condition = "true" if second_column == "0" else "is_public >= 0"
@@ -236,3 +228,32 @@ def test_unrelated_group_does_not_reverse_the_release_order(is_filter_at_b):
         **({} if is_filter_at_b else {"h": (schema, wide_share, output)}),
     )
     check_secret_is_withheld(scenario)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="b and d each withhold a change from the other, so one must send first"
+)
+def test_peer_that_withholds_the_flag_does_not_get_the_secret():
+    schema = SCHEMA + HIDDEN_COLUMN
+    notes, flags = share_columns("ab", "secret"), share_columns("ad", "is_public")
+    scenario = create_rule_scenario(
+        columns=("id", "value", "flag"),
+        a=(schema, notes, flags),
+        b=(
+            schema,
+            notes,
+            share_columns("bd", "is_public"),
+            share_columns("db", "secret", "is_hidden", "is_public = 1"),
+        ),
+        d=(
+            schema,
+            flags,
+            share_columns("bd", "is_public", condition="is_hidden = 0"),
+            share_columns("db", "secret", "is_hidden"),
+        ),
+    )
+    action = SqlAction(f"UPDATE item SET secret = {SECRET}, is_public = 0")
+    scenario.wait_for_status(scenario.submit_transaction("a", action))
+    deltas = scenario.list_messages(Delta, sender="b", receiver="d")
+    assert deltas
+    assert not any(str(SECRET) in str(delta.steps) for delta in deltas)

@@ -159,6 +159,8 @@ class Vote(_Message, tag=2):
     """Set while the sender defers changes: the neighbors that are known to be able to complete them."""
     pending_receivers: tuple[str, ...] = ()
     """The neighbors that would get what the sender withholds or defers."""
+    partial_release_count: int = 0
+    """How many `Proceed` messages with `receivers` the sender has received."""
 
 
 class Decision(_Message, tag=3):
@@ -209,6 +211,8 @@ class Proceed(_Message, tag=8):
     """Release only what the input of `Vote.awaited_peers` could hide."""
     only_deferred: bool = False
     """Release only the changes that `Vote.completing_peers` reports."""
+    receivers: tuple[str, ...] = ()
+    """If not empty, release only the changes of the groups with one of these members."""
 
 
 class RoundGrant(_Message, tag=74):

@@ -1,5 +1,6 @@
 """The coordinator role: collects votes until an attempt is quiescent, and proposes its commit."""
 
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import partial
@@ -359,6 +360,12 @@ class Coordinator:
     def _resolve_dissent(self, attempt: CoordinatorState) -> None:
         """Act on a quiescent attempt in which not every vote is yes."""
         header = attempt.participation.header
+        if any(
+            attempt.votes[peer].partial_release_count < count
+            for peer, count in Counter(peer for peer, _ in attempt.partial_releases).items()
+            if attempt.votes[peer].vote_type is VoteType.WAITING
+        ):
+            return  # A `Proceed` is unanswered.
         non_yes_votes = sorted(attempt.non_yes_votes.items())
         deferring = [peer for peer, _ in non_yes_votes if attempt.votes[peer].completing_peers is not None]
         if deferring:
@@ -398,15 +405,31 @@ class Coordinator:
         if only_waits and (upstream_peers := order.list_upstream_peers(peers, deferring)):
             return self._release_waiting_peer(attempt, upstream_peers)
         for peer in order.select_deferring_peers(deferring):
-            attempt.undeferred += (peer,)
-            self._outbox.send(peer, Proceed(header.number, only_deferred=True))
+            if not self._release_first_receivers(attempt, order, peer, only_deferred=True):
+                attempt.undeferred += (peer,)
+                self._outbox.send(peer, Proceed(header.number, only_deferred=True))
+
+    def _release_first_receivers(
+        self, attempt: CoordinatorState, order: ReleaseOrder, peer: str, *, only_deferred: bool
+    ) -> bool:
+        """Return whether `peer` is told to send only the changes that can reach another waiting peer."""
+        header = attempt.participation.header
+        if header.hints or (peer, only_deferred) in attempt.partial_releases:
+            return False
+        if receivers := order.list_first_receivers(peer, sorted(attempt.non_yes_votes)):
+            attempt.partial_releases += ((peer, only_deferred),)
+            self._outbox.send(peer, Proceed(header.number, only_deferred=only_deferred, receivers=receivers))
+        return bool(receivers)
 
     def _release_waiting_peer(self, attempt: CoordinatorState, waiting: list[str]) -> None:
         """Send one of `waiting` a `Proceed`, unless an earlier one is unanswered."""
         header, votes = attempt.participation.header, attempt.votes
         unanswered = (peer for peer in attempt.proceeded_with_hints if votes[peer].awaited_peers)
         if set(waiting).isdisjoint((*attempt.proceeded, *unanswered)):
-            peer = ReleaseOrder(self._roster.alliance, header, votes).select_waiting_peer(waiting)
+            order = ReleaseOrder(self._roster.alliance, header, votes)
+            peer = order.select_waiting_peer(waiting)
+            if self._release_first_receivers(attempt, order, peer, only_deferred=False):
+                return
             keeps_hints = bool(votes[peer].awaited_peers) and any(hint[0] == peer for hint in header.hints)
             if keeps_hints:
                 attempt.proceeded_with_hints += (peer,)

@@ -129,6 +129,8 @@ class CoordinatorState:
     """Peers that were told to withhold only what their hints name."""
     undeferred: tuple[str, ...] = ()
     """Peers that were told to send the changes that they defer."""
+    partial_releases: tuple[tuple[str, bool], ...] = ()
+    """The peer and `only_deferred` of each `Proceed` with `receivers`."""
     granted_rounds: dict[str, int] = field(default_factory=dict)
     """The last round of amendments that each peer was granted."""
 

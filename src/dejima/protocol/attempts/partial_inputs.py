@@ -29,6 +29,8 @@ class PartialInputFilter:
             if type(result) is Accepted and result.awaited_groups:
                 changes = result.changes.copy()
                 for group, awaited_groups in result.awaited_groups.items():
+                    if self._is_released(participation, group, is_deferred=False):
+                        continue
                     if senders := self._list_possible_senders(participation.header, index, awaited_groups):
                         awaited_peers.update(senders)
                         changes.pop(group, None)
@@ -50,6 +52,8 @@ class PartialInputFilter:
                 for group, inputs in chain(
                     (result.awaited_groups or {}).items(), (result.completing_groups or {}).items()
                 ):
+                    if self._is_released(participation, group, is_deferred=True):
+                        continue
                     if group in result.changes and not self._roster.alliance.groups.keys().isdisjoint(inputs):
                         completing_peers.update(
                             self._list_possible_senders(participation.header, index, inputs)
@@ -85,6 +89,15 @@ class PartialInputFilter:
             if all(candidates[index][0] not in awaited_groups for index in omitted):
                 changes[group] = result.changes.get(group, [])
         return {0: structs.replace(result, changes=changes)}
+
+    def _is_released(self, participation: ParticipantState, group_name: str, *, is_deferred: bool) -> bool:
+        group = self._roster.alliance.groups.get(group_name)
+        return group is not None and any(
+            receiver in group.members
+            for release in participation.partial_releases
+            if is_deferred or not release.only_deferred
+            for receiver in release.receivers
+        )
 
     def _list_possible_senders(self, header: Header, index: int, group_names: tuple[str, ...]) -> list[str]:
         """If step `index` is delegated, its changes start at its origin as well as at the coordinator."""

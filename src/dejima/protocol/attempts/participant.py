@@ -114,10 +114,13 @@ class Participant:
     def handle_proceed(self, sender: str, message: Proceed) -> None:
         participation = self._attempts.participations.get((sender, message.number))
         if participation is not None and (participation.may_withhold or participation.awaited_hints):
-            participation.may_defer = False
-            participation.may_withhold &= message.only_deferred
-            if not (message.keeps_hints or message.only_deferred):
-                participation.awaited_hints = ()
+            if message.receivers:
+                participation.partial_releases += (message,)
+            else:
+                participation.may_defer = False
+                participation.may_withhold &= message.only_deferred
+                if not (message.keeps_hints or message.only_deferred):
+                    participation.awaited_hints = ()
             if participation.phase in (Phase.EXECUTED, Phase.PREPARED):
                 self._executor.start_evaluation(participation)
 
@@ -162,6 +165,7 @@ class Participant:
         vote = Vote(number, self._fencing.boot << BOOT_SHIFT | participation.vote_count, vote_type, checksums)
         vote.hints, vote.answers_recheck = participation.hints, participation.is_rechecked
         vote.granted_round = participation.granted_round
+        vote.partial_release_count = len(participation.partial_releases)
         if participation.predecessors:
             vote.has_unapplied_predecessors = participation.has_unapplied_predecessors()
         if execution is not None:

@@ -14,7 +14,7 @@ from dejima.protocol.attempts.client_run import ClientRun
 from dejima.protocol.clock import Clock
 from dejima.protocol.interface import InvalidStateError, check_invariants
 from dejima.protocol.locks import LockOwner
-from dejima.protocol.messages import Header, Hint, VoteType
+from dejima.protocol.messages import Header, Hint, Proceed, VoteType
 from dejima.protocol.records import Prepared
 from dejima.protocol.transactions.transaction import Transaction
 from dejima.protocol.witness_messages import CommitRecord
@@ -126,6 +126,7 @@ class ParticipantState(LockOwner):
         "may_withhold",
         "needs_prepare",
         "origin",
+        "partial_releases",
         "phase",
         "predecessors",
         "progress_tick",
@@ -190,6 +191,7 @@ class ParticipantState(LockOwner):
 
         self.granted_round = 0
         self.may_withhold = self.may_defer = True
+        self.partial_releases: tuple[Proceed, ...] = ()
         self.awaited_hints: tuple[Hint, ...] = ()
         self.hints: tuple[Hint, ...] = ()
         self.has_waited = False

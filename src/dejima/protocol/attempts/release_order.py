@@ -79,6 +79,26 @@ class ReleaseOrder:
 
         return min(waiting, key=rank_peer)
 
+    def list_first_receivers(self, peer: str, waiting: list[str]) -> tuple[str, ...]:
+        """Return the receivers of `peer` that lead to another of `waiting`, if its other ones should wait.
+
+        They should if that peer, once it has its input, may send a change that hides theirs.
+        """
+        if self._compute_risk(peer, waiting) is _Risk.NONE:
+            return ()
+        connected_peers = self._find_connected_peers(waiting, peer)
+        pending_receivers = self._votes[peer].pending_receivers
+        receivers = tuple(each for each in pending_receivers if each in connected_peers)
+        return receivers if receivers != pending_receivers else ()
+
+    def _find_connected_peers(self, starts: Collection[str], excluded_peer: str) -> set[str]:
+        """Return the peers that one of `starts` can reach without passing `excluded_peer`."""
+        groups = [
+            Group(tuple(set(each.members) - {excluded_peer}), {}) for each in self._alliance.groups.values()
+        ]
+        groups.append(Group((excluded_peer, *starts), {}))
+        return compute_distances(groups, excluded_peer).keys() - {excluded_peer}
+
     def _list_senders(self, peer: str) -> set[str]:
         vote = self._votes[peer]
         return {*vote.awaited_peers, *(vote.completing_peers or ())}
@@ -97,9 +117,9 @@ class ReleaseOrder:
     def _find_reachable_peers(self, peer: str) -> set[str]:
         """Return the peers that the unsent changes of `peer` can reach without returning to it."""
         if peer not in self._reachable_peers:
-            groups = [Group(tuple(set(each.members) - {peer}), {}) for each in self._alliance.groups.values()]
-            groups.append(Group((peer, *self._votes[peer].pending_receivers), {}))
-            self._reachable_peers[peer] = compute_distances(groups, peer).keys() - {peer}
+            self._reachable_peers[peer] = self._find_connected_peers(
+                self._votes[peer].pending_receivers, peer
+            )
         return self._reachable_peers[peer]
 
     def _compute_distance(self, peer: str, others: Collection[str]) -> float:

@@ -1,0 +1,21 @@
+# Ending a mutual wait released all of a peer's groups
+
+**Found by.** A developer (a model), while fixing the release order.
+
+**Symptom.** Peers b and d each withheld a change from the other. The coordinator released b, which also sent a third member a
+value that the change of d then hid.
+
+**Cause.** `Proceed` released all groups of a peer, although only those that lead to another waiting peer can end the wait.
+
+**Fix.** If the chosen peer may still get another's change, its first `Proceed` names the receivers that groups connect to another
+waiting peer. It keeps its other changes until it is chosen again. Its votes count such messages, so that the coordinator recognizes
+the answer. Attempts with hints keep the full release, because their order depends on which peers earlier attempts released.
+
+**Open.** The receivers on the cycle can still see a value that a later input hides. Each peer's change is safe only after the
+other's has arrived, so one must be sent first or the valid write must be refused. The coordinator knows no views, so it also
+counts a cycle through groups of unrelated tables.
+
+**Cost.** Up to two more round trips and trials per peer on such a cycle (unmeasured). `Proceed` and `Vote` each have a new field.
+
+**Test.** `tests/protocol/test_late_inputs.py`: `test_peers_that_await_each_other`. The open case is the expected failure
+`test_peer_that_withholds_the_flag_does_not_get_the_secret`.
