@@ -15,6 +15,10 @@ the answer. Attempts with hints keep the full release, because their order depen
 other's has arrived, so one must be sent first or the valid write must be refused. The coordinator knows no views, so it also
 counts a cycle through groups of unrelated tables.
 
+A member that refuses the hiding change does not forward it, and the waiting peer is released before the attempt aborts
+(`test_secret_stays_withheld_if_a_relay_rejects_the_flag`). Aborting first would reject valid writes, since a withheld change or its
+amendment can end the refusal. No code was attempted.
+
 **Cost.** Up to two more round trips and trials per peer on such a cycle (unmeasured). `Proceed` and `Vote` each have a new field.
 
 **Test.** `tests/protocol/test_late_inputs.py`: `test_peers_that_await_each_other`. The open case is the expected failure

@@ -257,3 +257,18 @@ def test_peer_that_withholds_the_flag_does_not_get_the_secret():
     deltas = scenario.list_messages(Delta, sender="b", receiver="d")
     assert deltas
     assert not any(str(SECRET) in str(delta.steps) for delta in deltas)
+
+
+@pytest.mark.xfail(strict=True, reason="the coordinator releases b although d has refused the flag")
+def test_secret_stays_withheld_if_a_relay_rejects_the_flag():
+    notes, flags = share_columns("ab", "secret"), [share_columns(each, "is_public") for each in ("ad", "bd")]
+    scenario = create_rule_scenario(
+        columns=("id", "value", "flag"),
+        a=(SCHEMA, notes, flags[0]),
+        b=(SCHEMA, notes, flags[1], share_columns("out", "secret", condition="is_public = 1")),
+        c=(SCHEMA, share_columns("out", "secret")),
+        d=(SCHEMA.replace("is_public INTEGER", "is_public INTEGER CHECK (is_public = 1)"), *flags),
+    )
+    action = SqlAction(f"UPDATE item SET secret = {SECRET}, is_public = 0")
+    assert scenario.wait_for_status(scenario.submit_transaction("a", action)) is Status.REJECTED
+    assert scenario.list_messages(Delta, receiver="c") == []
