@@ -136,10 +136,12 @@ def test_hazard_46_transaction_of_a_clients_role_commits_without_its_backend(clu
     wait_until(lambda: get_state(cluster) == ([(1,)], (1, 1, 1)))
 
 
-@pytest.mark.parametrize("has_outdated_trigger", [False, True])
+@pytest.mark.parametrize(
+    "change", [None, "trigger", pytest.param("table", marks=pytest.mark.xfail(run=False, reason="no start"))]
+)
 @pytest.mark.parametrize(("is_decided", "expected"), [(True, ([(1,)], (1, 1, 1))), (False, ([], (0, 0, 0)))])
 def test_restart_resolves_a_prepared_transaction_as_the_witnesses_decide(
-    cluster, connect, is_decided, expected, has_outdated_trigger
+    cluster, connect, is_decided, expected, change
 ):
     with ThreadPoolExecutor() as pool:
         for name in cluster.manifest.witnesses:
@@ -158,7 +160,15 @@ def test_restart_resolves_a_prepared_transaction_as_the_witnesses_decide(
     start = run_command("cluster", "up", cluster.directory)
     file.write_text(text)
     assert "managed tables cannot change" in start.stderr
-    if has_outdated_trigger:  # As after an upgrade. Replacing it locks all managed tables.
+    if change == "table":
+        with cluster.connect_database("a") as direct:
+            [owner] = direct.execute(PREPARED_QUERY).fetchone()
+            direct.execute(
+                f"CREATE TABLE added_{is_decided} (id int); ALTER TABLE added_{is_decided} OWNER TO {owner}"
+            )
+        cluster.start_all_nodes()
+        wait_until(lambda: cluster.query_database("a", TRIGGERS_QUERY.replace("note", f"added_{is_decided}")))
+    if change == "trigger":  # As after an upgrade. Replacing it locks all managed tables.
         with cluster.connect_database("a") as direct:
             [name] = direct.execute(f"{TRIGGERS_QUERY} LIMIT 1").fetchone()
             direct.execute(f"ALTER TRIGGER {name} ON note RENAME TO dejima_outdated")
