@@ -136,9 +136,7 @@ def test_hazard_46_transaction_of_a_clients_role_commits_without_its_backend(clu
     wait_until(lambda: get_state(cluster) == ([(1,)], (1, 1, 1)))
 
 
-@pytest.mark.parametrize(
-    "change", [None, "trigger", pytest.param("table", marks=pytest.mark.xfail(run=False, reason="no start"))]
-)
+@pytest.mark.parametrize("change", [None, "trigger", "table"])
 @pytest.mark.parametrize(("is_decided", "expected"), [(True, ([(1,)], (1, 1, 1))), (False, ([], (0, 0, 0)))])
 def test_restart_resolves_a_prepared_transaction_as_the_witnesses_decide(
     cluster, connect, is_decided, expected, change
@@ -156,7 +154,7 @@ def test_restart_resolves_a_prepared_transaction_as_the_witnesses_decide(
         cluster.kill_node("a")
     assert "still prepared" in run_command("peer", "uninstall", cluster.directory, "a").stderr
     file = cluster.directory / "peers/a/peer.toml"
-    file.write_text((text := file.read_text()).replace('"cache",', "").replace('"cache"', ""))
+    file.write_text((text := file.read_text()).replace('"cache"', '"cache", "note"'))
     start = run_command("cluster", "up", cluster.directory)
     file.write_text(text)
     assert "managed tables cannot change" in start.stderr

@@ -395,6 +395,8 @@ def _install_schema(url: str, connection: Connection, config: PeerConfig) -> Mem
             installation.install_objects(session, schema, config.name)
         except psycopg.errors.LockNotAvailable:
             raise TablesLockedError.from_file(config.file) from None
+        except installation.BlockedGuardsError:
+            schema = installation.postpone_new_tables(session, schema, config)
         session.execute("SET lock_timeout = 0")
     return schema
 

@@ -4,6 +4,7 @@ import re
 from contextlib import closing, suppress
 
 import psycopg
+from msgspec.structs import replace
 
 from dejima.config.model import PeerConfig
 from dejima.database.metadata import INSTALLATION_ID
@@ -74,6 +75,10 @@ WHERE nspname = '{OWN_SCHEMA}' AND role.oid <> nspowner AND NOT rolsuper AND rol
 """Lets exactly the roles that can read all managed tables read the peer's tables too, as pg_dump must."""
 
 
+class BlockedGuardsError(DejimaError):
+    """A prepared transaction keeps the set of guarded tables from changing."""
+
+
 def lock_database(connection: Connection) -> None:
     """Become the only writer. This also outwaits a commit that a killed predecessor has left running."""
     try:
@@ -142,11 +147,21 @@ def _try_install_triggers(session: Session, schema: MemberSchema, peer: str) -> 
         install_triggers(session, schema, peer)
         return True
     if _list_guarded_oids(session) != {table.oid for table in schema.tables.values()}:
-        raise DejimaError(
+        raise BlockedGuardsError(
             "the managed tables cannot change while a transaction is still prepared: "
             "start the peer with its previous files, and then reconfigure it"
         )
     return False
+
+
+def postpone_new_tables(session: Session, schema: MemberSchema, config: PeerConfig) -> MemberSchema:
+    """Install and return a schema in which the unguarded tables stay unmanaged until the peer restarts."""
+    guarded_oids = _list_guarded_oids(session)
+    names = [name for name, table in schema.tables.items() if table.oid not in guarded_oids]
+    schema = MemberSchema(session, replace(config, exempt_tables=(*config.exempt_tables, *names)))
+    install_objects(session, schema, config.name)
+    schema.has_outdated_triggers = True
+    return schema
 
 
 def _list_guarded_oids(session: Session) -> set[int]:
