@@ -13,15 +13,12 @@ from dejima.server import sweeps
 
 HOUR_SECONDS = 3600
 RETENTION = Retention(36 * HOUR_SECONDS, 24 * HOUR_SECONDS, 24 * HOUR_SECONDS)
-LATE_DELETION = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a backward jump delays the deletion of an older file"
-)
 
 
 @pytest.mark.parametrize("role", ["primary", "standby"])
 @pytest.mark.parametrize(
     ("jump_hours", "creation_hours"),
-    [(0, 0), (48, 0), (48, 5), (-48, 5), pytest.param(-48, 0, marks=LATE_DELETION)],
+    [(0, 0), (48, 0), (48, 5), (-48, 5), (-48, 0)],
 )
 def test_clock_jump_does_not_change_the_retention(role, jump_hours, creation_hours, monkeypatch, tmp_path):
     replaced_path = tmp_path / "database.db.replaced"
