@@ -191,7 +191,7 @@ class StepRunner:
             if step.is_alternative:
                 result.awaited_groups = self.partial_inputs.find_all_hiding_groups(changes)
                 result.has_masks = any(may_mask_values(view.plan) for view in changes)
-            else:
+            elif not echo:  # An echo only repeats the origin's own changes, which it never withholds.
                 result.awaited_groups = self.partial_inputs.find_awaited_groups(requests, changes)
                 result.completing_groups = self.partial_inputs.find_completing_groups(
                     requests, changes, operations
