@@ -30,6 +30,21 @@ CREATE FUNCTION add_reservation() RETURNS trigger LANGUAGE plpgsql
 CREATE TRIGGER assign_key BEFORE INSERT ON reservation FOR EACH ROW EXECUTE FUNCTION assign_key();
 CREATE TRIGGER assign_key BEFORE INSERT ON draft FOR EACH ROW EXECUTE FUNCTION assign_key();
 CREATE TRIGGER add_reservation BEFORE INSERT ON request FOR EACH ROW EXECUTE FUNCTION add_reservation();
+CREATE TABLE batch (value bigint);
+CREATE TABLE draft_batch (value bigint);
+CREATE TABLE ticket (id bigint, value bigint);
+CREATE FUNCTION add_tickets() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+    INSERT INTO ticket SELECT nextval('item_id_seq'), NEW.value FROM generate_series(1, 350);
+    RETURN NULL; END$$;
+CREATE CONSTRAINT TRIGGER add_tickets AFTER INSERT ON batch INITIALLY DEFERRED
+    FOR EACH ROW EXECUTE FUNCTION add_tickets();
+CREATE TABLE draft_ticket (id bigint DEFAULT nextval('item_id_seq'), value bigint);
+CREATE FUNCTION add_draft_tickets() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+    INSERT INTO draft_ticket (value) SELECT NEW.value FROM generate_series(1, 350); RETURN NULL; END$$;
+CREATE CONSTRAINT TRIGGER add_draft_tickets AFTER INSERT ON draft_batch INITIALLY DEFERRED
+    FOR EACH ROW EXECUTE FUNCTION add_draft_tickets();
+CREATE FUNCTION open_keys() RETURNS void LANGUAGE plpgsql
+    AS $$DECLARE keys refcursor := 'keys'; BEGIN OPEN keys FOR SELECT id FROM next_item; END$$;
 CREATE FUNCTION add_item() RETURNS void LANGUAGE plpgsql
     AS 'BEGIN INSERT INTO item (value) VALUES (0); END';
 CREATE FUNCTION copy_item(key int) RETURNS void LANGUAGE plpgsql
@@ -45,7 +60,11 @@ END $$"""
 def cluster(start_module_alliance):
     alliance, names = AllianceBuilder(), ("item", "note", "task")
     alliance.add_peer(
-        "a", SCHEMA, database="postgresql", exempt_tables=["draft"], function_tables={"draw_key": []}
+        "a",
+        SCHEMA,
+        database="postgresql",
+        exempt_tables=["draft", "draft_batch", "draft_ticket"],
+        function_tables={"draw_key": [], "run_query": []},
     )
     alliance.add_peer(
         "b", ";".join(f"CREATE TABLE {name} (id INTEGER PRIMARY KEY, value BIGINT)" for name in names)
@@ -260,3 +279,47 @@ def test_copy_with_a_drawing_trigger_gets_a_conflict(connection, partner_key):
 def test_command_from_a_parameter_passes_a_distant_key(connection, partner_key):
     sql = "SELECT run_query(%s) FROM generate_series(1, 350)"
     assert (partner_key,) not in connection.execute(sql, ["SELECT nextval('item_id_seq')"]).fetchall()
+
+
+@pytest.mark.xfail(reason="only the draws of the statement itself are checked")
+def test_http_command_from_a_parameter_passes_a_distant_key(cluster, partner_key):
+    sql = "SELECT run_query('SELECT next' || 'val(''item_id' || '_seq'')') FROM generate_series(1, 350)"
+    rows = cluster.commit_transaction("a", sql)["results"][0]["rows"]
+    assert len({key for (key,) in rows} - {partner_key}) == 350
+
+
+@pytest.mark.parametrize("prefix", ["", "draft_"], ids=["managed", "unmanaged"])
+@pytest.mark.parametrize(
+    "script",
+    [
+        "{}",
+        "BEGIN; {}; COMMIT",
+        "{}; SET CONSTRAINTS ALL IMMEDIATE",
+        "BEGIN; {}; LOCK item; COMMIT",
+        "ALTER TABLE {prefix}ticket ADD extra int; {}",
+    ],
+)
+def test_deferred_trigger_passes_a_distant_key(connection, partner_key, prefix, script):
+    connection.execute(script.format(f"INSERT INTO {prefix}batch VALUES ({partner_key})", prefix=prefix))
+    rows = get_result(connection, f"SELECT id FROM {prefix}ticket WHERE value = {partner_key}")
+    assert (len(rows), (partner_key,) in rows) == (350, False)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "DECLARE keys CURSOR FOR SELECT nextval('item_id_seq') FROM generate_series(1, 350)",
+        "DECLARE keys CURSOR WITH HOLD FOR SELECT id FROM next_item; COMMIT",
+        "SELECT open_keys()",
+    ],
+)
+def test_cursor_gets_a_conflict_at_a_distant_key(connection, partner_key, sql):
+    def fetch_keys():
+        connection.execute("BEGIN")
+        connection.execute(sql)
+        return {key for (key,) in connection.execute("FETCH ALL FROM keys")}
+
+    with pytest.raises(psycopg.errors.SerializationFailure, match=str(partner_key)):
+        fetch_keys()
+    connection.execute("ROLLBACK")
+    assert len(fetch_keys() - {partner_key}) == 350
