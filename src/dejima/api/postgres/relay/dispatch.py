@@ -35,7 +35,7 @@ from dejima.database.postgresql.sessions.database import SessionDatabase, build_
 from dejima.database.postgresql.sessions.drawn_keys import LockedTableError
 from dejima.database.postgresql.sessions.encodings import encode_losslessly
 from dejima.database.postgresql.sessions.held_cursors import build_stored_cursor
-from dejima.database.postgresql.sessions.statements import Kind, SessionStatement
+from dejima.database.postgresql.sessions.statements import DEFERRED_WORK, Kind, SessionStatement
 from dejima.errors import DatabaseUnavailableError
 from dejima.runtime.service import SessionService
 from dejima.sql import wire
@@ -68,6 +68,12 @@ def _is_cleanup(command: Command, statement: SessionStatement) -> bool:
     return is_rollback or bool(command.closed_name) or statement.keyword in ("close", "deallocate", "release")
 
 
+def _may_run_pending_work(statement: SessionStatement) -> bool:
+    """Return whether `statement` may advance a cursor or fire a deferred trigger."""
+    runs_code = statement.runs_unknown_code or statement.calls_volatile_code
+    return runs_code or statement.keyword in ("fetch", "move") or statement.query == DEFERRED_WORK.query
+
+
 class Dispatcher:
     """Its coroutines raise `SqlError` or `StepError` for an error that the client must get."""
 
@@ -90,6 +96,8 @@ class Dispatcher:
         """A read-only token has run a statement with `may_notify` in the open transaction."""
         self._reads_keys_in_session = False
         """A search for stored keys has met a table lock during the open transaction."""
+        self._pending_sequences = set[str]()
+        """The sequences of shared keys that its cursors and deferred triggers may still advance."""
 
     @cached_property
     def _has_write_token(self) -> bool:
@@ -131,8 +139,13 @@ class Dispatcher:
         ):
             self.sequence_logger.add_statement(statement)
         next_keys, drawn_keys = dict[str, int](), state.database.drawn_keys
-        if command.execution and self._has_write_token and (names := drawn_keys.list_sequences(statement)):
-            next_keys = await self._find_next_stored_keys(names)
+        sequence_names = list[str]()
+        if (command.execution or command.arguments is not None) and self._has_write_token:
+            sequence_names = drawn_keys.list_sequences(statement)
+            if _may_run_pending_work(statement):
+                sequence_names = sorted(self._pending_sequences.union(sequence_names))
+        if command.execution and sequence_names and not statement.changes_schema:
+            next_keys = await self._find_next_stored_keys(sequence_names)
             is_alone &= not next_keys  # Only a statement in a transaction block can run again.
         if statement.is_unmanaged and self._has_write_token:
             if transaction is None and is_alone and not statement.may_write:
@@ -157,6 +170,7 @@ class Dispatcher:
             await self._run_key_check(partial(drawn_keys.check_sequences, next_keys))
         if (transaction := self.transaction) is None:
             return
+        self._pending_sequences.update(sequence_names)
         if statement.kind in _ENDING_KINDS and command.execution:
             await self._end_explicitly(transaction, is_chained=statement.is_chained)
         elif transaction.locks.error is not None and not (transaction.is_abort_reported or is_cleanup):
@@ -284,7 +298,26 @@ class Dispatcher:
                 "a read-only token cannot commit a setting, a LISTEN or a held cursor together with a "
                 "function that may notify or runs computed SQL; use SET LOCAL or a separate transaction",
             )
+        if self._pending_sequences and not transaction.transcript.is_repetition():
+            await self._check_deferred_draws(transaction)
         return not self._has_write_token or await transaction.prepare_commit()
+
+    async def _check_deferred_draws(self, transaction: Transaction) -> None:
+        """Run held cursors and deferred triggers while a drawn stored key can still fail `transaction`."""
+        database = self._state.database
+        has_deferred_work = bool(database.deferred_sql) or transaction.has_unmanaged_writes()
+        if not (has_deferred_work or transaction.has_effect or transaction.migration):
+            return
+        if not (next_keys := await self._find_next_stored_keys(sorted(self._pending_sequences))):
+            return
+        check_draws = partial(self._run_key_check, partial(database.drawn_keys.check_sequences, next_keys))
+        if transaction.migration is not None:
+            transaction.migration.check_deferred_draws = check_draws
+            return
+        await transaction.fill_held_cursors()
+        if has_deferred_work:
+            await transaction.run_deferred_work()
+        await check_draws()
 
     async def roll_back(self, *, keeps_key: bool = False) -> None:
         if self._backend.status != wire.IDLE and not self._backend.is_closed:
@@ -526,6 +559,7 @@ class Dispatcher:
         assert transaction is not None
         transaction.locks.release_locks()
         self._reads_keys_in_session = False
+        self._pending_sequences.clear()
         self._backend.capture.reset()
         self.statements.portals.clear()
         self.statements.portal_values.clear()

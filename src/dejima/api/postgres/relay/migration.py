@@ -1,7 +1,7 @@
 """A transaction that changes the schema. It is rolled back, and then runs as a migration of the peer."""
 
 import json
-from collections.abc import Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 
 from dejima.api import limits
 from dejima.api.postgres.errors import check_limit
@@ -43,6 +43,8 @@ class Migration:
         """`operations` are those that preceded the first DDL statement."""
         self.read_locks = dict(locks.held)
         """No commit may change these between the rollback and the migration."""
+        self.check_deferred_draws: Callable[[], Awaitable[None]] | None = None
+        """Raises `StepError` if the deferred triggers have drawn a stored key."""
         self._channel = channel
         self._backend = channel.backend
         self._database = database
@@ -213,9 +215,10 @@ class Migration:
         await self._locks.acquire_locks({PEER_LOCK: EXCLUSIVE}, None)
 
     async def commit_in_backend(self) -> None:
-        await self._channel.run_calls(
-            *recording.PREPARATION_CALLS, RUN_DEFERRED_WORK, *recording.REMOVAL_CALLS, COMMIT
-        )
+        await self._channel.run_calls(*recording.PREPARATION_CALLS, RUN_DEFERRED_WORK)
+        if self.check_deferred_draws is not None:
+            await self.check_deferred_draws()
+        await self._channel.run_calls(*recording.REMOVAL_CALLS, COMMIT)
 
     async def fetch_script(self) -> str:
         """Run the deferred work, and return SQL that has the transaction's effect, or "" if it has none."""
@@ -228,6 +231,8 @@ class Migration:
         write_counts = await self._channel.run_calls(
             *recording.PREPARATION_CALLS, *triggers, recording.UNRECORDED_WRITES_CALL, RUN_DEFERRED_WORK
         )
+        if self.check_deferred_draws is not None:
+            await self.check_deferred_draws()
         await self._check_unrecorded_effects(write_counts, ())
         rows = await self._channel.run_calls(
             *self._list_flush_calls(), *self._backend.wrap_in_peer_role(_TAKE_CALL)
