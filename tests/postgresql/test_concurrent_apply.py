@@ -7,7 +7,7 @@ import psycopg
 import pytest
 
 from dejima.database import refusals
-from dejima.database.interface import Commit
+from dejima.database.interface import Commit, Step
 from dejima.errors import DatabaseUnavailableError
 from dejima.transactions import RefusalError, Statement
 from tests.database.members import Member
@@ -74,6 +74,18 @@ def test_hazard_61_apply_cancels_the_trial_that_blocks_it(member, connection, ex
     start_apply(executor, member, decided).result()
     assert trial.result().steps[0].refusal.code == "database_busy"
     assert get_first_value(member.run_statements(INCREMENT.format(3))) == 32
+
+
+@pytest.mark.xfail(strict=True, reason="the steps continue in the server's failed transaction")
+def test_batch_whose_base_waits_for_a_lock_is_only_busy(member, connection):
+    base = member.run_statements(INCREMENT.format(1)).operations
+    steps = [Step(statements=[Statement(INCREMENT.format(cab_id))]) for cab_id in (2, 3)]
+    assert [step.refusal for step in member.database.run_trial(steps, base).steps] == [None, None]
+    connection.execute("BEGIN; SELECT FROM cab WHERE id = 1 FOR SHARE")
+
+    trial = member.database.run_trial(steps, base)
+
+    assert {step.refusal.code for step in trial.steps if step.refusal} <= {"database_busy"}
 
 
 def test_failing_apply_names_its_cause_and_is_repeated(member, connection, executor):
