@@ -76,7 +76,6 @@ def test_hazard_61_apply_cancels_the_trial_that_blocks_it(member, connection, ex
     assert get_first_value(member.run_statements(INCREMENT.format(3))) == 32
 
 
-@pytest.mark.xfail(strict=True, reason="the steps continue in the server's failed transaction")
 def test_batch_whose_base_waits_for_a_lock_is_only_busy(member, connection):
     base = member.run_statements(INCREMENT.format(1)).operations
     steps = [Step(statements=[Statement(INCREMENT.format(cab_id))]) for cab_id in (2, 3)]

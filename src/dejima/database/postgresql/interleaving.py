@@ -163,6 +163,9 @@ class InterleavedBatch:
                     self._restart_transaction()
                 self._run_round([task for task in requesters if not task.needs_rollback])
             return self._trials
+        except InterleavingError:
+            self._transaction.queue_rollback()  # The server's transaction may have failed or ended.
+            raise
         finally:
             _stop_tasks(all_tasks)
 
