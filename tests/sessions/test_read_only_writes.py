@@ -16,6 +16,8 @@ WRITES = [
 ]
 SCHEMA = f"""
 CREATE FUNCTION update_shared_table() RETURNS int LANGUAGE plpgsql AS 'BEGIN {UPDATE}; RETURN 5; END';
+CREATE FUNCTION undo_update() RETURNS int LANGUAGE plpgsql
+    AS 'BEGIN {UPDATE}; RAISE raise_exception; EXCEPTION WHEN raise_exception THEN RETURN 5; END';
 CREATE FUNCTION copy_cache() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN {UPDATE}; RETURN NULL; END';
 CREATE CONSTRAINT TRIGGER copy_cache AFTER INSERT ON cache INITIALLY DEFERRED
     FOR EACH ROW EXECUTE FUNCTION copy_cache();
@@ -75,3 +77,18 @@ def test_write_by_a_function_is_refused_over_http(cluster, result):
     sql = f"UPDATE back_item SET value = 1 WHERE id = 2 AND (SELECT update_shared_table()) = {result}"
     assert cluster.submit_transaction("a", sql)["status"] == "rejected"
     assert get_values(cluster) == (0, 0, 0)
+
+
+@pytest.mark.xfail(strict=True, reason="the rolled-back write commits")
+def test_write_by_a_function_to_the_target_of_its_statement_is_refused(cluster, connect):
+    sql = "UPDATE forward_item SET value = undo_update() WHERE id = 2"
+    assert get_result(connect(), sql) == "0A000"
+    assert "only a statement's own" in cluster.submit_transaction("a", sql)["error"]["message"]
+    assert get_values(cluster) == (0, 0, 0)
+
+
+def test_parameters_in_the_error_context_are_no_function_call(cluster, connect):
+    connection = connect()
+    connection.execute("SET log_parameter_max_length_on_error = -1")
+    connection.execute("UPDATE forward_item SET value = length(%s) WHERE id = 1", ["a\nb"])
+    assert get_values(cluster) == (3, 3, 3)
