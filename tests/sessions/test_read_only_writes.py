@@ -79,11 +79,10 @@ def test_write_by_a_function_is_refused_over_http(cluster, result):
     assert get_values(cluster) == (0, 0, 0)
 
 
-@pytest.mark.xfail(strict=True, reason="the rolled-back write commits")
 def test_write_by_a_function_to_the_target_of_its_statement_is_refused(cluster, connect):
     sql = "UPDATE forward_item SET value = undo_update() WHERE id = 2"
     assert get_result(connect(), sql) == "0A000"
-    assert "only a statement's own" in cluster.submit_transaction("a", sql)["error"]["message"]
+    assert "writes a shared table" in cluster.submit_transaction("a", sql)["error"]["message"]
     assert get_values(cluster) == (0, 0, 0)
 
 

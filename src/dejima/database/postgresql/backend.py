@@ -40,6 +40,7 @@ from dejima.database.postgresql.statements import (
 )
 from dejima.database.postgresql.store import PostgresqlStore
 from dejima.database.postgresql.trials import TrialRunner, TrialState
+from dejima.database.postgresql.triggers import VIEW_TARGET_MESSAGE
 from dejima.database.postgresql.values import check_shared_type, describe_parameter
 from dejima.database.refusals import StepError, build_view_write_error, collect_result_rows
 from dejima.errors import StorageError
@@ -233,6 +234,8 @@ class PostgresqlBackend:
             and self._pool.require_shared_views()
         ):
             return build_busy_error(str(error))  # The protocol repeats the trial.
+        if isinstance(error, ServerError) and error.primary_message == VIEW_TARGET_MESSAGE:
+            return build_view_write_error()
         return translate_error(error, is_client_sql=is_client_sql)
 
     def _execute_as_set(self, calls: Sequence[tuple[Query, Any]]) -> bool:

@@ -49,6 +49,8 @@ _IMAGE_SETTINGS = (
     *("bytea_output", "DateStyle", "extra_float_digits", "IntervalStyle"),
     *("lc_monetary", "search_path", "TimeZone"),
 )
+_TOP_LEVEL_PATTERN = "^($|COPY |(unnamed )?portal )"
+"""Matches the context of a trigger that a client's statement fires. A function could roll its write back."""
 _IS_CAPTURING = "current_setting('dejima.is_trial', true) = 'on'"
 _IS_NOT_REPLAY = f"current_setting('{REPLAY_FLAG}', true) IS DISTINCT FROM 'on'"
 _REFUSE_FUNCTION, _GUARD_FUNCTION = f"{OWN_SCHEMA}.dejima_refuse_write()", f"{OWN_SCHEMA}.dejima_guard_row()"
@@ -327,10 +329,14 @@ def create_functions(session: Session, schema: MemberSchema, peer: str) -> None:
             END IF;
             RETURN true;
         END""",
-        f"{OWN_SCHEMA}.dejima_capture_view_write() RETURNS trigger {utf8_settings}": f"""BEGIN
+        f"{OWN_SCHEMA}.dejima_capture_view_write() RETURNS trigger {utf8_settings}": f"""
+        DECLARE call_stack text;
+        BEGIN
+            GET DIAGNOSTICS call_stack = PG_CONTEXT;
             IF current_setting('transaction_read_only') = 'on' OR ({_IS_CAPTURING}) IS NOT TRUE THEN
                 RAISE 'cannot execute % in a read-only transaction', TG_OP USING ERRCODE = '25006';
-            ELSIF current_setting('{VIEW_TARGET_SETTING}', true) IN ('{ANY_VIEW}', TG_TABLE_NAME::text) THEN
+            ELSIF current_setting('{VIEW_TARGET_SETTING}', true) IN ('{ANY_VIEW}', TG_TABLE_NAME::text)
+                AND split_part(call_stack, chr(10), 2) ~ {quote_text(_TOP_LEVEL_PATTERN)} THEN
                 RAISE INFO USING ERRCODE = '{VIEW_NOTICE.decode()}', TABLE = TG_TABLE_NAME,
                     MESSAGE = concat(left(TG_OP, 1), OLD, NEW);
                 RETURN coalesce(NEW, OLD);
