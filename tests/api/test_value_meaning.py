@@ -4,6 +4,7 @@ import math
 from contextlib import suppress
 from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
+from itertools import product
 from urllib.parse import urlsplit
 from uuid import UUID
 
@@ -305,13 +306,39 @@ def test_upsert_of_a_computed_or_repeated_time_key_is_refused(connection, rows):
     assert connection.execute("SELECT * FROM slot").rowcount == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an upsert is refused")
+@pytest.mark.xfail(strict=True, reason="a spelling of the value is not searched")
 @pytest.mark.parametrize("url", ["a"], indirect=True)
-def test_insert_does_not_duplicate_a_computed_time_key(connection):
-    connection.execute("INSERT INTO slot VALUES (1, '09:30', 0)")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "INSERT INTO slot VALUES (0 + 1, %s, 0)",
+        "INSERT INTO slot SELECT room, %s, 0 FROM slot LIMIT 1",
+        "INSERT INTO slot VALUES (2, %s, 0), (2, '09:30'::time, 0)",
+        "UPDATE slot SET starts_at = %s WHERE count = 1",
+    ],
+)
+def test_write_does_not_duplicate_a_computed_or_repeated_time_key(connection, sql):
+    connection.execute("INSERT INTO slot VALUES (1, '09:30', 0), (1, '11:00', 1)")
+    with pytest.raises(psycopg.errors.UniqueViolation):
+        connection.execute(sql, [time(9, 30)])
+
+
+@pytest.mark.parametrize("other_text", ["09:30", "09:30:00"])
+def test_new_key_may_have_the_time_of_other_rows(connection, other_text):
+    connection.execute(f"INSERT INTO slot VALUES (1, '09:30', 0), (2, '{other_text}', 0), (3, '11:00', 0)")
+    connection.execute("UPDATE slot SET starts_at = %s WHERE room = 3", [time(9, 30)])
+    connection.execute("INSERT INTO slot VALUES (%s::integer, %s::time, 0)", [4, time(9, 30)])
+    connection.execute("INSERT INTO slot SELECT max(room) + 1, %s, 0 FROM slot", [time(9, 30)])
+    assert connection.execute("SELECT * FROM slot WHERE starts_at = %s", [time(9, 30)]).rowcount == 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the computed key may have either spelling")
+@pytest.mark.parametrize("url", ["a"], indirect=True)
+def test_insert_does_not_duplicate_a_computed_key_among_two_spellings(connection):
+    connection.execute("INSERT INTO slot VALUES (1, '09:30', 0), (2, '09:30:00', 0)")
     with suppress(psycopg.NotSupportedError, psycopg.IntegrityError):
         connection.execute("INSERT INTO slot VALUES (0 + 1, %s, 0)", [time(9, 30)])
-    assert connection.execute("SELECT * FROM slot").rowcount == 1
+    assert connection.execute("SELECT * FROM slot").rowcount == 2
 
 
 def test_upsert_finds_a_computed_key_with_one_spelling(connection):
@@ -498,11 +525,18 @@ def test_block_becomes_read_only_after_a_statement(connection):
     assert select_ids(connection, "true") == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only managed tables' spellings are tracked")
+@pytest.mark.xfail(strict=True, reason="a spelling of the value is not searched")
 def test_equality_finds_a_mixed_case_uuid_in_an_unmanaged_table(start_alliance):
+    texts = [str(KEY).upper(), str(KEY).capitalize(), f"{KEY.hex[:-1]}F", f"{{{str(KEY).title()}}}", KEY]
+    rows = ", ".join(f"({index}, '{text}')" for index, text in enumerate([*texts, str(OTHER_KEY).title()]))
+    options = {"entry": "", "indexed_entry": "UNIQUE", "nocase_entry": "COLLATE NOCASE"}
     alliance = create_item_alliance("ab")
-    alliance.peers["a"]["exempt_tables"] = ["entry"]
-    alliance.schemas["a"] += f"""CREATE TABLE entry (id INTEGER PRIMARY KEY, device UUID);
-        INSERT INTO entry VALUES (1, '{str(KEY).upper()}'), (2, '{str(KEY).capitalize()}');"""
+    alliance.peers["a"]["exempt_tables"] = list(options)
+    for table, option in options.items():
+        alliance.schemas["a"] += f"""CREATE TABLE {table} (id INTEGER PRIMARY KEY, device UUID {option});
+            INSERT INTO {table} VALUES {rows}; CREATE VIEW {table}_view AS SELECT * FROM {table};"""
+    alliance.schemas["a"] += "CREATE INDEX nocase_device ON nocase_entry (device);"
     with psycopg.connect(start_alliance(alliance).manifest.peers["a"].sql_url, autocommit=True) as connection:
-        assert select_ids(connection, "device = %s", KEY) == [1, 2]
+        for table, suffix, condition in product(options, ("", "_view"), ("= %s", "IN (NULL, %s)")):
+            sql = f"SELECT id FROM {table}{suffix} WHERE device {condition} ORDER BY id"
+            assert [key for (key,) in connection.execute(sql, [KEY])] == [0, 1, 2, 3, 4], sql
