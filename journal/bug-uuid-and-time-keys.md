@@ -26,17 +26,13 @@ of 14 ms, and later ones about 1 ms. Keyset pagination over non-canonical UUIDs 
 
 - A child without a foreign key is canonical or as sent, so a join misses a parent in another spelling, as in plain SQLite. Nothing names
   the parent, and two tables can spell one value differently, so no spelling is right in general. The table has the failed attempts.
-- An INSERT duplicates a non-canonical key if another column of the key is not a parameter or a literal in VALUES, if a time
-  passes through a derived table, or if one statement spells a new time in two ways. An upsert
-  [is refused](bug-upsert-spells-key-twice.md) in the first and the last case.
+- An INSERT duplicates a non-canonical key if a time passes through a derived table, or if the key is
+  [computed and its column has two spellings of the value](bug-insert-spells-key-twice.md).
 - Two concurrent transactions can insert one new time key in two spellings. An attempt stored each new key canonically: one parameter
   `10:30` then no longer joined its key with a column that has no foreign key, which plain SQLite does. A canonical spelling of all times
   would hide `09:30` from the literal that finds it today.
 - An incoming shared UUID is canonical, even if a private table has it in upper case. A foreign key rejects that row, but a plain
   join misses it. Shared keys must be canonical, so no spelling suits both tables in general.
-- Unmanaged tables and generated columns are not in the feed. They are compared by value, but `=` and IN miss mixed case there.
-  A scan at each execution passed `test_equality_finds_a_mixed_case_uuid_in_an_unmanaged_table`. It was not kept: every lookup among a
-  million canonical keys took 0.55 to 0.99 s instead of 4 to 41 ms (four each). No event tells when a cached scan is outdated.
 
 **Test.** `tests/api/test_value_meaning.py::test_uuid_has_one_spelling_in_parent_and_child` and the tests after it. Expected failures:
 `test_concurrent_upserts_store_a_new_time_key_once`, and `tests/database/test_known_storage.py::test_incoming_uuid_joins_an_upper_case_key`

@@ -306,7 +306,6 @@ def test_upsert_of_a_computed_or_repeated_time_key_is_refused(connection, rows):
     assert connection.execute("SELECT * FROM slot").rowcount == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a spelling of the value is not searched")
 @pytest.mark.parametrize("url", ["a"], indirect=True)
 @pytest.mark.parametrize(
     "sql",
@@ -525,7 +524,6 @@ def test_block_becomes_read_only_after_a_statement(connection):
     assert select_ids(connection, "true") == [1]
 
 
-@pytest.mark.xfail(strict=True, reason="a spelling of the value is not searched")
 def test_equality_finds_a_mixed_case_uuid_in_an_unmanaged_table(start_alliance):
     texts = [str(KEY).upper(), str(KEY).capitalize(), f"{KEY.hex[:-1]}F", f"{{{str(KEY).title()}}}", KEY]
     rows = ", ".join(f"({index}, '{text}')" for index, text in enumerate([*texts, str(OTHER_KEY).title()]))

@@ -20,7 +20,7 @@ from dejima.database.sqlite.casts import check_casts
 from dejima.database.sqlite.client_state import ClientState
 from dejima.database.sqlite.connection import STATEMENT_ERRORS, open_connection, translate_error
 from dejima.database.sqlite.parameters import order_parameters
-from dejima.database.sqlite.spellings import ColumnName, get_spelling_tracker
+from dejima.database.sqlite.spellings import ColumnName, build_prefix_query, get_spelling_tracker
 from dejima.database.sqlite.triggers import (
     VIEW_WRITE_FUNCTION,
     SharedViews,
@@ -179,6 +179,17 @@ class SqliteReader:
         sql = "SELECT DISTINCT {1} COLLATE BINARY FROM {0} WHERE {1} IN (SELECT value FROM json_each(:texts))"
         rows = self.stream_rows(sql.format(quote_name(table), quote_name(column)), texts=encoded_texts)
         return [str(text) for (text,) in rows]
+
+    def is_indexed(self, column: ColumnName) -> bool:
+        """Return whether an index search, without any scan, finds a prefix in `column`."""
+        try:
+            sql = self._get_statement(build_prefix_query(column)).sql
+            plan = [
+                str(row[3]) for row in self._connection.execute(f"EXPLAIN QUERY PLAN {sql}", {"prefix": ""})
+            ]
+        except (StepError, *STATEMENT_ERRORS) as error:
+            raise self.build_error(error) from None
+        return not any(step.startswith("SCAN") for step in plan)
 
     @cached_property
     def typed_columns(self) -> dict[str | None, frozenset[ColumnName]]:

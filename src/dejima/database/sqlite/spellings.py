@@ -20,6 +20,7 @@ TIME_PATTERN = re.compile(r"([0-9]{2}:[0-9]{2})(?::([0-9]{2})(?:\.([0-9]{1,9}))?
 _NUMBER_PATTERN = re.compile("[0-9]+(e[0-9]+)?", re.IGNORECASE)
 _NONCANONICAL_CONDITIONS = {
     "uuid": "length({0}) <> 36 OR {0} COLLATE BINARY <> lower({0})",
+    "mixed-case uuid": "{0} COLLATE BINARY <> lower({0}) AND {0} COLLATE BINARY <> upper({0})",
     "time": "length({0}) < 8 OR {0} GLOB '*.*0'",
 }
 _MAX_FOLLOWED_COMMIT_COUNT = 10_000
@@ -68,6 +69,25 @@ def scan_column(reader: "SqliteReader", column: ColumnName, type_name: str) -> I
     for (value,) in reader.stream_rows(f"SELECT {name} FROM {table} WHERE {condition}"):
         _record_value(found, column, value)
     return found.get(column)
+
+
+def build_prefix_query(column: ColumnName) -> str:
+    """Return a query that has a row if a UUID in `column` begins with the parameter `prefix`."""
+    table, name = map(quote_name, column)
+    return f"SELECT 1 FROM {table} WHERE {name} COLLATE BINARY BETWEEN :prefix AND :prefix || '~' LIMIT 1"
+
+
+def find_case_variants(reader: "SqliteReader", column: ColumnName, canonical_text: str) -> list[str]:
+    """Return how the indexed `column` may spell a UUID. Each letter takes one probe per case."""
+    sql, variants = build_prefix_query(column), []
+    for text in {each.lower() for each in list_spellings(canonical_text)}:
+        *parts, suffix = re.split("(?<=[a-f])", text)  # No affinity converts a prefix that ends in a letter.
+        prefixes = [""]
+        for part in parts:
+            candidates = [prefix + each for prefix in prefixes for each in (part, part.upper())]
+            prefixes = [each for each in candidates if list(reader.stream_rows(sql, prefix=each))]
+        variants += [prefix + suffix for prefix in prefixes]
+    return variants
 
 
 def _record_value(columns: dict[ColumnName, IrregularSpellings], column: ColumnName, value: object) -> None:

@@ -21,6 +21,7 @@ from dejima.database.sqlite.spellings import (
     TIME_PATTERN,
     ColumnName,
     IrregularSpellings,
+    find_case_variants,
     get_canonical_text,
     list_spellings,
     scan_column,
@@ -95,6 +96,8 @@ class SpellingResolver:
     def __init__(self, reader: Reader, uncommitted: UncommittedSpellings) -> None:
         self._reader, self._uncommitted = cast("SqliteReader", reader), uncommitted
         self._describe_statement = cache(lambda sql: describe_statement(reader, sql))
+        self._is_indexed = cache(self._reader.is_indexed)
+        self._scan_mixed_case = cache(lambda column: scan_column(self._reader, column, "mixed-case uuid"))
         self._is_upsert = cache(_is_upsert)
         self._get_noncanonical_columns = cache(self._find_noncanonical_columns)
 
@@ -118,9 +121,23 @@ class SpellingResolver:
         others = self._find_uncommitted_texts(value, self.list_columns("uuid"))
         others.update(text for text, _ in self._uncommitted.returned_texts.get(value, ()))
         others.update(*(each.get(value, ()) for each in noncanonical.values()))
+        for column in columns - self.list_columns("uuid"):
+            others.update(self._find_untracked_texts(column, value))
         if noncanonical or others or self._has_unknown_spellings:
             return list(dict.fromkeys([*list_spellings(value), *sorted(others)]))
         return []
+
+    def _find_untracked_texts(self, column: ColumnName, value: str) -> Collection[str]:
+        """Return texts that include the mixed-case spellings of the UUID `value` in `column`."""
+        if self._is_managed_view(column[0]):
+            return ()
+        if self._is_indexed(column):
+            return find_case_variants(self._reader, column, value)
+        return (self._scan_mixed_case(column) or {}).get(value, ())
+
+    def _is_managed_view(self, name: str) -> bool:
+        catalog = self._reader.catalog
+        return name in catalog.views and not self._reader.list_read_tables(name) & catalog.unmanaged_tables
 
     @cached_property
     def _has_unknown_spellings(self) -> bool:
@@ -158,17 +175,20 @@ class SpellingResolver:
                     rows = list_inserted_rows(statement, name, catalog.tables[column[0]])
                     if not key.is_referenced and any(key.other_columns.keys() - row.keys() for row in rows):
                         self._check_upsert(statement, spellings | {texts[name]})
+                        if len(spellings) == 1:  # With that spelling, the index detects a duplicate.
+                            resolved[name] = min(spellings)
+                            continue
                     spellings = {each for each in spellings for row in rows if self._has_row(key, each, row)}
                     spellings = spellings & {texts[name]} or spellings
                 if spellings:
                     resolved[name] = self._get_only_spelling(spellings, type_name)
         resolved = texts | resolved
         if len(set(resolved.values())) > len(set(map(get_canonical_text, resolved.values()))):
-            self._check_repeated_keys(statement, resolved, column)
+            self._unify_repeated_keys(statement, resolved, column)
         return resolved
 
-    def _check_repeated_keys(self, statement: Statement, texts: dict[str, str], column: ColumnName) -> None:
-        """Refuse an upsert whose parameters `texts` may give one key two spellings."""
+    def _unify_repeated_keys(self, statement: Statement, texts: dict[str, str], column: ColumnName) -> None:
+        """Give those of `texts` that may be in one key the same spelling, or refuse an upsert."""
         catalog = self._reader.catalog
         for key in (each for each in list_keys(catalog, *column) if not each.is_referenced):
             first_texts: dict[tuple[str, ...], str] = {}
@@ -177,6 +197,7 @@ class SpellingResolver:
                     values = (text, *(str(row.get(each)) for each in key.other_columns))
                     first_text = first_texts.setdefault(tuple(map(get_canonical_text, values)), text)
                     self._check_upsert(statement, {first_text, text})
+                    texts[name] = first_text
 
     def _check_upsert(self, statement: Statement, spellings: set[str]) -> None:
         """Refuse `statement` if it is an upsert, and one of its keys may have several `spellings`."""
@@ -268,7 +289,7 @@ class SpellingResolver:
         """The change feed has no generated column, view or unmanaged table."""
         if not columns:
             return {}
-        reader, catalog = self._reader, self._reader.catalog
+        reader = self._reader
         tracked = self.list_columns(type_name)
         found = reader.spelling_tracker.find_noncanonical_columns(reader, columns & tracked, type_name)
         for column in columns - tracked:
@@ -276,7 +297,7 @@ class SpellingResolver:
             sources = self._get_noncanonical_columns(
                 frozenset(each for each in tracked if each[0] in tables), type_name
             )
-            if sources or column[0] not in catalog.views or tables & catalog.unmanaged_tables:
+            if sources or not self._is_managed_view(column[0]):
                 found[column] = dict(chain.from_iterable(each.copy().items() for each in sources.values()))
         return found
 
