@@ -80,3 +80,12 @@ def test_request_is_not_split_if_its_parts_write_other_rows(open_member, define_
     rules = "-area(Z) :- -cab(_, Z, _), not v(_, _, _)."
     member = open_member(SCHEMA, *(define_cabs(f"g{zone}", rules, f"Z = {zone}") for zone in (1, 2)))
     assert get_refusal_code(member, EXCHANGE) == "unique_violation"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no putback runs for a row that the view shows")
+@in_both_orders
+def test_requested_null_is_rejected_if_another_share_writes_it(open_member, define_cabs, order):
+    seat_share = define_share("seats.t", "id, seats", "SELECT id, seats FROM cab")
+    member = open_member(SCHEMA, seat_share, define_cabs("g", ""))
+    inputs = [("seats", [("t", (1,), (1, 4), (1, None))]), ("g", [("t", (1,), (1, 1, 4), (1, 1, None))])]
+    assert get_refusal_code(member, order(inputs)) == "putback_rejected"

@@ -45,3 +45,17 @@ def test_edited_rules_wait_for_corrected_rows(alliance, start_alliance, tmp_path
 
     cluster.commit_when_available("b", "DELETE FROM blocked")
     assert run_command("reconfigure", cluster.directory).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unfolding drops the comparison X = X")
+def test_null_in_a_repeated_variable_violates_no_constraint(alliance, start_alliance, tmp_path):
+    alliance.schemas["b"] += "CREATE TABLE m (id INTEGER PRIMARY KEY, x INTEGER); DELETE FROM blocked;"
+    cluster = start_alliance(alliance)
+    cluster.commit_when_available("b", "INSERT INTO m VALUES (1, NULL)")
+    write_rules(alliance, tmp_path)
+    constraint = "source m('ID':int, 'X':int). h(X, X) :- m(1, X). _|_ :- h(X, Z), Z = X."
+    (tmp_path / "item.dl").write_text(f"{RULES} {constraint}")
+
+    process = run_command("reconfigure", alliance.write_directory(cluster.directory))
+
+    assert process.returncode == 0, (process, cluster.get_status("b")["changes"])

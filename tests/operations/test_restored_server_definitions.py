@@ -144,3 +144,33 @@ def test_replay_stops_at_a_later_constraint_of_a_partition(cluster, tmp_path):
     database.restore_copy(dump)
     with pytest.raises(DejimaError, match="trip_1"):
         cluster.start_node("a")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no commit separates both changes")
+def test_restore_keeps_the_direct_removal_of_a_migrations_trigger(cluster, tmp_path):
+    def drop_trigger():
+        with cluster.connect_database("a") as direct:
+            direct.execute("DROP TRIGGER check_insert ON driver")
+
+    database = list_storage_parts(cluster, "a")["database"]
+    dump = database.save_copy(tmp_path / "dump")
+    run_migration(
+        cluster,
+        "CREATE TRIGGER check_insert BEFORE INSERT ON driver FOR EACH ROW EXECUTE FUNCTION check_row()",
+    )
+    cluster.stop_node("a")
+    drop_trigger()
+    cluster.start_node("a")
+    cluster.commit_when_available("a", INSERT_DRIVER)
+    cluster.stop_node("a")
+
+    database.restore_copy(dump)
+    try:
+        cluster.start_node("a")
+    except DejimaError as error:
+        if "check_insert" not in str(error):
+            raise
+        drop_trigger()
+        cluster.start_node("a")
+
+    assert cluster.query_database("a", "SELECT 1 FROM pg_trigger WHERE tgname = 'check_insert'") == []

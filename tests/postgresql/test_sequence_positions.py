@@ -103,7 +103,7 @@ def test_advance_does_not_rewind_concurrent_draws(member, connection):
     assert len(keys) - len(set(keys)) == 0
 
 
-def restore_after_requests(start_alliance, tmp_path, requests):
+def restore_after_requests(start_alliance, tmp_path, requests, direct_sql=None):
     """Run each of `requests` on its own table, restore an earlier dump, and return the next keys."""
     alliance = create_item_alliance("ab")
     alliance.peers["a"].update(database="postgresql")
@@ -118,6 +118,9 @@ def restore_after_requests(start_alliance, tmp_path, requests):
         for table, sql in zip(tables, requests, strict=True):
             for statement in sql.format(table).split(";"):
                 connection.execute(statement)
+    if direct_sql:
+        cluster.query_database("a", direct_sql)
+        cluster.commit_transaction("a", "UPDATE item SET value = value + 1 WHERE id = 1")
     cluster.stop_node("a")
     database.restore_copy(dump)
     cluster.start_node("a")
@@ -140,3 +143,9 @@ def test_restore_repeats_setval_and_nextval_in_a_view(start_alliance, tmp_path):
 def test_restore_repeats_a_backward_setval(start_alliance, tmp_path):
     sql = "SELECT setval('{0}_id_seq', 50); INSERT INTO {0} DEFAULT VALUES; SELECT setval('{0}_id_seq', 1)"
     assert restore_after_requests(start_alliance, tmp_path, [sql]) == [2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the peer does not observe a direct setval")
+def test_restore_repeats_a_direct_setval(start_alliance, tmp_path):
+    requests, direct_sql = ["INSERT INTO {} DEFAULT VALUES"], "SELECT setval('note_0_id_seq', 500)"
+    assert restore_after_requests(start_alliance, tmp_path, requests, direct_sql) == [501]
