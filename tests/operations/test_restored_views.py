@@ -16,10 +16,10 @@ RECORD_QUERY = "SELECT value FROM dejima_metadata WHERE name = 'definitions'"
 
 
 @pytest.fixture
-def member(start_alliance, tmp_path):
+def member(request, start_alliance, tmp_path):
     """The cluster, and a function that restores the first backup of peer a, which has no mirror."""
-    alliance = create_note_alliance("ab", mirror="none")
-    alliance.schemas["a"] += "CREATE VIEW old_inbox AS SELECT body FROM note;"
+    alliance = create_note_alliance("ab", mirror="none", **getattr(request, "param", {}))
+    alliance.schemas["a"] += "CREATE VIEW old_inbox AS SELECT body FROM note; CREATE TABLE visit (id);"
     cluster = start_alliance(alliance)
     cluster.stop_node("a")
     database = list_storage_parts(cluster, "a")["database"]
@@ -88,6 +88,21 @@ def test_replay_stops_while_a_table_has_the_name_of_a_new_view(member):
     cluster.query_database("a", 'DROP TABLE "new inbox"')
     cluster.start_node("a")
 
+    assert cluster.query_database("a", VIEWS_QUERY) == EXPECTED_NAMES
+
+
+@pytest.mark.xfail(strict=True, reason="the replay repeats every view")
+@pytest.mark.parametrize("member", [{"managed_tables": ["note"]}], indirect=True)
+@pytest.mark.parametrize("view_name", ["visit", "visit_ids"])
+def test_restore_omits_a_view_that_needs_a_later_unmanaged_table(member, view_name):
+    cluster, restore_backup = member
+    view_sql = f"ALTER TABLE visit RENAME TO visit_2; CREATE VIEW {view_name} AS SELECT id FROM visit_2"
+    run_offline(cluster, f"{view_sql}; DROP VIEW old_inbox; {CREATE_SQL}")
+    restore_backup()
+    cluster.start_node("a")
+
+    (cluster.directory / "peers/a/migration.sql").write_text("ALTER TABLE note RENAME id TO note_id")
+    assert run_command("reconfigure", cluster.directory).returncode == 0
     assert cluster.query_database("a", VIEWS_QUERY) == EXPECTED_NAMES
 
 
