@@ -91,7 +91,6 @@ def test_replay_stops_while_a_table_has_the_name_of_a_new_view(member):
     assert cluster.query_database("a", VIEWS_QUERY) == EXPECTED_NAMES
 
 
-@pytest.mark.xfail(strict=True, reason="the replay repeats every view")
 @pytest.mark.parametrize("member", [{"managed_tables": ["note"]}], indirect=True)
 @pytest.mark.parametrize("view_name", ["visit", "visit_ids"])
 def test_restore_omits_a_view_that_needs_a_later_unmanaged_table(member, view_name):

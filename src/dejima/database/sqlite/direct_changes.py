@@ -199,8 +199,14 @@ def import_attached_tables(connection: apsw.Connection, *, replaces_definitions:
 
 
 def replace_views(path: Path, views: Mapping[str, list[str]]) -> None:
-    """Atomically drop each of `views` and run its statements. Raise `LogGapError` if one is refused."""
+    """Atomically drop each of `views` and run its statements. Raise `LogGapError` if one is refused.
+
+    The log lacks the changes of unmanaged tables, so a view that depends on one is omitted.
+    """
     with _open_file(path) as connection:
+        rows = connection.execute("SELECT name FROM main.sqlite_schema WHERE type = 'table'")
+        unmanaged_tables = {fold_name(name) for (name,) in rows}.difference(list_guarded_tables(connection))
+        views = {name: statements for name, statements in views.items() if name not in unmanaged_tables}
         existing_names = read_view_definitions(connection)
         statements = [f"DROP VIEW main.{quote_name(name)}" for name in views if name in existing_names]
         for sql in chain(statements, *views.values()):
@@ -211,6 +217,17 @@ def replace_views(path: Path, views: Mapping[str, list[str]]) -> None:
                     f"the log continues with a direct change of a view, and `{sql}` failed: {error}; "
                     "remove that cause from the database"
                 ) from None
+        for name in views:
+            if views[name] and _lacks_source(connection, name):  # It would make each ALTER TABLE fail.
+                connection.execute(f"DROP VIEW main.{quote_name(name)}")
+
+
+def _lacks_source(connection: apsw.Connection, view: str) -> bool:
+    try:
+        connection.execute(f"SELECT * FROM main.{quote_name(view)} LIMIT 0")
+    except apsw.SQLError as error:
+        return str(error).startswith(("no such table", "no such column"))
+    return False
 
 
 def _recreate_table(connection: apsw.Connection, table: str, objects: list[Any]) -> None:
