@@ -69,11 +69,15 @@ def test_unfiltered_view_follows_a_row_between_filtered_views(shares, statements
     assert rides == [SECOND, (7, "of 1", 1)]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the receiver rejects it in some schedules")
-def test_key_update_between_filtered_views_commits_if_an_unfiltered_view_shows_it():
+@pytest.mark.parametrize("earlier_write_count", range(8))
+def test_key_update_between_filtered_views_commits_if_an_unfiltered_view_shows_it(earlier_write_count):
+    """The earlier writes vary the order in which the three deltas arrive."""
+    earlier = [update_ride(2, "parent_id = parent_id + 1")] * earlier_write_count
     statements, shares = [update_ride(1, "id = 7, driver_id = 1")], [RIDES, *DRIVER_SHARES]
 
-    scenario, _ = run_after_backup(statements, origin="b", shares=shares, has_first_write=False)
+    scenario, _ = run_after_backup(
+        statements, origin="b", shares=shares, earlier=earlier, has_first_write=False
+    )
 
     assert scenario.select_rows("a", RIDES_SQL) == [SECOND, (7, "of 1", 1)]
 

@@ -58,9 +58,10 @@ def list_withdrawn(outputs: Iterable[Output], results: Results) -> list[tuple[st
 
 
 def _complete_key_updates(new_changes: list[RowChange], changes: list[RowChange]) -> None:
-    """Add to `new_changes` the rest of each key update in `changes` whose insertion it has.
+    """Add to `new_changes` the rest of each key update in `changes` whose insertion or marker it has.
 
     By itself, a second value for the new key would be taken for a new row, or for the key's previous row.
+    A marker can be new although another view has already caused the same insertion.
     """
     if len(new_changes) < len(changes) and (key_updates := list_key_updates(changes)):
         included = set(new_changes)
@@ -68,8 +69,8 @@ def _complete_key_updates(new_changes: list[RowChange], changes: list[RowChange]
             new_changes += [each for each in shift if each not in included]
             included.update(shift)
         for deletion, insertion, marker in key_updates:
-            if insertion in included:
-                new_changes += [each for each in (deletion, marker) if each not in included]
+            if insertion in included or marker in included:
+                new_changes += [each for each in (deletion, insertion, marker) if each not in included]
 
 
 class Cascade:
