@@ -14,7 +14,7 @@ the peer changes no row and stays fenced until its operator passes `--match-keys
 
 That needed the true time of the last commit. It was computed with the clock offset of the latest start, so a start that only
 reported `fenced` moved it to the present, and `dejima peer resynchronize` printed too short an interval of lost writes. The database
-now keeps the offset of its last commit, and the time of its first start in case it has none.
+now keeps the offset of its last commit.
 
 Earlier releases stored no key history, and all members upgrade together. So the database also keeps its position at the upgrade,
 and no history covers a backup without a later commit.
@@ -22,9 +22,9 @@ and no history covers a backup without a later commit.
 **Alternatives.** Entries that never expire would break the deadline of an erasure. Requiring an entry for each row that the source lacks
 needs no clock, but misses a reused key.
 
-**Limit.** The check compares two machines' system times, so it is only as exact as they are. It does not know that
-`idempotency_retention_seconds` was raised after an expiry. A source that stored the time of its last expired entry would settle that,
-and the case of the idle peer below. That has not been tried. Both have expected failures in `tests/protocol/test_known_key_history_limits.py`.
+**Limit.** The check compares two machines' system times, so it is only as exact as they are. The source also
+[records its expiries](bug-expired-key-update-unnoticed.md). The case of the idle peer below has an expected failure in
+`tests/protocol/test_known_key_history_limits.py`.
 
 **Cost.** Such a backup needs `--match-keys` even if no key has changed, also if it is recent but its peer had been idle. The peer waits
 for an unreachable member that may have the whole history. The stored timelines and the log's identity have optional new fields.

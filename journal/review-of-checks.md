@@ -82,7 +82,7 @@ above. No seed or timeout was eased. Nobody else has reviewed these corrections.
 
 | Change | Verdict | Correction |
 |---|---|---|
-| `run_after_backup` commits a write before the backup | Weaker: it hid two bugs | Expected failures: a database without a commit loses private data after an expired key update, and a key update that a third view shows is rejected in some schedules. |
+| `run_after_backup` commits a write before the backup | Weaker: it hid two bugs | Both are fixed: an [expired key update](bug-expired-key-update-unnoticed.md), and a [rejected one](bug-key-update-loses-its-insertion.md). |
 | `test_provisional_primary.py` got an unchecked write | Weaker | The idle cases are back, one as an expected failure. |
 | `test_copy_retention.py` lost a backward jump after the file's creation | Weaker | It is back as an expected failure. |
 | `check_step` in `test_view_deltas.py` accepted an unchanged row at any key that the product marked | Weaker | The transaction must update a key column. |

@@ -9,7 +9,9 @@ from pathlib import Path
 
 import pytest
 
+from dejima.database.postgresql.queries import RESULTS_TABLE
 from dejima.errors import DejimaError
+from dejima.server.service import DATABASE_CHECK_SECONDS
 from tests.support.alliances import AllianceBuilder, create_note_alliance
 from tests.support.clusters import wait_until
 from tests.support.deployments import invoke_command
@@ -223,13 +225,20 @@ def test_resynchronization_keeps_or_saves_all_private_data(start_alliance, tmp_p
     }
 
 
+def wait_until_results_expired(cluster, postgresql_peers=()):
+    table = RESULTS_TABLE if "b" in postgresql_peers else "dejima_results"
+    wait_until(lambda: cluster.query_database("b", "SELECT id FROM item WHERE id = 21"))
+    time.sleep(2 * DATABASE_CHECK_SECONDS)  # SQLite indexes the latest results at the next check.
+    wait_until(lambda: not cluster.query_database("b", f"SELECT 1 FROM {table}"))
+
+
 @pytest.mark.parametrize("postgresql_peers", [(), ("a",)], indirect=True)
 def test_backup_that_is_older_than_the_key_history_needs_match_keys(start_alliance, tmp_path):
     alliance = create_note_alliance("ab", mirror="none")
-    alliance.document["settings"]["idempotency_retention_seconds"] = retention_seconds = 1
+    alliance.document["settings"]["idempotency_retention_seconds"] = 1
     writes = [("b", "UPDATE item SET id = 21 WHERE id = 1")]
     cluster = restore_labeled_items(start_alliance, tmp_path, writes, alliance)
-    time.sleep(retention_seconds)
+    wait_until_results_expired(cluster)
 
     for _ in range(2):
         invoke_command("peer", "resynchronize", cluster.directory, "a")
@@ -240,6 +249,28 @@ def test_backup_that_is_older_than_the_key_history_needs_match_keys(start_allian
     cluster.start_node("a")
 
     cluster.assert_copies_equal()
+
+
+@pytest.mark.parametrize("postgresql_peers", [(), ("b",)], indirect=True)
+def test_new_database_needs_match_keys_after_a_key_update_has_expired(start_alliance, postgresql_peers):
+    alliance = create_note_alliance("ab", mirror="none")
+    alliance.document["settings"]["idempotency_retention_seconds"] = 1
+    alliance.schemas["a"] += "ALTER TABLE item ADD label TEXT; UPDATE item SET label = 'of ' || id;"
+    cluster = start_alliance(alliance)
+    cluster.commit_when_available("b", "UPDATE item SET id = 21 WHERE id = 1")
+    wait_until_results_expired(cluster, postgresql_peers)
+    cluster.kill_node("a")
+    for name in "database", "log":
+        list_storage_parts(cluster, "a")[name].restore_copy(None)
+    with pytest.raises(DejimaError, match="a is fenced"):
+        cluster.start_node("a")
+    cluster.stop_node("a")
+
+    invoke_command("peer", "resynchronize", cluster.directory, "a")
+
+    with pytest.raises(DejimaError, match=r"no member remembers.*--match-keys"):
+        cluster.start_node("a")
+    assert cluster.query_database("a", "SELECT id, label FROM item WHERE id IN (1, 21)") == [(1, "of 1")]
 
 
 def test_time_of_the_last_commit_does_not_advance_while_the_peer_is_fenced(start_alliance, tmp_path):

@@ -168,18 +168,7 @@ def expire_key_history(scenario):
 
 
 @pytest.mark.parametrize("statements", [[change_key(1, 7)], [change_key(1, 7), insert_ride(1)]])
-@pytest.mark.parametrize(
-    "has_first_write",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a database without a commit counts as recent"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_first_write", [True, False])
 def test_no_row_changes_after_an_expired_key_update_until_the_operator_accepts(statements, has_first_write):
     scenario, backup = run_after_backup(statements, has_first_write=has_first_write)
     expire_key_history(scenario)
@@ -187,6 +176,21 @@ def test_no_row_changes_after_an_expired_key_update_until_the_operator_accepts(s
     assert "--match-keys" in resynchronize_peer(scenario, backup)
     assert scenario.select_rows("b", RIDES_SQL) == [(1, "of 1", 1), SECOND]
     assert resynchronize_peer(scenario, backup, matches_keys=True)[-2:] == [SECOND, (7, None, None)]
+
+
+def test_raised_retention_does_not_hide_an_expired_key_update():
+    scenario, backup = run_after_backup([change_key(1, 7)])
+    expire_key_history(scenario)
+    for name in "ab":
+        files = scenario.nodes[name].database.storage.files
+        seconds = 2 * files.alliance.settings.idempotency_retention_seconds
+        settings = replace(files.alliance.settings, idempotency_retention_seconds=seconds)
+        scenario.nodes[name].install_files(
+            files._replace(alliance=replace(files.alliance, settings=settings))
+        )
+    scenario.run_for(10.0)
+
+    assert "--match-keys" in resynchronize_peer(scenario, backup)
 
 
 @pytest.mark.parametrize(

@@ -56,6 +56,8 @@ class KeyHistory(Struct, array_like=True):
     """When the source joined the group or lost its log. It has no earlier entries."""
     read_time: float = 0.0
     """The source's system time after its scan."""
+    expiry_time: float = 0.0
+    """The system time before which the source's entries have expired, or 0.0 if none has."""
 
 
 _decode_entry = msgpack.Decoder(tuple[int, str, list[KeyChanges]]).decode
@@ -63,6 +65,8 @@ _decode_entry = msgpack.Decoder(tuple[int, str, list[KeyChanges]]).decode
 
 @runtime_checkable
 class SupportsKeyHistory(Protocol):
+    def get_metadata(self, name: str) -> bytes: ...
+
     def scan_results(self, prefix: bytes) -> Iterator[bytes]: ...
 
     def scan_shared_table(self, group: str, table: str) -> Iterator[Row]: ...

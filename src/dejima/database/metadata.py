@@ -6,6 +6,9 @@ INSTALLATION_ID = "installation_id"
 TIMELINES = "timelines"
 """An encoded `TimelineHistory`."""
 
+RESULT_EXPIRY_TIME = "result_expiry_time"
+"""A MessagePack float. Each expired result was stored before this time of the `RetentionClock`."""
+
 FEED_SCHEMAS = "feed_schemas"
 """The column names before each recent migration, from `dejima.database.feed.add_feed_schema`."""
 

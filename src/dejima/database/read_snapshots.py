@@ -66,6 +66,10 @@ class ReadSnapshot:
         [(position,)] = self.stream_rows(f"SELECT max(position) FROM {self._table_prefix}commits")
         return int(position or 0)
 
+    def get_metadata(self, name: str) -> bytes:
+        rows = self.stream_rows(f"SELECT value FROM {self._table_prefix}metadata WHERE name = '{name}'")
+        return b"".join(value for (value,) in rows)
+
     def scan_results(self, prefix: bytes) -> Iterator[bytes]:
         """Yield the stored results that begin with `prefix`."""
         if self._dialect == "sqlite":

@@ -7,6 +7,7 @@ from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from dejima.database.interface import CommitStore
+from dejima.database.key_changes import SupportsKeyHistory
 from dejima.database.metadata import INSTALLATION_ID, TIMELINES
 from dejima.database.postgresql.pinned_url import ServerIdentity
 
@@ -30,7 +31,7 @@ class TimelineHistory(Struct, frozen=True, array_like=True):
     earlier_clock_offset: float | None = None
     """The `clock_offset` of the last commit before the last timeline."""
     first_start_time: float = 0.0
-    """The system time of the first start. It dates a database that has no commit."""
+    """The system time of the first start under a release with a key history."""
 
     def get_clock_offset(self, applied_position: int) -> float:
         """Return what converts the time of the last commit, which has `applied_position`, to system time."""
@@ -69,7 +70,7 @@ class TimelineHistory(Struct, frozen=True, array_like=True):
         )
 
 
-def read_history(database: CommitStore) -> TimelineHistory:
+def read_history(database: CommitStore | SupportsKeyHistory) -> TimelineHistory:
     if encoded := database.get_metadata(TIMELINES):
         return msgpack.decode(encoded, type=TimelineHistory)
     return TimelineHistory(database.get_metadata(INSTALLATION_ID))

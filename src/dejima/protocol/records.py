@@ -54,7 +54,7 @@ class Identity(_Record, tag=1):
     matches_keys: bool = False
     """The resynchronization may leave a row's private data with a key that another row has taken."""
     last_commit_time: float = 0.0
-    """The system time of the resynchronizing database's last commit or first start, or 0.0 if it is new."""
+    """The system time of the resynchronizing database's last commit, or 0.0 if it has none."""
 
 
 class Prepared(_Record, tag=2):

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from dejima.config.launch import PeerLaunch
 from dejima.database.connect import get_sqlite_path
 from dejima.database.interface import Commit, CommitStore, SupportsPreparedTransactions
+from dejima.database.key_history_expiry import TIME_BEFORE_KEY_HISTORIES
 from dejima.database.metadata import MIGRATION_RECORDS
 from dejima.database.origin import ORIGIN_FUNCTION
 from dejima.database.sqlite.connection import open_writer
@@ -44,8 +45,6 @@ from dejima.storage.replay import ColumnChangeError, read_current_records
 from dejima.storage.segments import CorruptLogError
 from dejima.storage.unmanaged_tables import has_unmanaged_tables
 
-_TIME_BEFORE_KEY_HISTORIES = 1.0
-"""Dates a backup from before the upgrade, whose later key updates no member has stored. 0.0 means unknown."""
 MIN_POSITION_GAP = 10**10
 MAX_COMMITS_PER_SECOND = 10**5
 """A resynchronization skips every position that may have been used, because a cursor may lack a timeline."""
@@ -115,9 +114,9 @@ def prepare_resynchronization(
                 next_position,
                 may_lose_keys=may_lose_keys or is_complete,
                 matches_keys=matches_keys or is_complete,
-                last_commit_time=_TIME_BEFORE_KEY_HISTORIES
+                last_commit_time=TIME_BEFORE_KEY_HISTORIES
                 if position <= storage.history.upgrade_position
-                else last_commit_time or history.first_start_time,
+                else last_commit_time,
                 position_key=state.identity.position_key,
             ),
             *state.key_digests.values(),

@@ -32,6 +32,9 @@ class _CheckedSnapshot:
     def get_applied_position(self) -> int:
         return self._database.get_applied_position()
 
+    def get_metadata(self, name: str) -> bytes:
+        return self._database.get_metadata(name)
+
     def scan_results(self, prefix: bytes) -> Iterator[bytes]:
         return scan_sqlite_results(cast(SqliteDatabase, self._database).connection.execute, prefix)
 

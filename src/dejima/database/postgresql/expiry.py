@@ -2,11 +2,14 @@
 
 import math
 
+from msgspec import msgpack
+
 from dejima.config.model import Retention
 from dejima.database.feed import EXPIRED_ENTRY, MIN_EXPIRY_ROW_COUNT
+from dejima.database.metadata import RESULT_EXPIRY_TIME
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.lock_timeouts import execute_with_lock_timeout
-from dejima.database.postgresql.queries import COMMITS_TABLE, RESULTS_TABLE
+from dejima.database.postgresql.queries import COMMITS_TABLE, OWN_SCHEMA, RESULTS_TABLE
 
 _EXPIRY_SQL = f"""
 WITH RECURSIVE expired (position, batch_count) AS (
@@ -26,6 +29,9 @@ WITH RECURSIVE expired (position, batch_count) AS (
     DELETE FROM {RESULTS_TABLE} WHERE ctid = ANY (ARRAY(SELECT ctid FROM {RESULTS_TABLE}
         WHERE stored_at >= $3::float8 AND stored_at < $4::float8 ORDER BY stored_at LIMIT $5))
     RETURNING stored_at
+), recorded AS (
+    INSERT INTO {OWN_SCHEMA}.metadata SELECT '{RESULT_EXPIRY_TIME}', $6::bytea WHERE EXISTS (TABLE results)
+    ON CONFLICT (name) DO UPDATE SET value = excluded.value
 )
 SELECT (TABLE last_expired), CASE count(*) WHEN $5 THEN max(stored_at) ELSE $4::float8 END,
     set_config('synchronous_commit', 'off', true)
@@ -51,6 +57,7 @@ class RowExpiry:
         max_count, self._new_result_count = MIN_EXPIRY_ROW_COUNT + 2 * self._new_result_count, 0
         feed_range = self._min_position, now - retention.feed_seconds
         result_range = self._min_stored_time, now - retention.result_seconds
-        call = connection.bind_values(_EXPIRY_SQL, *feed_range, *result_range, max_count)
+        expiry_time = msgpack.encode(result_range[1])
+        call = connection.bind_values(_EXPIRY_SQL, *feed_range, *result_range, max_count, expiry_time)
         [(self._min_position, self._min_stored_time, _)] = execute_with_lock_timeout(connection, call)[0]
         return bool(self._min_position > feed_range[0] or self._min_stored_time < result_range[1])

@@ -8,9 +8,11 @@ from itertools import takewhile
 from pathlib import Path
 
 import apsw
+from msgspec import msgpack
 
 from dejima.config.model import Retention
 from dejima.database.feed import EXPIRED_ENTRY, MIN_EXPIRY_ROW_COUNT
+from dejima.database.metadata import RESULT_EXPIRY_TIME
 from dejima.database.sqlite.erasure import ValueEraser
 
 MIN_AVAILABLE_BYTES = 1 << 30
@@ -22,6 +24,7 @@ _BATCH_TIMES_SQL = (
     "SELECT position, applied_at FROM dejima_commits WHERE position > ? ORDER BY position LIMIT ?"
 )
 _DELETE_RESULTS_SQL = "DELETE FROM dejima_results WHERE id <= ?"
+_SET_EXPIRY_TIME_SQL = f"INSERT OR REPLACE INTO dejima_metadata VALUES ('{RESULT_EXPIRY_TIME}', ?)"
 _DELETE_FEED_SQL = """
 DELETE FROM dejima_commits WHERE position < :last;
 UPDATE dejima_commits SET commits = :entry, results = NULL WHERE position = :last"""
@@ -68,6 +71,7 @@ class RowExpiry:
         with open_transaction():
             if result_ids:
                 execute(_DELETE_RESULTS_SQL, (result_ids[-1],))
+                execute(_SET_EXPIRY_TIME_SQL, (msgpack.encode(now - retention.result_seconds),))
             if feed_positions:
                 execute(_DELETE_FEED_SQL, {"last": feed_positions[-1], "entry": EXPIRED_ENTRY})
             if result_positions:

@@ -8,7 +8,8 @@ from msgspec import msgpack
 
 from dejima.changes import Row
 from dejima.database.jobs import Procedure, ReadSharedRows
-from dejima.database.key_changes import KeyHistory, read_key_history
+from dejima.database.key_changes import KeyHistory
+from dejima.database.key_history_expiry import read_dated_key_history
 from dejima.database.ranges import SUBRANGE_COUNT, KeyRanges, list_different_residues
 from dejima.database.scans import Scan, ScanError, ScanRunner, TableKey
 from dejima.protocol.apply.ordering import TimestampOrder
@@ -144,7 +145,8 @@ class CopySource:
         if session.history_scan is None:
             tables = queue.copy.tables.items()
             indexes = {name: list(map(list(table.columns).index, table.key)) for name, table in tables}
-            session.history_scan = self._scans.start_scan(partial(read_key_history, queue.copy.view, indexes))
+            job = partial(read_dated_key_history, queue.copy.view, indexes)
+            session.history_scan = self._scans.start_scan(job)
         try:
             return session.history_scan.take_result()
         except ScanError:

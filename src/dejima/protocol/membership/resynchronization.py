@@ -260,7 +260,8 @@ class Resynchronizer:
                 self._late_members.add((name, receiver.source))
                 self._end_pass(name, receiver)
                 return False
-            has_gap = is_late or 0 < commit_time < history.read_time - retention_seconds
+            is_old = 0 < commit_time < history.read_time - retention_seconds
+            has_gap = is_late or is_old or commit_time < history.expiry_time
             plan = self._key_updates[name] = KeyUpdates(name, self._base_rows)
             self._jobs.run_procedure(plan.plan_updates(history, changed_tables if has_gap else ()))
         return plan.is_planned
