@@ -266,3 +266,44 @@ def test_columns_after_a_star_keep_their_types(cluster, connection, template):
 def test_decimal_quotient_keeps_more_than_53_bits(connection):
     connection.execute("INSERT INTO car VALUES (%s, %s)", [KEY, 2**54 + 2])
     assert connection.execute("SELECT sum(seats) / %s FROM car", [2]).fetchall() == [(2**53 + 1,)]
+
+
+@pytest.mark.parametrize(
+    ("type_name", "text"),
+    [
+        ("DATE", "2026-01-02"),
+        ("time", "09:30:00"),
+        ("TIMESTAMP(6)", "2026-01-02 03:04:05"),
+        ("TIMESTAMP WITH TIME ZONE", "2026-01-02 03:04:05+00:00"),
+        ("JSONB", "[1]"),
+    ],
+)
+@pytest.mark.xfail(reason="unfixed")
+def test_cast_of_a_parameter_or_a_literal_equals_the_cast_operator(connection, type_name, text):
+    for operand, value in [("%s", text), ("%s", None), (f"'{text}'", None)]:
+        parameters = [value] * operand.count("%s")
+        expected = connection.execute(f"SELECT {operand}::{type_name}", parameters).fetchone()
+        assert str(expected[0]).startswith(text[:8] if value or not parameters else "None")
+        for argument in (operand, f"{operand}::{type_name}"):
+            sql = f"SELECT CAST({argument} AS {type_name})"
+            assert connection.execute(sql, parameters).fetchone() == expected
+
+
+@pytest.mark.parametrize("prefix", ["", "*,"])
+@pytest.mark.parametrize(
+    ("expression", "expected"),
+    [("ok + ok", 2), ("-ok", -1), ("max(ok + ok)", 2), ("(id > 0) + (id < 2)", 2), ("ok + ok > 1", True)],
+)
+@pytest.mark.xfail(reason="unfixed")
+def test_arithmetic_on_booleans_yields_an_integer(cluster, connection, prefix, expression, expected):
+    sql = f"SELECT {prefix} {expression} FROM (SELECT id, CAST(id AS BOOLEAN) AS ok FROM ride WHERE id = 1)"
+
+    async def fetch_row():
+        driver_connection = await asyncpg.connect(cluster.manifest.peers["a"].sql_url)
+        try:
+            return await driver_connection.fetchrow(sql)
+        finally:
+            await driver_connection.close()
+
+    actual = asyncio.run(fetch_row())[-1]
+    assert (type(actual), actual) == (type(expected), expected)

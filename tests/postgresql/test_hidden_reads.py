@@ -2,10 +2,12 @@
 
 from contextlib import ExitStack, closing
 from contextvars import Context
+from unittest.mock import patch
 
 import psycopg
 import pytest
 
+from dejima.database.postgresql.audit import Auditor
 from dejima.transactions import Statement
 from tests.database.members import Member, have_conflict
 from tests.database.test_postgresql import define_trigger
@@ -196,3 +198,42 @@ def test_claim_of_a_trigger_skips_no_row_of_another_trial(open_member, other_sql
     assert ("cab", (1, None, 0), (1, 1, 0)) in member.commit_statements(
         "INSERT INTO ride VALUES (1)"
     ).operations
+
+
+@pytest.mark.parametrize(
+    "extension",
+    [
+        "vector",
+        pytest.param("other", marks=pytest.mark.xfail(strict=True, reason="only the symbol is compared")),
+    ],
+)
+@pytest.mark.xfail(reason="unfixed")
+def test_integer_addition_beside_an_extensions_column_locks_only_its_row(open_member, extension):
+    """A renamed bundled module replaces pgvector, which the server may lack."""
+    member = open_member(f"""{FLEET} CREATE EXTENSION cube;
+        CREATE OPERATOR + (FUNCTION = cube_union, LEFTARG = cube, RIGHTARG = cube);
+        UPDATE pg_extension SET extname = '{extension}' WHERE extname = 'cube';
+        CREATE TABLE page (id int PRIMARY KEY, version int, embedding cube);
+        INSERT INTO page VALUES (1, 1), (2, 1)""")
+    update = "UPDATE page SET embedding = '(1, 1)', version = version + 1 WHERE id = {}"
+    trials = [member.run_statements(update.format(key)) for key in (1, 2)]
+    assert [trial.steps[0].refusal for trial in trials] == [None, None]
+    assert not have_conflict(*trials)
+
+
+FUNCTION_COUNT = 200
+
+
+@pytest.mark.xfail(reason="unfixed")
+def test_call_graph_is_not_traversed_for_each_function(open_member):
+    functions = "".join(
+        f"CREATE FUNCTION f{index + 1}() RETURNS bigint LANGUAGE sql AS 'SELECT f{index}()';"
+        for index in range(FUNCTION_COUNT)
+    )
+    with patch.object(Auditor, "_find_names", autospec=True, side_effect=Auditor._find_names) as find_names:
+        member = open_member(f"""{FLEET} CREATE SEQUENCE ticket;
+            CREATE FUNCTION f0() RETURNS bigint RETURN nextval('ticket'); {functions}""")
+        assert member.run_statements("SELECT 1").steps[0].refusal is None
+        [text] = member.database.pool.auditor.draw_sources.list_texts({f"f{FUNCTION_COUNT}"})
+    assert "ticket" in text
+    assert find_names.call_count < FUNCTION_COUNT
